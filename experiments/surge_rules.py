@@ -15,10 +15,10 @@ import numpy as np
 from sparsefed.forecasting import surge
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.telemetry import apply_log_scale, list_origin_rows
 from sparsefed.model.weights import compute_weights
-from sparsefed.simulation.fleet_telemetry import FleetTelemetry
-from sparsefed.simulation.scenario import FleetSection, Scenario, load_scenario
+from sparsefed.simulation.scenario.definition import FleetSection, Scenario, load_scenario
+from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
+from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
 VISIT_COUNT = 3000

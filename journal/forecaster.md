@@ -1,7 +1,7 @@
 # The forecaster: a local regression under a shared network
 
 Errors are test RMSE of `log1p(target)` divided by that of per-device ridge, from the offline harness
-(`experiments/learning/sweep.py`) on tuning seed 101. "Built-in" is the product's generator. "Campus"
+(`tools/learning/sweep.py`) on tuning seed 101. "Built-in" is the product's generator. "Campus"
 is a second generator with 10-minute rows, six columns in mixed units, gaps and 9 days of history.
 Single runs differ by about 0.005, so smaller differences mean nothing.
 

@@ -12,7 +12,7 @@ version or any mass.
 
 `sparsefed audit` shares its authors and its simulated clock with the product. This check was done by
 a model that did not write the code, with the recorder and checker in
-[experiments/promise_check](../experiments/promise_check/README.md). They use no audit, simulator,
+[tools/promise_check](../tools/promise_check/README.md). They use no audit, simulator,
 merge, optimizer or ledger code. They do share the message and payload codecs, and the launcher for
 local clusters. An earlier check, of e7c8c2e, gave findings 1 to 8.
 

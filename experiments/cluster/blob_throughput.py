@@ -12,9 +12,9 @@ import psutil
 import uvloop
 from harness import run_cluster
 
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.cluster.node import Node
-from sparsefed.cluster.stores import open_stores
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.stores import open_stores
+from sparsefed.local_cluster.launcher import LocalCluster
 
 ROUND_BYTES = 530_000_000
 WRITER_COUNT = 4

@@ -16,14 +16,14 @@ import aiohttp
 import uvloop
 from aiohttp import web
 
-from sparsefed.cluster.config import ClusterConfig
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.cluster.tls import (
+from sparsefed.cluster.config.cluster_config import ClusterConfig
+from sparsefed.cluster.config.tls import (
     create_blob_context,
     create_peer_client_context,
     create_server_context,
 )
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage import blob_transport
 from sparsefed.storage.blob_transport import CHUNK_BYTES, BlobClient, Frame, FrameType
 

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.cluster.node import Node
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_client import EtcdClient
 
 

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from harness import connect_etcd, run_cluster
 
-from sparsefed.cluster.launcher import LocalCluster
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError, scan_prefix
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from harness import connect_etcd, run_cluster
 
-from sparsefed.cluster.launcher import LocalCluster
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError

@@ -17,8 +17,8 @@ import numpy as np
 
 from sparsefed.audit import events
 from sparsefed.audit.history import find_histories, read_history
-from sparsefed.simulation.results import read_result
-from sparsefed.simulation.scenario import load_scenario
+from sparsefed.simulation.evaluation.results import read_result
+from sparsefed.simulation.scenario.definition import load_scenario
 
 
 @dataclass

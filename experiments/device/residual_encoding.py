@@ -17,7 +17,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.fixed_point import to_fixed_point
 from sparsefed.model.weights import compute_weights
-from sparsefed.simulation.traffic import generate_telemetry
+from sparsefed.simulation.scenario.traffic import generate_telemetry
 
 CHUNK_SIZE = 1 << 16
 CONTACT_COUNT = 64

@@ -10,8 +10,8 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from sparsefed.cluster.launcher import LocalCluster
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.tiers import TIERS
 from tests.support.browser import open_page
 from tests.support.polling import wait_until

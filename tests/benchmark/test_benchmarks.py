@@ -10,8 +10,8 @@ from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
 from sparsefed.benchmark.updates import UpdateSpec, generate_update
 from sparsefed.cli.main import main
-from sparsefed.cluster.config import load_config
-from sparsefed.coordinator.scheduler import Schedule
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 
 SMALL_CLUSTER = "--parameter-count 162500 --gateway-count 1 --process-count 1 --json"

@@ -72,7 +72,7 @@ def test_blas_has_one_thread_unless_the_user_chooses():
 
 def test_logs_are_json_lines_without_local_variables():
     result = run_python(
-        "import logging, structlog; from sparsefed.operations.logs import configure_logging\n"
+        "import logging, structlog; from sparsefed.process.logs import configure_logging\n"
         "configure_logging(node='node0'); token = 'SECRET'.lower()\n"
         "logging.getLogger('aiohttp').warning('two\\nlines')\n"
         "try: 1 / 0\n"

@@ -7,11 +7,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from sparsefed.cluster.cold_start import is_new_cluster, plan_cold_start
-from sparsefed.cluster.etcd_log import LogSummary
-from sparsefed.cluster.node import Node
-from sparsefed.cluster.peers import create_peer_session
-from sparsefed.cluster.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.node.peers import create_peer_session
+from sparsefed.cluster.node.runtime import Node
 from tests.support.etcd import create_local_cluster
 
 

@@ -11,7 +11,7 @@ from safetensors.numpy import save_file
 
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.cli.main import main
-from sparsefed.cluster.config import create_operator_client, load_config, save_config
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config, save_config
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.model.layout import unflatten_slice

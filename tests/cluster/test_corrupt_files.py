@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from sparsefed.cluster.config import NodeConfig
-from sparsefed.cluster.membership import Membership, MembershipCache
+from sparsefed.cluster.config.cluster_config import NodeConfig
+from sparsefed.cluster.node.membership import Membership, MembershipCache
 from sparsefed.files import write_atomically
 from tests.support.etcd import (
     connect_etcd,

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from sparsefed.cluster.etcd_log import (
+from sparsefed.cluster.etcd.log import (
     CHECKSUM_RECORD,
     ENTRY_RECORD,
     FRAME_HEADER,
@@ -13,8 +13,8 @@ from sparsefed.cluster.etcd_log import (
     CorruptLogError,
     summarize_log,
 )
-from sparsefed.cluster.etcd_members import list_members
-from sparsefed.cluster.etcd_process import FIXED_OPTIONS
+from sparsefed.cluster.etcd.members import list_members
+from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from tests.support.etcd import connect_etcd, create_local_cluster, write_value
 
 LAST_VALUE = b"last value" * 500

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from sparsefed.cli.main import main
-from sparsefed.cluster import etcd_members
+from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.etcd import (

@@ -9,15 +9,15 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.cli.main import main
-from sparsefed.cluster.administration import add_node, remove_node
-from sparsefed.cluster.config import load_config
-from sparsefed.cluster.launcher import create_local_node
-from sparsefed.cluster.membership import ADD_NODE_PATH, Membership
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.etcd.administration import add_node, remove_node
+from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership
 from sparsefed.errors import InputError
+from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.operations.client import OperatorClient
-from sparsefed.simulation import run
-from sparsefed.simulation.clock_gate import ClockGate
-from sparsefed.simulation.scenario import load_scenario
+from sparsefed.simulation.run import local_run as run
+from sparsefed.simulation.run.clock_gate import ClockGate
+from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.etcd import create_local_cluster
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import TIMEOUT_SECONDS, wait_until

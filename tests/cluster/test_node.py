@@ -8,7 +8,7 @@ import ssl
 import psutil
 import pytest
 
-from sparsefed.cluster.config import PeerService
+from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.storage.blob_transport import FORMAT_VERSION, HEADER, FrameType
 from tests.support.etcd import create_local_cluster
 from tests.support.polling import wait_until

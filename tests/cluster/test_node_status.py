@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from sparsefed.cluster import node_status
+from sparsefed.cluster.node import status as node_status
 
 TRUE_TIME = 1_800_000_000.0
 

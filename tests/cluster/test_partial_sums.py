@@ -1,7 +1,7 @@
 import pytest
 
 from sparsefed.budget.recipe import Recipe
-from sparsefed.cluster.merge_peers import select_peer
+from sparsefed.cluster.node.merge_peers import select_peer
 from sparsefed.compression.update import Compression
 from sparsefed.storage.replication import Placement
 from tests.support.scripted_fleet import run_fleet

@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from sparsefed.cluster.checksummed_json import write_checksummed_json
-from sparsefed.cluster.disk_identity import DiskIdentity
+from sparsefed.cluster.node.checksummed_json import write_checksummed_json
+from sparsefed.cluster.node.disk_identity import DiskIdentity
 from tests.support.etcd import create_local_cluster
 from tests.support.simulations import run_sparsefed
 

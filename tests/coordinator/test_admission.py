@@ -4,10 +4,10 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.admission import Admission
-from sparsefed.coordinator.control import change_settings
-from sparsefed.coordinator.ledger import MAXIMUM_REPEAT_COUNT
-from sparsefed.coordinator.segments import count_updates, read_segments
+from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.gateway.ledger import MAXIMUM_REPEAT_COUNT
+from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.segments import count_updates, read_segments
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from sparsefed.storage.metadata import FailoverError

@@ -1,6 +1,6 @@
 import asyncio
 
-from sparsefed.coordinator.batching import Batcher, Pacer
+from sparsefed.coordinator.gateway.batching import Batcher, Pacer
 
 
 async def test_each_call_gets_its_own_result_from_a_bounded_batch():

@@ -3,10 +3,10 @@ import itertools
 import numpy as np
 import pytest
 
-from sparsefed.coordinator import retention
-from sparsefed.coordinator.catch_up import ANCHOR_INTERVAL, find_route
-from sparsefed.coordinator.differences import DifferenceStore
-from sparsefed.coordinator.records import Head
+from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.leader import retention
+from sparsefed.coordinator.state.records import Head
 from sparsefed.protocol.messages import Action
 
 

@@ -3,11 +3,15 @@ import time
 
 import pytest
 
-from sparsefed.coordinator import simulated_clock
-from sparsefed.coordinator.admission import RetryLaterError
-from sparsefed.coordinator.records import CLOCK_KEY, Clock, Window, encode_value
-from sparsefed.coordinator.simulated_clock import NotLeaderError, ShardBarrier, create_next_clock
-from sparsefed.coordinator.wall_clock import synchronize_clock
+from sparsefed.coordinator.clock import simulated_clock
+from sparsefed.coordinator.clock.simulated_clock import (
+    NotLeaderError,
+    ShardBarrier,
+    create_next_clock,
+)
+from sparsefed.coordinator.clock.wall_clock import synchronize_clock
+from sparsefed.coordinator.gateway.admission import RetryLaterError
+from sparsefed.coordinator.state.records import CLOCK_KEY, Clock, Window, encode_value
 
 DAY = 86_400.0
 

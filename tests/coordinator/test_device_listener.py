@@ -9,15 +9,16 @@ import struct
 import numpy as np
 import pytest
 
-from sparsefed.cluster.creation import create_cluster
-from sparsefed.cluster.launcher import create_local_node
+from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.compression.codec import encode_dense
-from sparsefed.coordinator import device_listener
-from sparsefed.coordinator.device_listener import serve_devices
-from sparsefed.coordinator.gateway import Gateway
-from sparsefed.coordinator.http_connection import MAXIMUM_HEAD_BYTES
+from sparsefed.coordinator.gateway import device_listener
+from sparsefed.coordinator.gateway.device_listener import serve_devices
+from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.gateway.http_connection import MAXIMUM_HEAD_BYTES
 from sparsefed.device.transport import create_ssl_context
-from sparsefed.listening import create_server_socket
+from sparsefed.local_cluster.launcher import create_local_node
+from sparsefed.network.listening import create_server_socket
+from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import derive_device_secret
 from sparsefed.protocol.messages import (
@@ -28,7 +29,6 @@ from sparsefed.protocol.messages import (
     Verdict,
     compute_digest,
 )
-from sparsefed.tls_stream import create_tls_context
 
 PAYLOAD = encode_dense(np.ones(1, np.int8))
 
@@ -252,7 +252,7 @@ async def test_saturated_gateway_queues_connections_without_a_handshake(
 async def test_silent_connections_do_not_block_the_queue(unstarted_server, monkeypatch):
     monkeypatch.setattr(device_listener, "_MAXIMUM_BACKLOG_COUNT", 1)
     monkeypatch.setattr(device_listener, "_HANDSHAKE_SECONDS", 0.01)
-    monkeypatch.setattr("sparsefed.tls_stream.PROGRESS_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr("sparsefed.network.tls_stream.PROGRESS_TIMEOUT_SECONDS", 3600)
     await unstarted_server.start()
 
     with socket.create_connection(unstarted_server.address):

@@ -8,10 +8,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.compression.codec import encode_dense
-from sparsefed.coordinator.distributed_merge import DistributedMerge
-from sparsefed.coordinator.partial_sum_service import PartialSumService
-from sparsefed.coordinator.partial_sums import PartialSum, SumRequest, encode_partial_sum
-from sparsefed.coordinator.records import Segment, StagedUpdate, get_segment_prefix
+from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
+from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
+from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest, encode_partial_sum
+from sparsefed.coordinator.state.records import Segment, StagedUpdate, get_segment_prefix
 from sparsefed.storage.blobs import BlobUnavailableError
 
 WRITER_NAMES = ("leader", "first", "second")
@@ -158,7 +158,7 @@ async def test_peer_discards_a_sum_whose_addition_failed_halfway(cluster, monkey
     share = {key: item for key, item in segments.items() if item.blob.writer_name == "first"}
     request = msgspec.msgpack.encode(SumRequest(share, is_final=False))
     with monkeypatch.context() as patch:
-        patch.setattr("sparsefed.coordinator.merge._add_payloads", add_and_fail)
+        patch.setattr("sparsefed.coordinator.leader.merge._add_payloads", add_and_fail)
         with pytest.raises(MemoryError):
             await cluster.services["first"].handle_request(request)
     await cluster.check_sum(segments)

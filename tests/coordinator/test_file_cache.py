@@ -1,7 +1,7 @@
 import asyncio
 
-from sparsefed.coordinator import file_cache
-from sparsefed.coordinator.file_cache import FileCache
+from sparsefed.coordinator.downloads import file_cache
+from sparsefed.coordinator.downloads.file_cache import FileCache
 
 
 async def test_result_is_computed_once_and_again_after_corruption(tmp_path):

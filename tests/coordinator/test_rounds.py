@@ -8,18 +8,18 @@ import xxhash
 from msgspec.structs import replace
 
 from sparsefed.compression.codec import add_payload
-from sparsefed.coordinator.control import change_settings, roll_back
-from sparsefed.coordinator.differences import DifferenceStore
-from sparsefed.coordinator.distributed_merge import DistributedMerge
-from sparsefed.coordinator.master import MasterModel, ReplayError, load_master
-from sparsefed.coordinator.merge import Merge
-from sparsefed.coordinator.publisher import Publisher
-from sparsefed.coordinator.records import Clock, Head
-from sparsefed.coordinator.retention import is_checkpoint_due
-from sparsefed.coordinator.rounds import decide_round
-from sparsefed.coordinator.segments import read_segments
-from sparsefed.coordinator.versions import check_version_is_retained, read_versions
-from sparsefed.coordinator.view import write_head
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
+from sparsefed.coordinator.leader.master import MasterModel, ReplayError, load_master
+from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.retention import is_checkpoint_due
+from sparsefed.coordinator.leader.rounds import decide_round
+from sparsefed.coordinator.state.control import change_settings, roll_back
+from sparsefed.coordinator.state.records import Clock, Head
+from sparsefed.coordinator.state.segments import read_segments
+from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
+from sparsefed.coordinator.state.view import write_head
 from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range

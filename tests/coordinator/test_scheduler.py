@@ -4,7 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.budget.plan import TierPlan
-from sparsefed.coordinator.scheduler import Schedule
+from sparsefed.coordinator.state.scheduler import Schedule
 
 
 def create_schedule(device_count, period_slots, round_seconds=120.0, origin=1.7e9):

@@ -7,10 +7,10 @@ import sys
 import psutil
 import pytest
 
-from sparsefed.cluster.launcher import LocalCluster
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.telemetry import format_timestamp
-from sparsefed.simulation.traffic import generate_telemetry
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from sparsefed.telemetry.measurements import format_timestamp
 from tests.support.device_processes import (
     EVERY_SECOND,
     SPARSEFED,

@@ -4,8 +4,8 @@ from pathlib import Path
 import pytest
 
 from sparsefed import Manifest
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.simulation.traffic import generate_telemetry
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tests.support.device_processes import (
     EVERY_SECOND,
     SPARSEFED,

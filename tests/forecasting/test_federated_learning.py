@@ -2,7 +2,7 @@
 
 import pytest
 
-from experiments.learning.sweep import run_trial
+from tools.learning.sweep import run_trial
 
 SMALL_FLEET = {"device_count": 100, "parameter_count": 30_000, "days": 2, "evaluation_count": 1}
 

@@ -9,10 +9,10 @@ from hypothesis import strategies as st
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.telemetry import Telemetry
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
-from sparsefed.simulation.traffic import generate_telemetry
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from sparsefed.telemetry.measurements import Telemetry
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 

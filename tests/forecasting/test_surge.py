@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from sparsefed.forecasting import surge
-from sparsefed.forecasting.telemetry import apply_log_scale
+from sparsefed.telemetry.measurements import apply_log_scale
 
 HORIZON_STEPS = 3
 INTERVAL_SECONDS = 300

@@ -3,9 +3,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.control import initialize_cluster
-from sparsefed.coordinator.records import encode_value, get_device_key
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import initialize_cluster
+from sparsefed.coordinator.state.records import encode_value, get_device_key
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.operations.fleet import FleetMonitor

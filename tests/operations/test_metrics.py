@@ -8,7 +8,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 from urllib.request import urlopen
 
-from sparsefed.cluster.ports import reserve_port_block
+from sparsefed.local_cluster.ports import reserve_port_block
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 

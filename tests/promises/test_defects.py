@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 
-from sparsefed.cluster.config import create_operator_client
+from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.operations.connection import ClusterUnavailableError
 from sparsefed.protocol.messages import Verdict
 from tests.support import defects

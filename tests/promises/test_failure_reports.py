@@ -9,9 +9,9 @@ import numpy as np
 import psutil
 import pytest
 
+from sparsefed.aggregation.optimizer import apply_sums, create_state
 from sparsefed.budget.recipe import PRESETS
-from sparsefed.coordinator.gateway import MAXIMUM_REQUEST_COUNT
-from sparsefed.coordinator.optimizer import apply_sums, create_state
+from sparsefed.coordinator.gateway.handler import MAXIMUM_REQUEST_COUNT
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from tests.support.injection import inject_patch
 from tests.support.node_patches import set_progress_timeout

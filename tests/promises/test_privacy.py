@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from sparsefed.forecasting.features import fit_scaling
-from sparsefed.forecasting.telemetry import Telemetry
 from sparsefed.model.fixed_point import FRACTION_BITS
+from sparsefed.telemetry.measurements import Telemetry
 from tests.support.injection import inject_patch, run_simulate
 from tests.support.node_patches import capture_requests
 

@@ -5,8 +5,8 @@ import signal
 import pytest
 
 from sparsefed.cli.main import main
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.simulation.setup import prepare_run
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.polling import wait_until
 from tests.support.simulations import start_sparsefed, write_scenario
 

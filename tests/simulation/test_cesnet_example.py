@@ -5,8 +5,8 @@ from pathlib import Path
 
 import numpy as np
 
-from sparsefed.forecasting.telemetry_reader import read_telemetry
-from sparsefed.simulation.scenario import load_scenario
+from sparsefed.simulation.scenario.definition import load_scenario
+from sparsefed.telemetry.reader import read_telemetry
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "cesnet"
 

@@ -3,10 +3,10 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from sparsefed.simulation.availability import Availability
-from sparsefed.simulation.fleet import Fleet
-from sparsefed.simulation.power import InterruptibleStorage, PowerLoss, PowerSupply
-from sparsefed.simulation.scenario import FleetEvent, FleetSection, Scenario
+from sparsefed.simulation.devices.power import InterruptibleStorage, PowerLoss, PowerSupply
+from sparsefed.simulation.scenario.availability import Availability
+from sparsefed.simulation.scenario.definition import FleetEvent, FleetSection, Scenario
+from sparsefed.simulation.scenario.fleet import Fleet
 
 
 def list_profiles(**keys):

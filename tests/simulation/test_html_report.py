@@ -1,9 +1,9 @@
 import pytest
 
-from sparsefed.simulation.html_report import MAXIMUM_LIST_LENGTH, write_html_report
-from sparsefed.simulation.quality import QualityRecorder, summarize_quality
-from sparsefed.simulation.scenario import Scenario
-from sparsefed.simulation.traffic import START_TIME, generate_telemetry
+from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
+from sparsefed.simulation.report.html_report import MAXIMUM_LIST_LENGTH, write_html_report
+from sparsefed.simulation.scenario.definition import Scenario
+from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
 from tests.support.browser import is_scrollable_horizontally, open_page
 
 MARKUP = "<script>document.title = 'executed'</script>"

@@ -7,8 +7,8 @@ import signal
 import psutil
 import pytest
 
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.simulation.setup import prepare_run
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.audit_patches import block_audit
 from tests.support.histories import ScriptedRun
 from tests.support.injection import inject_patch

@@ -6,8 +6,8 @@ import threading
 import numpy as np
 import pytest
 
-from sparsefed.simulation.fleet import LinkProfile
-from sparsefed.simulation.link import Fault, Link
+from sparsefed.simulation.devices.link import Fault, Link
+from sparsefed.simulation.scenario.fleet import LinkProfile
 
 REQUEST, RESPONSE = b"q" * 1000, b"r" * 3000
 BYTES_PER_SECOND, LATENCY_SECONDS = 1000.0, 0.5
@@ -68,7 +68,7 @@ def test_slow_host_costs_no_simulated_time(link, sockets):
 
 
 def test_gateway_that_exceeds_the_real_timeout_stays_silent(link, listener, monkeypatch):
-    monkeypatch.setattr("sparsefed.simulation.link.REQUEST_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr("sparsefed.simulation.devices.link.REQUEST_TIMEOUT_SECONDS", 0.05)
     device = link.create_socket(socket.AF_INET)
     device.connect(listener.getsockname())
     device.settimeout(3)

@@ -2,9 +2,9 @@ import json
 import re
 
 from sparsefed.audit.history import find_histories
-from sparsefed.simulation.campaign import create_schedule, find_problems
-from sparsefed.simulation.report import write_report
-from sparsefed.simulation.scenario import load_scenario
+from sparsefed.simulation.report.builder import write_report
+from sparsefed.simulation.run.campaign import create_schedule, find_problems
+from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.simulations import run_sparsefed, simulate_scenario, write_scenario
 
 

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from sparsefed.simulation.setup import prepare_run
+from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.simulations import simulate_scenario
 
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))

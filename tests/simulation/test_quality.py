@@ -8,17 +8,21 @@ import msgspec
 import numpy as np
 import pytest
 
-from sparsefed.simulation.baselines import fit_ridge
-from sparsefed.simulation.quality import (
+from sparsefed.simulation.evaluation.baselines import fit_ridge
+from sparsefed.simulation.evaluation.quality import (
     QualityRecorder,
     QualitySums,
     select_evaluated_devices,
     select_forecast_devices,
     summarize_quality,
 )
-from sparsefed.simulation.scenario import EvaluationSection, FleetSection, Scenario
-from sparsefed.simulation.surge_metrics import ScoreHistogram, SurgeSums, summarize_surges
-from sparsefed.simulation.traffic import START_TIME, generate_telemetry
+from sparsefed.simulation.evaluation.surge_metrics import (
+    ScoreHistogram,
+    SurgeSums,
+    summarize_surges,
+)
+from sparsefed.simulation.scenario.definition import EvaluationSection, FleetSection, Scenario
+from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
 
 HORIZON_STEPS = 3
 TRAINING_ROW_COUNT = 8 * 288

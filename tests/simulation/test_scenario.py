@@ -1,9 +1,9 @@
 import pytest
 
 from sparsefed.errors import InputError
-from sparsefed.simulation.fleet_telemetry import FleetTelemetry
-from sparsefed.simulation.scenario import Scenario, load_scenario
-from sparsefed.simulation.traffic import START_TIME, generate_telemetry
+from sparsefed.simulation.scenario.definition import Scenario, load_scenario
+from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
+from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
 from tests.support.telemetry_files import write_telemetry_file
 
 DAY = 86_400

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from sparsefed.cli.main import main
-from sparsefed.simulation.fleet import Fleet
-from sparsefed.simulation.quality import QualitySums
-from sparsefed.simulation.results import read_result, write_result
-from sparsefed.simulation.setup import prepare_run
+from sparsefed.simulation.evaluation.quality import QualitySums
+from sparsefed.simulation.evaluation.results import read_result, write_result
+from sparsefed.simulation.scenario.fleet import Fleet
+from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.simulations import (
     run_sparsefed,
     write_scenario,

@@ -3,7 +3,7 @@ from selectors import EVENT_READ
 
 import pytest
 
-from sparsefed.simulation.task_loop import TaskLoop
+from sparsefed.simulation.devices.task_loop import TaskLoop
 
 
 @pytest.fixture

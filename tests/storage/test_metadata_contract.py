@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.config import PeerService
+from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.storage import metadata
 from sparsefed.storage.etcd_client import Endpoint
 from sparsefed.storage.etcd_store import EtcdStore

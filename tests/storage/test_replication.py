@@ -7,7 +7,7 @@ from contextlib import AsyncExitStack, closing
 
 import pytest
 
-from sparsefed.cluster.tls import create_blob_context
+from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.storage import blob_transport, replication
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blob_nodes import LocalBlobNode, RemoteBlobNode

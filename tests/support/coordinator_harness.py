@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_sparse
-from sparsefed.coordinator import records
-from sparsefed.coordinator.admission import Admission
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.control import initialize_cluster
-from sparsefed.coordinator.publisher import Publisher
-from sparsefed.coordinator.rounds import advance_round
-from sparsefed.coordinator.view import read_view
+from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.rounds import advance_round
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import initialize_cluster
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar

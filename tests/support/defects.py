@@ -29,7 +29,7 @@ def wrap_function(module_name, path):
 
 
 def omit_record_comparison():
-    @wrap_function("coordinator.commits", "_get_comparisons")
+    @wrap_function("coordinator.state.commits", "_get_comparisons")
     def compare_nothing(original, writes):
         return {}
 
@@ -45,9 +45,9 @@ def acknowledge_before_write_quorum():
 
 
 def vote_with_old_disk():
-    from sparsefed.cluster.etcd_process import EtcdStart
+    from sparsefed.cluster.etcd.process import EtcdStart
 
-    @wrap_function("cluster.member_service", "MemberService._wait_for_start")
+    @wrap_function("cluster.services.member_service", "MemberService._wait_for_start")
     async def start_from_own_disk(original, self):
         if self._summarize_log():
             return EtcdStart({self._node.name: self._peer_url}, "existing")
@@ -55,10 +55,10 @@ def vote_with_old_disk():
 
 
 def discard_updates_on_abort():
-    from sparsefed.coordinator.records import get_segment_prefix
+    from sparsefed.coordinator.state.records import get_segment_prefix
     from sparsefed.storage.metadata import get_prefix_end
 
-    @wrap_function("coordinator.rounds", "write_head")
+    @wrap_function("coordinator.leader.rounds", "write_head")
     async def write_and_discard(original, context, view, head):
         if head.aborted_count > view.head.aborted_count:
             prefix = get_segment_prefix(head.version)
@@ -67,7 +67,7 @@ def discard_updates_on_abort():
 
 
 def commit_below_quorum():
-    @wrap_function("coordinator.rounds", "decide_round")
+    @wrap_function("coordinator.leader.rounds", "decide_round")
     def decide_with_quorum_1(original, view, *arguments):
         control = replace(view.control, plan=replace(view.control.plan, quorum=1))
         return original(dataclasses.replace(view, control=control), *arguments)
@@ -76,7 +76,7 @@ def commit_below_quorum():
 def apply_update_twice():
     """The counts stay right, so only the recomputed sums can show it."""
 
-    @wrap_function("coordinator.merge", "Merge._read_payloads")
+    @wrap_function("coordinator.leader.merge", "Merge._read_payloads")
     async def repeat_first_update(original, self, blobs, segments):
         segment = next(iter(segments.values()))
         repeated = {"repeated": replace(segment, updates=segment.updates[:1])}
@@ -84,7 +84,7 @@ def apply_update_twice():
 
 
 def charge_retry_again():
-    @wrap_function("coordinator.check_in", "_repeat_transfer")
+    @wrap_function("coordinator.gateway.check_in", "_repeat_transfer")
     def charge_again(original, context, record, *arguments):
         ledger = record.ledger
         charge = sum(part.length for part in ledger.transfer.parts) + ledger.upload_credit

@@ -6,16 +6,16 @@ import threading
 
 import numpy as np
 
-from sparsefed.cluster.creation import create_cluster
-from sparsefed.cluster.launcher import create_local_node
-from sparsefed.coordinator.device_listener import serve_devices
-from sparsefed.coordinator.differences import DifferenceStore
-from sparsefed.coordinator.gateway import Gateway
-from sparsefed.coordinator.versions import read_versions
-from sparsefed.listening import create_server_socket
+from sparsefed.cluster.config.creation import create_cluster
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.gateway.device_listener import serve_devices
+from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.local_cluster.launcher import create_local_node
+from sparsefed.network.listening import create_server_socket
+from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.protocol.credentials import Credential, derive_device_secret
 from sparsefed.protocol.messages import CheckIn
-from sparsefed.tls_stream import create_tls_context
 from tests.support.coordinator_harness import START_TIME, CoordinatorHarness
 
 

@@ -3,8 +3,8 @@
 import asyncio
 from contextlib import asynccontextmanager, suppress
 
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.cluster.node import Node
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.operated_cluster import MANIFEST, SETTINGS

@@ -5,8 +5,8 @@ from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed import tls_stream
-from sparsefed.cluster.etcd_process import FIXED_OPTIONS
+from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.network import tls_stream
 
 
 def capture_requests(directory):

@@ -12,10 +12,10 @@ import numpy as np
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.cli.main import main
-from sparsefed.cluster.config import create_operator_client
-from sparsefed.cluster.launcher import LocalCluster
+from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.compression.update import compress_update
 from sparsefed.device.transport import create_ssl_context
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import (

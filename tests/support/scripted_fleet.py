@@ -15,12 +15,12 @@ from sparsefed.audit.collector import collect_cluster_state, collect_verdicts
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.settings import Settings
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.coordinator.records import Window
+from sparsefed.coordinator.state.records import Window
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import Observer
 from sparsefed.device.storage import MemoryStorage
 from sparsefed.device.transport import create_ssl_context
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import Action

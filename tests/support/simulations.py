@@ -4,8 +4,8 @@ import subprocess
 
 import msgspec
 
-from sparsefed.simulation.run import RunOptions, run_simulation
-from sparsefed.simulation.scenario import load_scenario
+from sparsefed.simulation.run.local_run import RunOptions, run_simulation
+from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.device_processes import SPARSEFED
 
 SMALL_SCENARIO = {

@@ -16,8 +16,8 @@ from sparsefed.audit.shard import ShardSummary, audit_shard
 from sparsefed.audit.sums import check_sums
 from sparsefed.audit.updates import Update
 from sparsefed.audit.versions import check_durability, check_quorum, check_staged_updates
-from sparsefed.cluster.worker_pool import MapFunction, open_parallel_map
 from sparsefed.errors import InputError
+from sparsefed.process.worker_pool import MapFunction, open_parallel_map
 from sparsefed.protocol.messages import Verdict
 
 # A worker process needs as long to start as to audit about this much history.

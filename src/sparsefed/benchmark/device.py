@@ -15,7 +15,6 @@ from sparsefed.benchmark.device_process import Measurements
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
-from sparsefed.cluster.launcher import LocalCluster
 from sparsefed.device.schedule import SCHEDULE_FILE_NAME
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import (
@@ -23,13 +22,14 @@ from sparsefed.forecasting.architecture import (
     ForecasterConfig,
     create_manifest,
 )
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import InventoryRow
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.credentials import STATE_DIRECTORY_NAME
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.simulation.traffic import START_TIME, generate_telemetry
+from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
 from sparsefed.units import HOURS_PER_DAY, SECONDS_PER_HOUR
 
 # The contacts a day, and so the flash writes, are those that the planner gives this fleet.

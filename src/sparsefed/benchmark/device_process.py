@@ -16,12 +16,12 @@ from pathlib import Path
 from timeit import timeit
 from typing import TextIO
 
+from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
-from sparsefed.device.forecast_host import ForecastHost
 from sparsefed.device.observer import Observer
 from sparsefed.device.service import open_agent, run_agent
-from sparsefed.forecasting.read_options import ReadOptions
 from sparsefed.protocol.messages import Action, CheckIn, Reply, UpdateHeader, Verdict
+from sparsefed.telemetry.read_options import ReadOptions
 
 
 @dataclass

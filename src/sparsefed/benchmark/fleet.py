@@ -18,10 +18,10 @@ from sparsefed.benchmark.client import DeviceState
 from sparsefed.benchmark.load import LoadGenerator, Workload
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
-from sparsefed.cluster.config import ClusterConfig, create_operator_client
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.coordinator.scheduler import Schedule
+from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import ShellProgress
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY

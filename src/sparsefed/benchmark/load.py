@@ -17,9 +17,9 @@ from numpy.typing import NDArray
 from sparsefed.benchmark.client import Contact, ContactResult, DeviceState, Endpoints
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.budget.plan import Plan
-from sparsefed.cluster.worker_pool import WorkerPool
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.model.manifest import Manifest
+from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.messages import Assignment
 
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import psutil
 
-from sparsefed.cluster.launcher import LocalCluster
-from sparsefed.cluster.local_node import LocalNode
-from sparsefed.cluster.processes import PROCESS_NAME_PREFIX
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.local_cluster.local_node import LocalNode
+from sparsefed.process.processes import PROCESS_NAME_PREFIX
 
 
 class ResourceMonitor:

@@ -19,10 +19,10 @@ from sparsefed.benchmark.fleet import Fleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.budget.recipe import Recipe
-from sparsefed.cluster.launcher import LocalCluster
 from sparsefed.compression.codec import encode_dense
-from sparsefed.coordinator.scheduler import Schedule
+from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import ShellProgress
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR

@@ -11,7 +11,7 @@ from sparsefed.benchmark.client import ContactResult
 from sparsefed.benchmark.fleet import Fleet, get_device_id
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
-from sparsefed.coordinator.scheduler import Schedule
+from sparsefed.coordinator.state.scheduler import Schedule
 
 _OFFLINE_SHARE = 0.15
 # An absence is log-normal in rounds: the median is 3, and 1 in 100 is longer than 300.

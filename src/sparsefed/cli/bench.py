@@ -15,7 +15,7 @@ from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import Fault, RoundBenchmark, RoundOptions
 from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
-from sparsefed.cluster.config import load_config
+from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
 
 _MAXIMUM_DEFAULT_PROCESS_COUNT = 12

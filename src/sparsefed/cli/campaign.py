@@ -10,7 +10,7 @@ from pathlib import Path
 
 from sparsefed.cli.options import format_option
 from sparsefed.errors import InputError
-from sparsefed.simulation import campaign
+from sparsefed.simulation.run import campaign
 
 _SUMMARY_FILE_NAME = "campaign.json"
 _CORES_PER_JOB = 2

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options, split_names
-from sparsefed.forecasting.telemetry import format_timestamp
-from sparsefed.forecasting.telemetry_reader import TelemetryFile, inspect_telemetry
+from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.telemetry.reader import TelemetryFile, inspect_telemetry
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -22,15 +22,15 @@ from sparsefed.cli.cluster_options import (
 )
 from sparsefed.cli.error_messages import describe_error
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.administration import add_node, remove_node, start_without_voters
-from sparsefed.cluster.config import (
+from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     ClusterConfig,
     create_operator_client,
     load_config,
 )
-from sparsefed.cluster.launcher import LocalCluster, create_local_node
+from sparsefed.cluster.etcd.administration import add_node, remove_node, start_without_voters
 from sparsefed.errors import InputError
+from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 
 _DEFAULT_NODE_COUNT = 3
 _MAXIMUM_NODE_COUNT = 64

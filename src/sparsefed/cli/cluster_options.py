@@ -11,12 +11,12 @@ import numpy as np
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cli.options import SETTING_OPTIONS, format_option
 from sparsefed.cli.telemetry_options import split_names
-from sparsefed.cluster.config import DEFAULT_PORT, Address, ClusterConfig, NodeConfig
-from sparsefed.cluster.creation import create_cluster
-from sparsefed.cluster.initial_weights import read_initial_weights
-from sparsefed.cluster.ports import create_node_config
+from sparsefed.cluster.config.cluster_config import DEFAULT_PORT, Address, ClusterConfig, NodeConfig
+from sparsefed.cluster.config.creation import create_cluster
+from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.ports import create_node_config
 from sparsefed.model.manifest import Manifest
 
 NODE_METAVAR = "[NAME=]HOST[:PORT]"
@@ -129,7 +129,9 @@ def _create_model(arguments: argparse.Namespace) -> _Model:
         first, second = map(format_option, given[:2])
         raise InputError(f"{first} defines the model, so it cannot be combined with {second}")
     if arguments.scenario is not None:
-        from sparsefed.simulation.setup import prepare_run  # Slow to import, and rarely needed.
+        from sparsefed.simulation.scenario.setup import (
+            prepare_run,  # Slow to import, and rarely needed.
+        )
 
         run = prepare_run(arguments.scenario)
         return _Model(run.manifest, run.settings, run.start_time)

@@ -7,8 +7,8 @@ import signal
 import sys
 from pathlib import Path
 
+from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
-from sparsefed.device.forecast_host import ForecastHost
 from sparsefed.device.service import open_agent, run_agent
 
 _LOWEST_PRIORITY = 19

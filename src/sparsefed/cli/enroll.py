@@ -5,7 +5,6 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument, connect_operator
-from sparsefed.cluster.worker_pool import open_parallel_map
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow
 from sparsefed.operations.enrollment_directory import (
@@ -14,6 +13,7 @@ from sparsefed.operations.enrollment_directory import (
     write_enrollment_directory,
 )
 from sparsefed.operations.inventory import parse_tier, read_inventory
+from sparsefed.process.worker_pool import open_parallel_map
 from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, load_credential
 
 _MAXIMUM_PROCESS_COUNT = 8

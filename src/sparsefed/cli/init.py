@@ -11,7 +11,7 @@ from sparsefed.cli.cluster_options import (
     create_cluster_from_arguments,
     parse_node,
 )
-from sparsefed.cluster.ports import LOOPBACK_HOST
+from sparsefed.local_cluster.ports import LOOPBACK_HOST
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

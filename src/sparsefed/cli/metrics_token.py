@@ -3,7 +3,7 @@
 import argparse
 
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.config import load_config
+from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.operations.authentication import derive_metrics_token
 
 

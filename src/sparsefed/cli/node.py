@@ -4,12 +4,12 @@ import argparse
 from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.config import load_config
-from sparsefed.cluster.node import Node
-from sparsefed.cluster.preflight import prepare_node
-from sparsefed.cluster.supervisor import supervise_node
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.services.preflight import prepare_node
+from sparsefed.cluster.services.supervisor import supervise_node
 from sparsefed.errors import InputError
-from sparsefed.operations.logs import configure_logging
+from sparsefed.process.logs import configure_logging
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-from sparsefed.cluster.config import create_operator_client, load_config
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.operations.client import OperatorClient
 
 SETTING_OPTIONS: dict[str, tuple[Callable[[str], float], str]] = {

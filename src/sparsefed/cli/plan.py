@@ -14,7 +14,7 @@ from sparsefed.budget.breakdown import (
     TierBreakdown,
     compute_breakdown,
 )
-from sparsefed.simulation.setup import prepare_run
+from sparsefed.simulation.scenario.setup import prepare_run
 
 _SECTIONS = (
     (

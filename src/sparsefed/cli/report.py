@@ -4,8 +4,8 @@ import argparse
 from pathlib import Path
 
 from sparsefed.audit.history import find_histories
-from sparsefed.simulation.report import write_report
-from sparsefed.simulation.summary import print_summary
+from sparsefed.simulation.report.builder import write_report
+from sparsefed.simulation.report.summary import print_summary
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,12 +4,12 @@ import argparse
 import signal
 from pathlib import Path
 
-from sparsefed.cluster.config import load_config
+from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
-from sparsefed.simulation.attached import run_attached_shard
-from sparsefed.simulation.run import RunOptions, run_simulation
-from sparsefed.simulation.scenario import load_scenario
-from sparsefed.simulation.summary import print_summary
+from sparsefed.simulation.report.summary import print_summary
+from sparsefed.simulation.run.attached import run_attached_shard
+from sparsefed.simulation.run.local_run import RunOptions, run_simulation
+from sparsefed.simulation.scenario.definition import load_scenario
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

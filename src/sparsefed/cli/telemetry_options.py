@@ -4,8 +4,8 @@ import argparse
 from dataclasses import fields
 from typing import get_args
 
-from sparsefed.forecasting.numeric_timestamps import NAMED_FORMATS
-from sparsefed.forecasting.read_options import DateOrder, DecimalSeparator, ReadOptions
+from sparsefed.telemetry.numeric_timestamps import NAMED_FORMATS
+from sparsefed.telemetry.read_options import DateOrder, DecimalSeparator, ReadOptions
 
 
 def add_read_arguments(parser: argparse.ArgumentParser) -> None:

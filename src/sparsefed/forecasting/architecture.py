@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from sparsefed.errors import InputError
 from sparsefed.forecasting.series import count_channels
 from sparsefed.model.manifest import Manifest, TensorSpec
-from sparsefed.tables import normalize_name
+from sparsefed.telemetry.tables import normalize_name
 
 MINIMUM_PARAMETER_COUNT = 15_000
 MAXIMUM_PARAMETER_COUNT = 16_250_000

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.telemetry import Telemetry, apply_log_scale
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 from sparsefed.units import SECONDS_PER_DAY
 
 Floats = NDArray[np.float32]

@@ -15,9 +15,9 @@ from sparsefed.forecasting.series import (
     create_series,
     create_training_set,
 )
-from sparsefed.forecasting.telemetry import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 
 BATCH_SIZE = 32
 PRIORITY_FLOOR = 0.3

@@ -14,7 +14,7 @@ from sparsefed.forecasting.features import (
     compute_features,
     fit_scaling,
 )
-from sparsefed.forecasting.telemetry import Telemetry, list_origin_rows
+from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
 MINIMUM_TRAINING_ROW_COUNT = 16

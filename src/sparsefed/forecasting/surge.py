@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Rows
-from sparsefed.forecasting.telemetry import apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
 UPPER_QUANTILE = 0.9

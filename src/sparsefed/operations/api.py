@@ -7,10 +7,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.leader import Leader
-from sparsefed.coordinator.simulated_clock import NotLeaderError
-from sparsefed.coordinator.view import read_view
+from sparsefed.coordinator.clock.simulated_clock import NotLeaderError
+from sparsefed.coordinator.leader.loop import Leader
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.authentication import (
     DASHBOARD_PATH,

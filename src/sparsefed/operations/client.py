@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.records import Control, DeviceRecord, VersionRecord, Window
+from sparsefed.coordinator.state.records import Control, DeviceRecord, VersionRecord, Window
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.connection import FailoverConnection

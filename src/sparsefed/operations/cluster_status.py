@@ -6,11 +6,11 @@ import msgspec
 
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.records import LEASE_KEY, Lease, decode_value
-from sparsefed.coordinator.segments import read_segments
-from sparsefed.coordinator.versions import read_versions
-from sparsefed.coordinator.view import read_view_with
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value
+from sparsefed.coordinator.state.segments import read_segments
+from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.node import NodeInterface, NodeStatus
 
 

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 import jinja2
 from aiohttp import web
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.records import VersionRecord
-from sparsefed.coordinator.versions import read_versions
-from sparsefed.coordinator.view import read_view
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations import presentation
 from sparsefed.operations.charts import BarChart, LineChart, create_bar_chart, create_line_chart
 from sparsefed.operations.cluster_status import read_cluster_status

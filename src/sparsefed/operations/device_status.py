@@ -4,8 +4,8 @@ from enum import StrEnum
 
 import msgspec
 
-from sparsefed.coordinator.records import Contact, DeviceRecord
-from sparsefed.coordinator.view import ClusterView
+from sparsefed.coordinator.state.records import Contact, DeviceRecord
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.registry import StoredDevice
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.units import SECONDS_PER_DAY

@@ -9,15 +9,15 @@ from typing import Annotated, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.control import replan_control
-from sparsefed.coordinator.records import (
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     DeviceRecord,
     encode_value,
     get_device_key,
 )
-from sparsefed.coordinator.view import ClusterView, read_view
+from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import (
     DeviceNumber,

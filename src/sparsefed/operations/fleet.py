@@ -9,9 +9,9 @@ from collections.abc import Callable
 import msgspec
 import structlog
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.records import DeviceRecord
-from sparsefed.coordinator.view import ClusterView, read_view
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.operations.device_status import (
     DeviceState,
     get_bytes_today,

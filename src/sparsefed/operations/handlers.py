@@ -9,14 +9,14 @@ import structlog
 from aiohttp import web
 
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.control import change_settings, roll_back
-from sparsefed.coordinator.differences import DifferenceStore
-from sparsefed.coordinator.leader import Leader
-from sparsefed.coordinator.records import CONTROL_KEY
-from sparsefed.coordinator.segments import read_segments
-from sparsefed.coordinator.versions import check_version_is_retained, read_versions
-from sparsefed.coordinator.view import read_view
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.leader.loop import Leader
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import change_settings, roll_back
+from sparsefed.coordinator.state.records import CONTROL_KEY
+from sparsefed.coordinator.state.segments import read_segments
+from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.device_status import DeviceState, describe_device, get_device_state
 from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar

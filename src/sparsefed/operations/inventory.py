@@ -6,7 +6,7 @@ from pathlib import Path
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow, check_inventory_row, deduplicate_inventory
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.tables import RequiredColumns, Table, open_table
+from sparsefed.telemetry.tables import RequiredColumns, Table, open_table
 
 _ID_COLUMN: RequiredColumns = {"device_id": ("device", "device_name", "hostname", "id")}
 _ALL_COLUMNS: RequiredColumns = {

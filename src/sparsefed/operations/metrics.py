@@ -9,9 +9,9 @@ from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from sparsefed.coordinator.context import CoordinatorContext
-from sparsefed.coordinator.leader import Leader
-from sparsefed.coordinator.request_metrics import collect_request_metrics
+from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
+from sparsefed.coordinator.leader.loop import Leader
+from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.operations.cluster_status import ClusterStatus, read_cluster_status
 from sparsefed.operations.fleet import FleetMonitor, FleetSummary
 from sparsefed.operations.node import NodeInterface, NodeStatus

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from sparsefed.coordinator.records import Record, decode_value, encode_value
+from sparsefed.coordinator.state.records import Record, decode_value, encode_value
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
 
 _HISTORY_LENGTH = 2000

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from sparsefed.coordinator.records import DeviceRecord, Record, decode_value, get_device_key
+from sparsefed.coordinator.state.records import DeviceRecord, Record, decode_value, get_device_key
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import MetadataStore
 

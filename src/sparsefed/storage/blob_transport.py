@@ -15,9 +15,9 @@ from typing import NamedTuple
 import numpy as np
 from OpenSSL import SSL
 
-from sparsefed.listening import accept_connections, create_server_socket
+from sparsefed.network.listening import accept_connections, create_server_socket
+from sparsefed.network.tls_stream import TlsStream
 from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobData, BlobUnavailableError
-from sparsefed.tls_stream import TlsStream
 
 FORMAT_VERSION = 1
 HEADER = struct.Struct("<BBQ96s")  # Format version, type, body size, NUL-padded key.

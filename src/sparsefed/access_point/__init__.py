@@ -1,0 +1,1 @@
+"""The forecaster's host on a device, and its output to the firmware."""

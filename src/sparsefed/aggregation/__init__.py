@@ -1,0 +1,1 @@
+"""The merge kernel, the server optimizer and move selection, without I/O."""

@@ -1,0 +1,65 @@
+"""Chooses the bounded part of `master - published` that a version publishes.
+
+What is not published stays in that difference, so the downlink does not depend on the cohort's
+size and nothing is lost.
+"""
+
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.aggregation.optimizer import ModelState
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.recipe import Downlink
+from sparsefed.compression.codec import encode_dense, encode_sparse
+from sparsefed.compression.top_k import select_top_k
+from sparsefed.model.manifest import Manifest
+
+
+def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int) -> list[bytes]:
+    """Return each shell's encoded delta, indexed from the shell's start. `state` is unchanged."""
+    payloads = []
+    for shell, (start, stop) in enumerate(pairwise(manifest.shell_bounds)):
+        lattice = state.lattice[start:stop]
+        gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
+        move_limit = plan.compute_move_limit(shell, version)
+        match plan.recipe.downlink:
+            case Downlink.LATTICE:
+                payloads.append(_encode_unit_moves(gaps, move_limit, plan.recipe.dead_zone))
+            case Downlink.TERNARY:
+                payloads.append(_encode_ternary(gaps, lattice, move_limit, manifest, shell))
+            case Downlink.EXACT:
+                payloads.append(encode_dense(np.rint(gaps).astype(np.int32)))
+    return payloads
+
+
+def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: float) -> bytes:
+    """Move the indices that are furthest from their master weight by one step.
+
+    The dead zone keeps an index from oscillating around a master weight between two steps.
+    """
+    indices = select_top_k(gaps, move_limit)
+    indices = indices[np.abs(gaps[indices]) > dead_zone]
+    return encode_sparse(indices, np.sign(gaps[indices]).astype(np.int8))
+
+
+def _encode_ternary(
+    gaps: NDArray[np.float32],
+    lattice: NDArray[Any],
+    move_limit: int,
+    manifest: Manifest,
+    shell: int,
+) -> bytes:
+    """Sparse ternary compression: the largest gaps, with one mean magnitude per tensor."""
+    indices = select_top_k(gaps, move_limit)
+    offset = manifest.shell_bounds[shell]
+    stops = [span.stop - offset for span in manifest.spans if span.shell == shell]
+    blocks = []
+    for group in np.split(indices, np.searchsorted(indices, stops[:-1])):
+        magnitude = round(float(np.abs(gaps[group]).mean())) if len(group) else 0
+        values = np.sign(gaps[group]).astype(np.int32) * magnitude
+        valid = (values != 0) & (np.abs(lattice[group] + values) <= manifest.index_limit)
+        blocks.append(encode_sparse(group[valid], values[valid]))
+    return b"".join(blocks)

@@ -1,0 +1,233 @@
+"""cluster.toml and the files beside it."""
+
+import ipaddress
+from collections import Counter
+from collections.abc import Sequence
+from enum import IntEnum
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from sparsefed.budget.recipe import PRESETS
+from sparsefed.budget.settings import Settings
+from sparsefed.cluster.config.credential_files import read_certificate, read_secret, read_token
+from sparsefed.errors import InputError
+from sparsefed.files import write_atomically
+from sparsefed.model.manifest import Manifest
+from sparsefed.operations.client import OperatorClient
+from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
+
+CONFIG_FILE_NAME = "cluster.toml"
+DEFAULT_PORT = 8440
+VOTER_COUNTS = (3, 5)
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65532)]
+NodeName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+Host = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.:_-]{1,253}\Z")]
+Address = Annotated[str, msgspec.Meta(pattern=r"\A([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):\d{1,5}\Z")]
+
+Listener = Literal["device", "operator", "peer"]
+"""Each kind of listener has its own certificate authority."""
+
+
+class PeerService(IntEnum):
+    """The services that only other nodes use. The value is the offset from `peer_port`."""
+
+    BLOBS = 0
+    COLD_START = 1
+    ETCD_CLIENT = 2
+    ETCD_PEER = 3
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One node's addresses. docs/configuration.md describes the keys."""
+
+    name: NodeName
+    host: Host
+    device_port: Port = DEFAULT_PORT
+    operator_port: Port = DEFAULT_PORT + 1
+    peer_port: Port = DEFAULT_PORT + 2
+    voter: bool = True
+    listen_host: Host | None = None
+    peer_listen_port: Port | None = None
+
+    @property
+    def device_address(self) -> str:
+        return format_address(self.host, self.device_port)
+
+    @property
+    def operator_address(self) -> str:
+        return format_address(self.host, self.operator_port)
+
+    @property
+    def is_loopback(self) -> bool:
+        address = parse_ip_address(self.host)
+        return address.is_loopback if address else self.host == "localhost"
+
+    def get_peer_address(self, service: PeerService) -> str:
+        return format_address(self.host, self.peer_port + service)
+
+    @property
+    def blob_address(self) -> tuple[str, int]:
+        return self.host, self.peer_port + PeerService.BLOBS
+
+    def get_listen_host(self) -> str:
+        """Return the IP address to bind. etcd does not accept a host name."""
+        if self.listen_host is not None:
+            return self.listen_host
+        if parse_ip_address(self.host) is not None:
+            return self.host
+        return "127.0.0.1" if self.host == "localhost" else "0.0.0.0"
+
+    def get_peer_listen_port(self, service: PeerService) -> int:
+        return (self.peer_listen_port or self.peer_port) + service
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The content of cluster.toml, and the `directory` that holds it."""
+
+    directory: Path
+    format_version: Literal[1] = 1
+    cluster_id: NodeName
+    gateway_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None
+    device_addresses: tuple[Address, ...] = ()
+    drain_seconds: Annotated[float, msgspec.Meta(ge=0, le=60)] = 2.0
+    election_timeout_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=5)] = 0.5
+    simulated_start_time: Annotated[float, msgspec.Meta(ge=0, le=2**33)] | None = None
+    settings: Settings = Settings()
+    nodes: tuple[NodeConfig, ...]
+
+    def __post_init__(self) -> None:
+        check_nodes(self.nodes)
+
+    @property
+    def uses_etcd(self) -> bool:
+        return len(self.nodes) > 1
+
+    @property
+    def operator_token_path(self) -> Path:
+        return self.directory / "operator.token"
+
+    @property
+    def secret_path(self) -> Path:
+        return self.directory / "cluster.secret"
+
+    def get_node(self, name: str) -> NodeConfig:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        names = ", ".join(node.name for node in self.nodes)
+        raise InputError(f"{self.directory / CONFIG_FILE_NAME} has no node {name!r}, only {names}")
+
+    def get_authority_path(self, listener: Listener) -> Path:
+        return self.directory / f"{listener}_authority.pem"
+
+    def get_authority_key_path(self, listener: Listener) -> Path:
+        return self.directory / "authority_keys" / f"{listener}.key"
+
+    def get_identity_path(self, node_name: str, listener: Listener) -> Path:
+        """Return the file with the node's certificate and private key."""
+        return self.directory / "nodes" / node_name / f"{listener}.pem"
+
+    def get_data_directory(self, node_name: str) -> Path:
+        return self.directory / "data" / node_name
+
+    def load_manifest(self) -> Manifest:
+        return Manifest.from_json((self.directory / MANIFEST_FILE_NAME).read_bytes())
+
+    def find_initial_weights(self) -> Path | None:
+        path = self.directory / INITIAL_WEIGHTS_FILE_NAME
+        return path if path.exists() else None
+
+    def load_operator_token(self) -> str:
+        return read_token(self.operator_token_path)
+
+    def load_secret(self) -> bytes:
+        return read_secret(self.secret_path)
+
+    def load_authority(self, listener: Listener) -> str:
+        """Return the authority's certificate as PEM."""
+        return read_certificate(self.get_authority_path(listener))
+
+
+def load_config(path: Path) -> ClusterConfig:
+    """Read `path`, which is a cluster.toml or its directory. Its recipe overrides the preset's."""
+    if path.is_dir():
+        path /= CONFIG_FILE_NAME
+    try:
+        fields = msgspec.toml.decode(path.read_bytes())
+        config = parse_config(fields | {"directory": path.absolute().parent})
+    except FileNotFoundError as error:
+        raise InputError(f"{path} does not exist; 'sparsefed init' creates it") from error
+    except (msgspec.DecodeError, ValueError) as error:
+        raise InputError(f"{path}: {error}") from error
+    if config.settings.recipe is None:
+        return config
+    overrides = {key: getattr(config.settings.recipe, key) for key in fields["settings"]["recipe"]}
+    recipe = replace(PRESETS[config.settings.preset], **overrides)
+    return replace(config, settings=replace(config.settings, recipe=recipe))
+
+
+def parse_config(fields: dict[str, Any]) -> ClusterConfig:
+    """Return the validated configuration. Constructing a Struct does not check its fields."""
+    builtins = msgspec.to_builtins(fields, enc_hook=str)
+    try:
+        return msgspec.convert(builtins, ClusterConfig, dec_hook=lambda _, text: Path(text))
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from error
+
+
+def save_config(config: ClusterConfig) -> None:
+    fields = msgspec.to_builtins(config, enc_hook=str)
+    del fields["directory"]
+    content = msgspec.toml.encode(_omit_none(fields))
+    write_atomically(config.directory / CONFIG_FILE_NAME, [content], mode=0o644)
+
+
+def create_operator_client(config: ClusterConfig, retry_seconds: float = 30) -> OperatorClient:
+    return OperatorClient(
+        [node.operator_address for node in config.nodes],
+        config.load_authority("operator"),
+        config.load_operator_token(),
+        retry_seconds,
+    )
+
+
+def check_nodes(nodes: Sequence[NodeConfig]) -> None:
+    """Raise InputError unless `nodes` can form a cluster."""
+    voter_count = sum(node.voter for node in nodes)
+    if len(nodes) != 1 and not min(VOTER_COUNTS) <= voter_count <= max(VOTER_COUNTS) + 1:
+        raise InputError(
+            f"a cluster needs 1 node, or 3 or 5 voters, not {voter_count} "
+            "(4 or 6 are allowed while a voter is added or replaced)"
+        )
+    identifiers = Counter(f"the name {node.name}" for node in nodes)
+    for node in nodes:
+        peer_addresses = map(node.get_peer_address, PeerService)
+        identifiers.update([node.device_address, node.operator_address, *peer_addresses])
+    identifier, count = identifiers.most_common(1)[0]
+    if count > 1:
+        raise InputError(f"{identifier} is used {count} times")
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    """Return None if `host` is a name."""
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+def _omit_none(value: Any) -> Any:
+    """TOML has no null value."""
+    if isinstance(value, dict):
+        return {key: _omit_none(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_omit_none(item) for item in value]
+    return value

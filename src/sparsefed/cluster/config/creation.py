@@ -1,0 +1,81 @@
+"""Creating the configuration directory of a new cluster."""
+
+import io
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.budget.planner import create_plan
+from sparsefed.cluster.config.certificates import create_authorities, issue_node_certificates
+from sparsefed.cluster.config.cluster_config import (
+    CONFIG_FILE_NAME,
+    VOTER_COUNTS,
+    ClusterConfig,
+    NodeConfig,
+    parse_config,
+    save_config,
+)
+from sparsefed.errors import InputError
+from sparsefed.files import write_atomically
+from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
+
+
+def create_cluster(
+    directory: Path,
+    nodes: Sequence[NodeConfig],
+    manifest: Manifest,
+    *,
+    voter_count: int | None = None,
+    initial_weights: NDArray[np.float32] | None = None,
+    **options: Any,
+) -> ClusterConfig:
+    """Write the configuration and new credentials. `options` are fields of `ClusterConfig`.
+
+    The first `voter_count` nodes vote: by default 5 if there are that many, otherwise 3.
+    """
+    for name in (CONFIG_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME):
+        if (directory / name).exists():
+            raise InputError(f"{directory / name} already exists; choose another directory")
+    config = parse_config(
+        {
+            "directory": directory.absolute(),
+            "cluster_id": secrets.token_hex(8),
+            "nodes": _assign_voters(nodes, voter_count),
+            **options,
+        }
+    )
+    create_plan(manifest, config.settings, {})  # Raises InputError if the budget cannot fit.
+    directory.mkdir(parents=True, exist_ok=True)
+    write_atomically(directory / MANIFEST_FILE_NAME, [manifest.to_json().encode()], mode=0o644)
+    if initial_weights is not None:
+        content = io.BytesIO()
+        np.save(content, initial_weights.astype("<f4", copy=False))
+        write_atomically(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
+    write_atomically(config.operator_token_path, [secrets.token_hex(32).encode()])
+    write_atomically(config.secret_path, [secrets.token_hex(32).encode()])
+    create_authorities(config)
+    for node in config.nodes:
+        issue_node_certificates(config, node)
+    save_config(config)  # Last, so that no node can start from an incomplete directory.
+    return config
+
+
+def _assign_voters(nodes: Sequence[NodeConfig], voter_count: int | None) -> list[NodeConfig]:
+    allowed_counts = (1,) if len(nodes) == 1 else VOTER_COUNTS
+    possible_counts = [count for count in allowed_counts if count <= len(nodes)]
+    if not possible_counts:
+        raise InputError(f"a cluster needs 1 node or at least 3, not {len(nodes)}")
+    if voter_count is None:
+        voter_count = max(possible_counts)
+    if voter_count not in possible_counts:
+        choices = " or ".join(map(str, possible_counts))
+        raise InputError(f"voter_count must be {choices} for {len(nodes)} nodes, not {voter_count}")
+    return [
+        msgspec.structs.replace(node, voter=index < voter_count) for index, node in enumerate(nodes)
+    ]

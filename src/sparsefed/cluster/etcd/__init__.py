@@ -1,0 +1,1 @@
+"""The node's etcd member: its process, its log and its cold start."""

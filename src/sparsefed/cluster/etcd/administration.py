@@ -1,0 +1,107 @@
+"""The operator's side of membership changes and of a start without a lost voter."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection
+
+import msgspec
+
+from sparsefed.cluster.config.certificates import issue_node_certificates
+from sparsefed.cluster.config.cluster_config import (
+    ClusterConfig,
+    NodeConfig,
+    PeerService,
+    check_nodes,
+    create_operator_client,
+    save_config,
+)
+from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH, Report
+from sparsefed.cluster.node.membership import (
+    ADD_NODE_PATH,
+    REMOVE_NODE_PATH,
+    Membership,
+    RemovalStatus,
+)
+from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.errors import InputError
+
+POLL_SECONDS = 0.2
+
+
+def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
+    """Issue the node's certificates and add it to the running cluster and to cluster.toml."""
+    _check_uses_etcd(config)
+    # Such a voter could never join, and every later cold start would wait for it.
+    if node.is_loopback and not all(other.is_loopback for other in config.nodes):
+        raise InputError(f"the other nodes cannot reach {node.host}; name the new node's host")
+    if node not in config.nodes:
+        check_nodes([*config.nodes, node])
+        issue_node_certificates(config, node)
+    with create_operator_client(config) as client:
+        membership = client.request("POST", ADD_NODE_PATH, node, Membership)
+    return _save_nodes(config, membership)
+
+
+def remove_node(
+    config: ClusterConfig, name: str, timeout_seconds: float, report_progress: Callable[[str], None]
+) -> ClusterConfig:
+    """Remove a running or dead node once the others hold its blobs."""
+    _check_uses_etcd(config)
+    config.get_node(name)
+    deadline = time.monotonic() + timeout_seconds
+    reported_names: list[str] = []
+    with create_operator_client(config) as client:
+        while True:
+            status = client.request("POST", REMOVE_NODE_PATH, name, RemovalStatus)
+            if not status.unrepaired_names:
+                return _save_nodes(config, status.membership)
+            message = f"waiting for {', '.join(status.unrepaired_names)} to hold their blobs"
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"still {message}; repeat the command to continue")
+            if status.unrepaired_names != reported_names:
+                reported_names = status.unrepaired_names
+                report_progress(message)
+            time.sleep(POLL_SECONDS)
+
+
+async def start_without_voters(config: ClusterConfig, missing_names: Collection[str]) -> None:
+    """Let the other voters make a cold start without the logs of `missing_names`."""
+    _check_uses_etcd(config)
+    voters = [node for node in config.nodes if node.voter]
+    missing_nodes = [config.get_node(name) for name in missing_names]
+    present_voters = [node for node in voters if node not in missing_nodes]
+    if 2 * len(present_voters) <= len(voters):
+        raise InputError(f"{len(present_voters)} of {len(voters)} voters are not a majority")
+    async with create_peer_session(config, _find_local_node_name(config)) as session:
+
+        async def call_voter(node: NodeConfig, path: str, body: object = None) -> Report | None:
+            return await call_peer(session, node, PeerService.COLD_START, path, Report, body)
+
+        reports = await asyncio.gather(*(call_voter(node, REPORT_PATH) for node in voters))
+        for node, report in zip(voters, reports, strict=True):
+            if report is None and node in present_voters:
+                raise InputError(f"{node.name} does not answer; start it, or name it as missing")
+            if report is not None and node not in present_voters:
+                raise InputError(f"{node.name} is running, so it is not missing")
+        for node in present_voters:
+            if await call_voter(node, EXCLUSIONS_PATH, list(missing_names)) is None:
+                raise ConnectionError(f"{node.name} did not answer; repeat the command")
+
+
+def _find_local_node_name(config: ClusterConfig) -> str:
+    """Return a node whose peer certificate is on this machine."""
+    for node in config.nodes:
+        if config.get_identity_path(node.name, "peer").exists():
+            return node.name
+    raise InputError(f"{config.directory} has no node's certificate")
+
+
+def _check_uses_etcd(config: ClusterConfig) -> None:
+    if not config.uses_etcd:
+        raise InputError("this command needs a cluster that was created with at least 3 nodes")
+
+
+def _save_nodes(config: ClusterConfig, membership: Membership) -> ClusterConfig:
+    config = msgspec.structs.replace(config, nodes=membership.nodes)
+    save_config(config)
+    return config

@@ -1,0 +1,58 @@
+"""etcd's own list of members. A node's member is identified by its peer URL."""
+
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.node.peers import call_peer, get_origin
+from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdClient
+
+
+class EtcdMember(NamedTuple):
+    member_id: int
+    peer_url: str
+    is_learner: bool
+
+
+class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs"}):
+    id: int
+    peer_urls: list[str]
+
+
+def get_peer_url(node: NodeConfig) -> str:
+    return get_origin(node, PeerService.ETCD_PEER)
+
+
+async def list_members(client: EtcdClient) -> list[EtcdMember]:
+    # etcd 3.4 answers from local state, so ask a member that has just proved to be current.
+    endpoint = await client.probe_quorum()
+    response = await endpoint.call("MemberList", rpc_pb2.MemberListRequest(), READ_TIMEOUT_SECONDS)
+    return [EtcdMember(item.ID, item.peerURLs[0], item.isLearner) for item in response.members]
+
+
+async def fetch_peer_urls(session: aiohttp.ClientSession, node: NodeConfig) -> dict[int, str]:
+    """Return the peer URL of every member that the etcd of `node` knows. Needs no quorum."""
+    members = await call_peer(session, node, PeerService.ETCD_PEER, "/members", list[_PeerMember])
+    return {member.id: member.peer_urls[0] for member in members or []}
+
+
+async def remove_member(client: EtcdClient, peer_url: str) -> None:
+    """Remove the member at `peer_url`, if there is one."""
+    for member in await list_members(client):
+        if member.peer_url == peer_url:
+            await client.write("MemberRemove", rpc_pb2.MemberRemoveRequest(ID=member.member_id))
+
+
+async def add_learner(client: EtcdClient, peer_url: str) -> dict[int, str]:
+    """Add a member without a vote. Return the peer URL of every member, by id."""
+    request = rpc_pb2.MemberAddRequest(peerURLs=[peer_url], isLearner=True)
+    response = await client.write("MemberAdd", request)
+    return {member.ID: member.peerURLs[0] for member in response.members}
+
+
+async def promote_learner(client: EtcdClient, member_id: int) -> None:
+    """Give the learner a vote. etcd refuses until the learner has caught up."""
+    await client.write("MemberPromote", rpc_pb2.MemberPromoteRequest(ID=member_id))

@@ -1,0 +1,159 @@
+"""Running the etcd server of one node."""
+
+import asyncio
+import os
+import re
+import shutil
+import subprocess
+import sys
+import threading
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import IO, Literal, NamedTuple
+
+import structlog
+
+from sparsefed.cluster.config.cluster_config import (
+    ClusterConfig,
+    NodeConfig,
+    PeerService,
+    format_address,
+)
+from sparsefed.cluster.node.peers import get_origin
+from sparsefed.errors import InputError
+from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
+
+# Earlier releases of each series have known data corruption bugs.
+MINIMUM_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6}
+LEADER_TRANSFER_SECONDS = 1.0
+HEARTBEATS_PER_ELECTION_TIMEOUT = 10
+# Printed for every hedged request that another member answered first.
+CANCELLED_REQUEST_WARNING = b"failed to write status"
+
+# Requests are few and batched, so a second thread would mostly be woken and put back to sleep.
+GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "1", "GOGC": "200"}
+
+FIXED_OPTIONS = {
+    "pre-vote": "true",
+    "max-txn-ops": MAXIMUM_OPERATION_COUNT,
+    "max-request-bytes": 10 * 2**20,
+    "quota-backend-bytes": 8 * 2**30,
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "30s",
+    # Entries stay in memory until the next snapshot, and each may be a large batch.
+    "snapshot-count": 5000,
+    "max-wals": 2,
+    # The check refuses a learner until every voter has been connected for 5 s, so a node could
+    # not rejoin while another is down. Only a stopped member or a checked removal is requested.
+    "strict-reconfig-check": "false",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # The peer authority signs only this cluster's nodes, whose source address may be translated.
+    "experimental-peer-skip-client-san-verification": "true",
+    "enable-grpc-gateway": "false",
+    "logger": "zap",
+    "log-outputs": "stderr",
+    "log-level": "error",
+}
+
+logger = structlog.get_logger()
+
+
+class EtcdStart(NamedTuple):
+    """The cluster that a member joins. etcd ignores this if the data directory has a log."""
+
+    peer_urls: Mapping[str, str]
+    cluster_state: Literal["new", "existing"]
+
+
+def find_etcd() -> Path:
+    """Return the etcd beside the Python executable, or else on PATH."""
+    search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
+    executable = shutil.which("etcd", path=search_path)
+    if executable is None:
+        raise InputError(
+            f"a cluster of several nodes needs etcd, beside {sys.executable} or on PATH "
+            "('make install' provides it)"
+        )
+    return Path(executable)
+
+
+def check_etcd_version() -> None:
+    executable = find_etcd()
+    output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    major, minor, patch = map(int, match.groups()) if match else (0, 0, 0)
+    if patch < MINIMUM_PATCH_VERSIONS.get((major, minor), sys.maxsize):
+        raise InputError(
+            f"{executable} is version {major}.{minor}.{patch}; "
+            "it must be 3.4 from 3.4.22, or 3.5 from 3.5.6"
+        )
+
+
+@asynccontextmanager
+async def run_etcd(
+    config: ClusterConfig,
+    node: NodeConfig,
+    data_directory: Path,
+    start: EtcdStart,
+) -> AsyncIterator["subprocess.Popen[bytes]"]:
+    """Run etcd until the context exits."""
+    options = {
+        **FIXED_OPTIONS,
+        **_get_node_options(config, node),
+        "data-dir": data_directory,
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in start.peer_urls.items()),
+        "initial-cluster-state": start.cluster_state,
+    }
+    command = [str(find_etcd()), *(f"--{name}={value}" for name, value in options.items())]
+    process = subprocess.Popen(
+        tie_to_this_process(command),
+        # ETCD_* and proxy variables would change the options or reroute the peer traffic.
+        env=GO_RUNTIME_OPTIONS,
+        stderr=subprocess.PIPE,
+    )
+    threading.Thread(target=_forward_log, args=(process.stderr,), daemon=True).start()
+    try:
+        yield process
+    finally:
+        process.terminate()
+        try:
+            with suppress(subprocess.TimeoutExpired):
+                await asyncio.to_thread(process.wait, LEADER_TRANSFER_SECONDS)
+        finally:
+            process.kill()
+            process.wait()
+
+
+def _forward_log(stream: IO[bytes]) -> None:
+    """Wrap etcd's output in the node's log format. Not all of it is JSON."""
+    with stream:
+        for line in stream:
+            if CANCELLED_REQUEST_WARNING not in line:
+                logger.warning("etcd_output", line=line.decode(errors="replace").rstrip())
+
+
+def _get_node_options(config: ClusterConfig, node: NodeConfig) -> dict[str, object]:
+    def get_listen_url(service: PeerService) -> str:
+        return (
+            f"https://{format_address(node.get_listen_host(), node.get_peer_listen_port(service))}"
+        )
+
+    election_milliseconds = round(config.election_timeout_seconds * 1000)
+    options: dict[str, object] = {
+        "name": node.name,
+        "initial-cluster-token": config.cluster_id,
+        "election-timeout": election_milliseconds,
+        "heartbeat-interval": election_milliseconds // HEARTBEATS_PER_ELECTION_TIMEOUT,
+        "listen-client-urls": get_listen_url(PeerService.ETCD_CLIENT),
+        "listen-peer-urls": get_listen_url(PeerService.ETCD_PEER),
+        "advertise-client-urls": get_origin(node, PeerService.ETCD_CLIENT),
+        "initial-advertise-peer-urls": get_origin(node, PeerService.ETCD_PEER),
+    }
+    for prefix in ("", "peer-"):
+        options[f"{prefix}cert-file"] = config.get_identity_path(node.name, "peer")
+        options[f"{prefix}key-file"] = config.get_identity_path(node.name, "peer")
+        options[f"{prefix}trusted-ca-file"] = config.get_authority_path("peer")
+    return options

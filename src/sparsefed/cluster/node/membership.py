@@ -1,0 +1,104 @@
+"""The list of a cluster's nodes. cluster.toml gives the first one; after that, etcd has it."""
+
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+import structlog
+
+from sparsefed.cluster.config.cluster_config import NodeConfig
+from sparsefed.cluster.node.checksummed_json import (
+    CorruptFileError,
+    read_checksummed_json,
+    write_checksummed_json,
+)
+from sparsefed.storage.metadata import Entry, MetadataStore
+
+MEMBERSHIP_KEY = "cluster/membership"
+ADD_NODE_PATH = "/v1/membership/add"
+REMOVE_NODE_PATH = "/v1/membership/remove"
+# Below the revision of every record, because etcd's first write has revision 2.
+UNKNOWN_REVISION = 1
+
+logger = structlog.get_logger()
+
+
+class Membership(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    nodes: tuple[NodeConfig, ...]
+    leaving_names: frozenset[str] = frozenset()
+    """Nodes that are being removed. They serve their blobs but receive no new ones."""
+    revision: int = 0
+    """That of the record in etcd, or 0 for the list in cluster.toml."""
+
+    @classmethod
+    def from_entry(cls, entry: Entry) -> Self:
+        membership = msgspec.json.decode(entry.value, type=cls)
+        return msgspec.structs.replace(membership, revision=entry.revision)
+
+    @property
+    def voters(self) -> list[NodeConfig]:
+        return [node for node in self.nodes if node.voter]
+
+    @property
+    def remaining_nodes(self) -> list[NodeConfig]:
+        return [node for node in self.nodes if node.name not in self.leaving_names]
+
+    @property
+    def tolerated_loss_count(self) -> int:
+        return (sum(node.voter for node in self.remaining_nodes) - 1) // 2
+
+
+class RemovalStatus(msgspec.Struct, frozen=True):
+    membership: Membership
+    unrepaired_names: list[str]
+    """The nodes that do not yet hold their share of the blobs. Empty once the node is removed."""
+
+
+class MembershipCache:
+    """The newest membership that this node has seen, in a file that its processes share."""
+
+    def __init__(self, path: Path, initial_nodes: tuple[NodeConfig, ...]) -> None:
+        self.path = path
+        self._membership = Membership(nodes=initial_nodes)
+        self._stored_revision = 0
+        self._file_identity = (0, 0)
+
+    def load(self) -> Membership:
+        try:
+            status = self.path.stat()
+        except FileNotFoundError:
+            self._stored_revision = 0
+            return self._membership
+        if (file_identity := (status.st_ino, status.st_mtime_ns)) != self._file_identity:
+            self._read_file()
+            self._file_identity = file_identity
+        return self._membership
+
+    def update(self, membership: Membership) -> None:
+        """Store `membership` if it is newer than the file's, or if the file is corrupt."""
+        self.load()
+        if membership.revision > self._stored_revision:
+            write_checksummed_json(self.path, membership)
+
+    async def refresh(self, metadata: MetadataStore) -> Membership:
+        """Return the current membership, creating its record in a new cluster."""
+        (entry,) = await metadata.read([MEMBERSHIP_KEY])
+        if entry is None:
+            puts = {MEMBERSHIP_KEY: msgspec.json.encode(self.load())}
+            await metadata.transact({MEMBERSHIP_KEY: 0}, puts)
+            return await self.refresh(metadata)
+        membership = Membership.from_entry(entry)
+        self.update(membership)
+        return membership
+
+    def _read_file(self) -> None:
+        try:
+            if membership := read_checksummed_json(self.path, Membership):
+                self._membership, self._stored_revision = membership, membership.revision
+        except CorruptFileError as error:
+            logger.error("membership_file_corrupt", error=str(error))
+            self._stored_revision = 0
+            # The file's existence still proves that the cluster has run, so that it is not new.
+            revision = max(self._membership.revision, UNKNOWN_REVISION)
+            self._membership = msgspec.structs.replace(self._membership, revision=revision)

@@ -1,0 +1,46 @@
+"""Small JSON requests between nodes, over mutual TLS."""
+
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import hdrs
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, PeerService
+from sparsefed.cluster.config.tls import create_peer_client_context
+
+TIMEOUT_SECONDS = 1.0
+
+Response = TypeVar("Response")
+
+
+def create_peer_session(config: ClusterConfig, node_name: str) -> aiohttp.ClientSession:
+    # No connection limit: requests to a paused node must not hold up those to the others.
+    connector = aiohttp.TCPConnector(ssl=create_peer_client_context(config, node_name), limit=0)
+    return aiohttp.ClientSession(connector=connector)
+
+
+def get_origin(node: NodeConfig, service: PeerService) -> str:
+    return f"https://{node.get_peer_address(service)}"
+
+
+async def call_peer(
+    session: aiohttp.ClientSession,
+    node: NodeConfig,
+    service: PeerService,
+    path: str,
+    response_type: type[Response],
+    body: object = None,
+) -> Response | None:
+    """Send a GET, or a PUT of `body`. Return None if the node does not answer in time."""
+    try:
+        async with session.request(
+            hdrs.METH_GET if body is None else hdrs.METH_PUT,
+            get_origin(node, service) + path,
+            data=None if body is None else msgspec.json.encode(body),
+            timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
+            raise_for_status=True,
+        ) as response:
+            return msgspec.json.decode(await response.read(), type=response_type)
+    except (aiohttp.ClientError, OSError):
+        return None

@@ -1,0 +1,113 @@
+"""What the processes of one node share: its configuration, its files and a little memory."""
+
+import ctypes
+import mmap
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import grpc
+from aiohttp import web
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, PeerService
+from sparsefed.cluster.config.tls import create_server_context
+from sparsefed.cluster.node.membership import MembershipCache
+from sparsefed.network.listening import create_server_socket
+from sparsefed.storage.etcd_client import EtcdClient
+
+PEER_SHUTDOWN_SECONDS = 1.0
+REASON_BYTES = 500
+# All shards of a simulation may connect to the operator port at once.
+BACKLOG = 1024
+
+
+class NodeState(ctypes.Structure):
+    """Shared memory. Each field is written by one kind of process."""
+
+    _fields_ = (
+        ("incarnation", ctypes.c_int64),
+        # The membership revision for which this node last held all the blobs that it should.
+        ("repaired_revision", ctypes.c_int64),
+        ("missing_blob_count", ctypes.c_int64),
+        ("is_initialized", ctypes.c_bool),
+        ("has_checked_blobs", ctypes.c_bool),
+        ("is_serving", ctypes.c_bool),
+        ("is_draining", ctypes.c_bool),
+        ("is_removed", ctypes.c_bool),
+        ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
+    )
+
+
+class Node:
+    """Created by the supervisor and inherited by the processes that it forks."""
+
+    def __init__(self, cluster_config: ClusterConfig, name: str, data_directory: Path) -> None:
+        self.cluster_config = cluster_config
+        self.config = cluster_config.get_node(name)
+        self.name = name
+        self.data_directory = data_directory
+        self.blob_directory = data_directory / "blobs"
+        self.cache_directory = data_directory / "cache"
+        self.etcd_directory = data_directory / "etcd"
+        self.sqlite_path = data_directory / "metadata.sqlite"
+        self.membership = MembershipCache(data_directory / "membership.json", cluster_config.nodes)
+        self.state = NodeState.from_buffer(mmap.mmap(-1, ctypes.sizeof(NodeState)))
+        if self.runs_etcd:
+            self.state.etcd_unready_reason = b"etcd is starting"
+
+    @property
+    def runs_etcd(self) -> bool:
+        return self.cluster_config.uses_etcd and self.config.voter
+
+    def get_unready_reason(self) -> str | None:
+        """Return None if the node has recovered and is not draining."""
+        if self.state.is_draining:
+            return "the node is draining"
+        if reason := self.state.etcd_unready_reason:
+            return str(reason, "ascii")
+        if not self.state.is_initialized:
+            return "waiting for a metadata quorum"
+        if not self.state.has_checked_blobs:
+            return "checking and repairing blobs"
+        if self.state.missing_blob_count:
+            return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
+        return None if self.state.is_serving else "the gateways are starting"
+
+    def create_etcd_client(self, addresses: Sequence[str] | None = None) -> EtcdClient:
+        """Return a client of `addresses`, or by default of the current voters."""
+        identity = self.cluster_config.get_identity_path(self.name, "peer").read_bytes()
+        authority = self.cluster_config.get_authority_path("peer").read_bytes()
+        credentials = grpc.ssl_channel_credentials(authority, identity, identity)
+        return EtcdClient(lambda: addresses or self._list_etcd_addresses(), credentials)
+
+    @asynccontextmanager
+    async def serve(
+        self, runner: web.BaseRunner, listener: Listener, port: int
+    ) -> AsyncIterator[None]:
+        """Listen on `port`. On exit, stop accepting and finish the requests in progress."""
+        await runner.setup()
+        try:
+            context = create_server_context(self.cluster_config, self.name, listener)
+            server_socket = create_server_socket(self.config.get_listen_host(), port)
+            await web.SockSite(runner, server_socket, ssl_context=context, backlog=BACKLOG).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    @asynccontextmanager
+    async def serve_reports(self, routes: Sequence[web.RouteDef]) -> AsyncIterator[None]:
+        application = web.Application()
+        application.add_routes(routes)
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=PEER_SHUTDOWN_SECONDS)
+        async with self.serve(
+            runner, "peer", self.config.get_peer_listen_port(PeerService.COLD_START)
+        ):
+            yield
+
+    def _list_etcd_addresses(self) -> list[str]:
+        """Start with this node's own member, and spread the non-voting nodes over the voters."""
+        addresses = [
+            node.get_peer_address(PeerService.ETCD_CLIENT) for node in self.membership.load().voters
+        ]
+        first_index = self.cluster_config.nodes.index(self.config) % len(addresses)
+        return addresses[first_index:] + addresses[:first_index]

@@ -1,0 +1,1 @@
+"""The supervisor of a node and the processes that it runs."""

@@ -1,0 +1,96 @@
+"""The processes that run the coordinator: the gateways and the controller."""
+
+import asyncio
+from functools import partial
+
+from aiohttp import web
+
+from sparsefed.cluster.node.merge_peers import RingMergePeers
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.status import list_nodes, read_node_times
+from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
+from sparsefed.cluster.services.membership_changes import MembershipChanges
+from sparsefed.coordinator.gateway.device_listener import serve_devices
+from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.leader.loop import Leader
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import initialize_cluster
+from sparsefed.network.listening import create_server_socket
+from sparsefed.network.tls_stream import create_tls_context
+from sparsefed.operations.api import create_operator_application
+from sparsefed.operations.node import NodeInterface
+from sparsefed.process.processes import wait_until
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+_RETRY_SECONDS = 0.05
+_OPERATOR_SHUTDOWN_SECONDS = 2.0
+
+
+async def run_gateway(node: Node) -> None:
+    """Serve devices. Until the node has recovered the port is closed, so they try another."""
+    async with open_stores(node) as stores:
+        gateway = Gateway(_create_context(node, stores))
+        tls_context = create_tls_context(node.cluster_config.get_identity_path(node.name, "device"))
+        await wait_until(lambda: node.state.is_initialized and node.state.has_checked_blobs)
+        host, port = node.config.get_listen_host(), node.config.device_port
+        server_socket = create_server_socket(host, port, is_shared=True)
+        async with serve_devices(gateway, server_socket, tls_context):
+            node.state.is_serving = True
+            await asyncio.Event().wait()
+
+
+async def run_controller(node: Node) -> None:
+    """Serve the operator API and compete for the leadership."""
+    async with open_stores(node) as stores:
+        context = _create_context(node, stores)
+        leader = Leader(context, partial(read_node_times, node, stores))
+        application = create_operator_application(context, leader, _create_interface(node, stores))
+        if isinstance(stores, ReplicatedStores):
+            application.add_routes(MembershipChanges(node, stores).list_routes())
+        runner = web.AppRunner(
+            application, access_log=None, shutdown_timeout=_OPERATOR_SHUTDOWN_SECONDS
+        )
+        async with node.serve(runner, "operator", node.config.operator_port):
+            await _initialize_cluster(node, context)
+            await wait_until(lambda: node.state.has_checked_blobs)
+            await leader.run()
+
+
+async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
+    config = node.cluster_config
+    while not node.state.is_initialized:
+        try:
+            await initialize_cluster(context, config.settings, config.simulated_start_time)
+            node.state.is_initialized = True
+        except MetadataUnavailableError:
+            await asyncio.sleep(_RETRY_SECONDS)
+
+
+def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
+    return CoordinatorContext(
+        node_name=node.name,
+        manifest=node.cluster_config.load_manifest(),
+        metadata=stores.metadata,
+        blobs=stores.blobs,
+        device_secret=node.cluster_config.load_secret(),
+        cache_directory=node.cache_directory,
+        merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
+    )
+
+
+def _create_interface(node: Node, stores: Stores) -> NodeInterface:
+    config = node.cluster_config
+
+    async def list_device_addresses() -> tuple[str, ...]:
+        members = (await read_membership(node, stores)).remaining_nodes
+        return config.device_addresses or tuple(member.device_address for member in members)
+
+    return NodeInterface(
+        name=node.name,
+        operator_token=config.load_operator_token(),
+        list_device_addresses=list_device_addresses,
+        device_authority_certificate=config.get_authority_path("device").read_text("utf-8"),
+        list_nodes=partial(list_nodes, node, stores),
+        get_unready_reason=node.get_unready_reason,
+        initial_weights_path=config.find_initial_weights(),
+    )

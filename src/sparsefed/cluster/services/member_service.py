@@ -1,0 +1,282 @@
+"""The process that keeps a voter's etcd member running, without ever trusting its disk.
+
+A member that restarts from an old or empty disk can vote away an acknowledged write. So etcd
+starts in one of two ways only: as a new, empty learner if the other members have a quorum, or
+in a cold start on which all voters have agreed.
+"""
+
+import asyncio
+import shutil
+import time
+from collections.abc import Mapping
+from contextlib import AsyncExitStack, aclosing, suppress
+
+import aiohttp
+import structlog
+
+from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
+from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.peers import create_peer_session
+from sparsefed.cluster.node.runtime import REASON_BYTES, Node
+from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+POLL_SECONDS = 0.05
+HEALTHY_POLL_SECONDS = 0.5
+RESTART_DELAY_SECONDS = 0.5
+# Longer than an election, so that running members stop only if they cannot recover by themselves.
+COLD_START_DELAY_ELECTION_TIMEOUTS = 4
+# etcd admits one learner at a time.
+LEARNER_WAIT_SECONDS = 3.0
+# Only etcd can tell that its database file is corrupt, and it does so by exiting with an error.
+MAXIMUM_FAILED_START_COUNT = 2
+FAILED_START_RETRY_SECONDS = 20.0
+
+logger = structlog.get_logger()
+
+
+async def run_member_service(node: Node) -> None:
+    async with AsyncExitStack() as stack:
+        session = await stack.enter_async_context(
+            create_peer_session(node.cluster_config, node.name)
+        )
+        exchange = ReportExchange(node.name, node.membership, session)
+        await stack.enter_async_context(node.serve_reports(exchange.list_routes()))
+        client = node.create_etcd_client()
+        stack.push_async_callback(client.aclose)
+        await MemberService(node, client, session, exchange).run()
+
+
+class MemberService:
+    def __init__(
+        self,
+        node: Node,
+        client: EtcdClient,
+        session: aiohttp.ClientSession,
+        exchange: ReportExchange,
+    ) -> None:
+        self._node = node
+        self._client = client
+        self._session = session
+        self._exchange = exchange
+        self._peer_url = etcd_members.get_peer_url(node.config)
+        self._failed_start_count = 0
+        """Consecutive starts from the node's own data that ended with an error status."""
+
+    async def run(self) -> None:
+        while True:
+            self._set_unready_reason("etcd is starting")
+            self._exchange.withdraw_report()
+            self._exchange.publish_log(await asyncio.to_thread(self._summarize_log))
+            try:
+                if start := await self._wait_for_start():
+                    await self._run_etcd(start)
+            except MetadataUnavailableError as error:
+                logger.warning("etcd_rejoin_failed", error=str(error))
+                await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    @property
+    def _is_data_unusable(self) -> bool:
+        return self._failed_start_count >= MAXIMUM_FAILED_START_COUNT
+
+    def _summarize_log(self) -> LogSummary | None:
+        """Return None, as for an empty disk, if etcd cannot start from the data directory."""
+        if self._is_data_unusable:
+            logger.error("etcd_data_unusable", failed_start_count=self._failed_start_count)
+            return None
+        try:
+            return summarize_log(self._node.etcd_directory)
+        except (CorruptLogError, OSError) as error:
+            logger.error("etcd_log_unreadable", error=str(error))
+            return None
+
+    async def _wait_for_start(self) -> EtcdStart | None:
+        """Return as soon as one of the two ways to start is possible.
+
+        Return None to report the log again, because etcd may have failed for a temporary reason.
+        """
+        retry_time = time.monotonic() + FAILED_START_RETRY_SECONDS
+        quorum = asyncio.create_task(self._wait_for_quorum())
+        try:
+            while True:
+                logs = await self._exchange.poll_agreement()
+                if logs is not None and (start := await self._prepare_cold_start(logs)):
+                    positions = {name: log.position for name, log in logs.items()}
+                    logger.info("etcd_cold_start", positions=positions)
+                    return start
+                if quorum.done():
+                    return await self._prepare_rejoin(quorum.result())
+                if (
+                    self._is_data_unusable
+                    and _is_start_impossible(logs)
+                    and time.monotonic() > retry_time
+                ):
+                    self._failed_start_count = 0
+                    return None
+                self._set_unready_reason(self._describe_wait(logs))
+                await asyncio.wait([quorum], timeout=POLL_SECONDS)
+        finally:
+            quorum.cancel()
+
+    def _describe_wait(self, logs: Logs | None) -> str:
+        if names := ", ".join(self._exchange.missing_names):
+            return (
+                f"etcd has no quorum, and a cold start needs every voter: waiting for {names}. "
+                "If a voter is lost for good, see 'sparsefed cluster recover --help'"
+            )
+        has_run = self._node.membership.load().revision > 0
+        if has_run and _is_start_impossible(logs):
+            names = ", ".join(sorted(logs or ())) or "no node"
+            return (
+                "too many disks are lost, old or corrupt to start etcd safely; "
+                f"there is a usable log on {names}"
+            )
+        return "etcd has no quorum"
+
+    async def _wait_for_quorum(self) -> Membership:
+        """Return a membership from a running quorum in which this node is a voter."""
+        while True:
+            with suppress(MetadataUnavailableError):
+                membership = await self._node.membership.refresh(EtcdStore(self._client))
+                if any(node.name == self._node.name for node in membership.remaining_nodes):
+                    return membership
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _prepare_cold_start(self, logs: Logs) -> EtcdStart | None:
+        """Return None if the agreed `logs` do not let this node start."""
+        membership = self._node.membership.load()
+        initial_urls = {node.name: etcd_members.get_peer_url(node) for node in membership.voters}
+        if is_new_cluster(logs):
+            # A node that has seen the cluster run must not create an empty one in its place.
+            if membership.revision > 0 or self._exchange.excluded_names:
+                return None
+            await self._delete_data()
+            return EtcdStart(initial_urls, "new")
+        plan = plan_cold_start(logs)
+        if self._node.name in plan.starter_names:
+            return EtcdStart(initial_urls, "existing")
+        for node in membership.voters:
+            if plan.vacant_ids and node.name in plan.starter_names:
+                peer_urls = await etcd_members.fetch_peer_urls(self._session, node)
+                if self._peer_url in map(peer_urls.get, plan.vacant_ids):
+                    return await self._prepare_empty_start(peer_urls)
+        return None
+
+    async def _prepare_rejoin(self, membership: Membership) -> EtcdStart:
+        self._exchange.withdraw_report()
+        self._set_unready_reason("rejoining etcd as a learner")
+        await self._wait_for_other_learner(membership)
+        await etcd_members.remove_member(self._client, self._peer_url)
+        peer_urls = await etcd_members.add_learner(self._client, self._peer_url)
+        logger.info("etcd_rejoin")
+        # Only now is every entry that this disk may have acknowledged on a quorum of the others.
+        return await self._prepare_empty_start(peer_urls)
+
+    async def _prepare_empty_start(self, peer_urls: Mapping[int, str]) -> EtcdStart:
+        await self._delete_data()
+        urls_by_name = {
+            self._node.name if url == self._peer_url else f"{member_id:x}": url
+            for member_id, url in peer_urls.items()
+        }
+        return EtcdStart(urls_by_name, "existing")
+
+    async def _wait_for_other_learner(self, membership: Membership) -> None:
+        """Wait until no other node is a learner. Remove a learner whose node is not running it."""
+        nodes = {etcd_members.get_peer_url(node): node for node in membership.nodes}
+        deadline = time.monotonic() + LEARNER_WAIT_SECONDS
+        while urls := [
+            member.peer_url
+            for member in await etcd_members.list_members(self._client)
+            if member.is_learner and member.peer_url != self._peer_url
+        ]:
+            report = urls[0] in nodes and await self._exchange.fetch_report(nodes[urls[0]])
+            if report and report.is_etcd_running:
+                deadline = time.monotonic() + LEARNER_WAIT_SECONDS
+            elif time.monotonic() > deadline:
+                await etcd_members.remove_member(self._client, urls[0])
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _run_etcd(self, start: EtcdStart) -> None:
+        node = self._node
+        has_own_data = node.etcd_directory.exists()
+        self._exchange.report.is_etcd_running = True
+        async with run_etcd(
+            node.cluster_config, node.config, node.etcd_directory, start
+        ) as process:
+            monitor = asyncio.create_task(self._monitor_member())
+            try:
+                while process.poll() is None and not monitor.done():
+                    await asyncio.wait([monitor], timeout=HEALTHY_POLL_SECONDS)
+            finally:
+                monitor.cancel()
+            if monitor.done():
+                monitor.result()
+                logger.warning("etcd_stopped_for_cold_start")
+            else:
+                logger.error("etcd_exited", exit_status=process.returncode)
+        # A negative status is a signal, which says nothing about the data.
+        has_failed = has_own_data and process.returncode > 0
+        self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
+
+    async def _monitor_member(self) -> None:
+        """Have the member promoted. Return when it must stop for a cold start."""
+        election_seconds = self._node.cluster_config.election_timeout_seconds
+        address = self._node.config.get_peer_address(PeerService.ETCD_CLIENT)
+        stop_time = None
+        async with aclosing(self._node.create_etcd_client([address])) as local_client:
+            while True:
+                check_time = time.monotonic()
+                if await self._check_quorum(local_client) or (
+                    not await self._exchange.is_cold_start_requested()
+                ):
+                    stop_time = None
+                elif stop_time is None:
+                    delay_seconds = COLD_START_DELAY_ELECTION_TIMEOUTS * election_seconds
+                    stop_time = check_time + delay_seconds
+                elif time.monotonic() > stop_time:
+                    return
+                is_ready = not self._node.state.etcd_unready_reason
+                await asyncio.sleep(HEALTHY_POLL_SECONDS if is_ready else POLL_SECONDS)
+
+    async def _check_quorum(self, local_client: EtcdClient) -> bool:
+        try:
+            members = await etcd_members.list_members(self._client)
+        except MetadataUnavailableError:
+            self._set_unready_reason(self._describe_wait(None))
+            return False
+        self._exchange.excluded_names = frozenset()
+        try:
+            for member in members:
+                if member.peer_url == self._peer_url and member.is_learner:
+                    await etcd_members.promote_learner(self._client, member.member_id)
+            await local_client.probe_quorum()
+            self._set_unready_reason("")
+        except MetadataUnavailableError:
+            self._set_unready_reason("the etcd member is catching up")
+        return True
+
+    async def _delete_data(self) -> None:
+        # The rename is atomic, so a crash never leaves a part of a log to be reported.
+        directory = self._node.etcd_directory
+        discarded_directory = directory.with_suffix(".discarded")
+        await asyncio.to_thread(shutil.rmtree, discarded_directory, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            directory.rename(discarded_directory)
+            await asyncio.to_thread(shutil.rmtree, discarded_directory)
+
+    def _set_unready_reason(self, reason: str) -> None:
+        encoded = reason.encode("ascii")[:REASON_BYTES]
+        if encoded != self._node.state.etcd_unready_reason:
+            self._node.state.etcd_unready_reason = encoded
+            logger.info("etcd_state", state=reason or "voting")
+
+
+def _is_start_impossible(logs: Logs | None) -> bool:
+    """Return whether all voters have agreed on `logs`, and no safe choice of them can start."""
+    return logs is not None and not plan_cold_start(logs).starter_names

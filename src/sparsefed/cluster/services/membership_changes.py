@@ -1,0 +1,134 @@
+"""The operator routes that add and remove nodes. Both may be repeated after an interruption."""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from sparsefed.cluster.config.cluster_config import VOTER_COUNTS, NodeConfig, check_nodes
+from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.node.membership import (
+    ADD_NODE_PATH,
+    MEMBERSHIP_KEY,
+    REMOVE_NODE_PATH,
+    Membership,
+    RemovalStatus,
+)
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.status import fetch_status
+from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
+from sparsefed.errors import InputError
+from sparsefed.operations.json_bodies import create_json_response, read_json_body
+from sparsefed.storage.blobs import get_incarnation_key
+from sparsefed.storage.metadata import KeyRange, get_key_range
+
+# A busy node can miss one status request, which must not reject an operator's change.
+PROBE_ATTEMPT_COUNT = 3
+
+
+class MembershipChanges:
+    def __init__(self, node: Node, stores: ReplicatedStores) -> None:
+        self._node = node
+        self._stores = stores
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post(ADD_NODE_PATH, self._handle_addition),
+            web.post(REMOVE_NODE_PATH, self._handle_removal),
+        ]
+
+    async def _handle_addition(self, request: web.Request) -> web.Response:
+        """Record the node, which joins etcd and fetches its blobs when it starts."""
+        new_node = await read_json_body(request, NodeConfig)
+        while new_node not in (membership := await self._read_membership()).nodes:
+            nodes = (*membership.nodes, new_node)
+            check_nodes(nodes)
+            if new_node.voter:
+                await self._check_write_quorum(replace(membership, nodes=nodes))
+            await self._write_membership(replace(membership, nodes=nodes))
+        return create_json_response(membership)
+
+    async def _handle_removal(self, request: web.Request) -> web.Response:
+        """Advance the removal. The caller repeats the request until no node is unrepaired."""
+        name = await read_json_body(request, str)
+        while True:
+            membership = await self._read_membership()
+            node = next((node for node in membership.nodes if node.name == name), None)
+            if node is None:
+                return create_json_response(RemovalStatus(membership, []))
+            if name not in membership.leaving_names:
+                await self._begin_removal(membership, name)
+            elif names := await self._list_unrepaired_names(membership):
+                return create_json_response(RemovalStatus(membership, names))
+            else:
+                await self._finish_removal(membership, node)
+
+    async def _begin_removal(self, membership: Membership, name: str) -> None:
+        changed = replace(membership, leaving_names=membership.leaving_names | {name})
+        if sum(node.voter for node in changed.remaining_nodes) < min(VOTER_COUNTS):
+            raise InputError(
+                f"at least {min(VOTER_COUNTS)} voters must remain; add a replacement for {name} "
+                "first, or start it again with an empty data directory"
+            )
+        await self._check_voters_have_joined(changed)
+        await self._check_write_quorum(changed)
+        # From here on, no new pointer can count on a copy on the leaving node.
+        await self._write_membership(changed, [get_key_range(get_incarnation_key(name))])
+
+    async def _finish_removal(self, membership: Membership, node: NodeConfig) -> None:
+        await etcd_members.remove_member(self._stores.etcd_client, etcd_members.get_peer_url(node))
+        nodes = tuple(other for other in membership.nodes if other != node)
+        leaving_names = membership.leaving_names - {node.name}
+        await self._write_membership(replace(membership, nodes=nodes, leaving_names=leaving_names))
+
+    async def _check_voters_have_joined(self, membership: Membership) -> None:
+        """A voter that was added but has never started is no replacement."""
+        names = [node.name for node in membership.remaining_nodes if node.voter]
+        entries = await self._stores.metadata.read(list(map(get_incarnation_key, names)))
+        absent_names = [name for name, entry in zip(names, entries, strict=True) if entry is None]
+        if len(names) - len(absent_names) < min(VOTER_COUNTS):
+            raise InputError(
+                f"at least {min(VOTER_COUNTS)} voters that have joined must remain; "
+                f"start {', '.join(absent_names)} first"
+            )
+
+    async def _check_write_quorum(self, membership: Membership) -> None:
+        names = [node.name for node in membership.remaining_nodes if node.voter]
+        down_names = names
+        for _ in range(PROBE_ATTEMPT_COUNT):
+            revisions = await self._fetch_repaired_revisions(membership)
+            down_names = [name for name in down_names if revisions[name] is None]
+            if len(names) - len(down_names) > membership.tolerated_loss_count:
+                return
+        raise InputError(f"too few voters would be running; start {', '.join(down_names)} first")
+
+    async def _list_unrepaired_names(self, membership: Membership) -> list[str]:
+        """Return the nodes to wait for. Those that are down are skipped, if they are tolerated."""
+        revisions = await self._fetch_repaired_revisions(membership)
+        if list(revisions.values()).count(None) <= membership.tolerated_loss_count:
+            revisions = {name: item for name, item in revisions.items() if item is not None}
+        return [name for name, item in revisions.items() if (item or 0) < membership.revision]
+
+    async def _fetch_repaired_revisions(self, membership: Membership) -> dict[str, int | None]:
+        nodes = membership.remaining_nodes
+        statuses = await asyncio.gather(
+            *(fetch_status(self._node, self._stores, node) for node in nodes)
+        )
+        return {
+            node.name: status.repaired_revision if status else None
+            for node, status in zip(nodes, statuses, strict=True)
+        }
+
+    async def _read_membership(self) -> Membership:
+        return await read_membership(self._node, self._stores)
+
+    async def _write_membership(
+        self, membership: Membership, delete_ranges: Sequence[KeyRange] = ()
+    ) -> None:
+        """Write `membership`, unless the record has changed since its `revision`."""
+        puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership)}
+        await self._stores.metadata.transact(
+            {MEMBERSHIP_KEY: membership.revision}, puts, delete_ranges
+        )

@@ -1,0 +1,96 @@
+"""The checks that a node makes before it starts any process."""
+
+import fcntl
+import shutil
+import stat
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import get_args
+
+from sparsefed.cluster.config.cluster_config import Listener, PeerService
+from sparsefed.cluster.config.credential_files import report_corruption
+from sparsefed.cluster.config.tls import create_server_context
+from sparsefed.cluster.etcd.process import check_etcd_version
+from sparsefed.cluster.node.disk_identity import claim_data_directory
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
+from sparsefed.errors import InputError
+from sparsefed.files import sync_directory
+from sparsefed.network.listening import create_server_socket
+from sparsefed.network.tls_stream import check_openssl_version
+from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import get_blob_version
+from sparsefed.storage.sqlite_store import CorruptDatabaseError, read_offline_value
+
+
+@contextmanager
+def prepare_node(node: Node) -> Iterator[None]:
+    """Check the node's files and ports, and lock its data directory."""
+    node.cluster_config.load_manifest()
+    _check_credentials(node)
+    check_openssl_version()
+    if node.runs_etcd:
+        check_etcd_version()
+    node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for directory in node.data_directory.parents[:2]:
+        sync_directory(directory)
+    with (node.data_directory / "lock").open("ab") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"another node is using {node.data_directory}") from error
+        claim_data_directory(node)
+        node.membership.load()  # Raises InputError if a later release wrote the file.
+        if not node.cluster_config.uses_etcd:
+            _check_database(node)
+        _check_ports(node)
+        # Cached files are not synced, so a power loss may have truncated them.
+        shutil.rmtree(node.cache_directory, ignore_errors=True)
+        node.cache_directory.mkdir()
+        yield
+
+
+def _check_credentials(node: Node) -> None:
+    """Report here what would otherwise crash the node's processes again and again."""
+    config = node.cluster_config
+    identity_paths = [config.get_identity_path(node.name, kind) for kind in get_args(Listener)]
+    for path in [config.operator_token_path, config.secret_path, *identity_paths]:
+        if (mode := stat.S_IMODE(path.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
+            raise InputError(f"{path} holds a secret but has mode {mode:o}; it must be 600")
+    config.load_operator_token()
+    config.load_secret()
+    config.load_authority("device")
+    config.load_authority("peer")
+    for listener in get_args(Listener):
+        with report_corruption(config.get_identity_path(node.name, listener)):
+            create_server_context(config, node.name, listener)
+
+
+def _check_database(node: Node) -> None:
+    """Refuse a single node's database if it is corrupt, or older than the node's blobs."""
+    remedy = "it is the only copy of the metadata, so restore the data directory from a backup"
+    try:
+        head_value = read_offline_value(node.sqlite_path, HEAD_KEY)
+    except CorruptDatabaseError as error:
+        raise InputError(f"{error}; {remedy}") from error
+    blob_keys = BlobDirectory(node.blob_directory).list_keys()
+    if not blob_keys:
+        return
+    if head_value is None:
+        raise InputError(f"{node.sqlite_path} is empty or missing; {remedy}")
+    head_version = decode_value(Head, head_value).version
+    # A version's blobs are written before the transaction that publishes it.
+    if (blob_version := max(map(get_blob_version, blob_keys))) > head_version + 1:
+        raise InputError(
+            f"{node.sqlite_path} ends at version {head_version}, but there is a blob of version "
+            f"{blob_version}; {remedy}"
+        )
+
+
+def _check_ports(node: Node) -> None:
+    host = node.config.get_listen_host()
+    ports = [node.config.device_port, node.config.operator_port]
+    if node.cluster_config.uses_etcd:
+        ports.extend(map(node.config.get_peer_listen_port, PeerService))
+    for port in ports:
+        create_server_socket(host, port).close()

@@ -1,0 +1,48 @@
+"""The process that answers other nodes' requests for blobs and partial sums.
+
+It is separate from the controller, so that the leader never delays another node's write quorum.
+"""
+
+import asyncio
+
+import msgspec
+
+from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.config.tls import create_blob_context
+from sparsefed.cluster.node.registration import follow_membership
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.status import get_local_status
+from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
+from sparsefed.cluster.services.blob_maintenance import collect_garbage, maintain_blobs
+from sparsefed.coordinator.leader.merge import compile_merge
+from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
+from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
+from sparsefed.storage.blobs import BlobData
+
+
+async def run_storage_service(node: Node) -> None:
+    async with open_stores(node) as stores:
+        if isinstance(stores, ReplicatedStores):
+            await _run_replica(node, stores)
+        else:
+            await collect_garbage(node, stores.metadata)
+
+
+async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
+    manifest, placement = node.cluster_config.load_manifest(), stores.get_placement()
+    partial_sums = PartialSumService(manifest, stores.blobs)
+    if len(placement.list_holders(node.name)) < len(placement.nodes):
+        asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)
+
+    async def handle_request(request: Frame) -> BlobData:
+        if request.type == FrameType.SUM:
+            return await partial_sums.handle_request(request.body)
+        if request.type == FrameType.STATUS:
+            return msgspec.json.encode(get_local_status(node))
+        return await stores.local_blobs.handle_request(request)
+
+    address = (node.config.get_listen_host(), node.config.get_peer_listen_port(PeerService.BLOBS))
+    tls_context = create_blob_context(node.cluster_config, node.name)
+    async with serve_requests(handle_request, address, tls_context), asyncio.TaskGroup() as tasks:
+        tasks.create_task(follow_membership(node, stores.metadata))
+        tasks.create_task(maintain_blobs(node, stores))

@@ -1,0 +1,137 @@
+"""The root process of a node: it forks the services, restarts them and stops them in order.
+
+It imports the services' modules once and has no threads, so that forking stays safe and a node
+starts in the time of one import.
+"""
+
+import asyncio
+import gc
+import itertools
+import multiprocessing
+import os
+import resource
+import signal
+import sys
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from dataclasses import dataclass
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+import structlog
+import uvloop
+
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
+from sparsefed.cluster.services.member_service import run_member_service
+from sparsefed.cluster.services.storage_service import run_storage_service
+from sparsefed.process.logs import configure_logging
+from sparsefed.process.parent_death import exit_with_parent
+from sparsefed.process.processes import set_process_name
+
+STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+POLL_SECONDS = 0.1
+# The last delay exceeds the leader's lease, so that another node replaces a crashing controller.
+RESTART_DELAYS_SECONDS = (0.0, 1.0, 5.0)
+STABLE_RUN_SECONDS = 60.0
+STOP_TIMEOUT_SECONDS = 10.0
+# A gateway serves hundreds of contacts a second. More processes only make the batches smaller.
+MAXIMUM_DEFAULT_GATEWAY_COUNT = 2
+# With Python's default of 700, the objects of the requests in progress are traversed many times.
+GARBAGE_COLLECTION_THRESHOLD = 20_000
+
+logger = structlog.get_logger()
+
+
+@dataclass
+class Service:
+    role: str
+    run: Callable[[Node], Coroutine[Any, Any, None]]
+    process: BaseProcess | None = None
+    start_time: float = 0.0
+    crash_count: int = 0
+
+
+def supervise_node(node: Node) -> None:
+    """Run the node until SIGTERM or SIGINT, or until it is no longer a member of the cluster."""
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
+    stages = _list_stages(node)
+    logger.info("node_started", device_address=node.config.device_address)
+    try:
+        while not (node.state.is_removed or signal.sigpending() & STOP_SIGNALS):
+            for service in itertools.chain(*stages):
+                _ensure_running(service, node)
+            # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
+            time.sleep(POLL_SECONDS)
+        logger.info("node_draining", is_member=not node.state.is_removed)
+        node.state.is_draining = True
+        time.sleep(node.cluster_config.drain_seconds)  # Load balancers see /readyz fail meanwhile.
+    finally:
+        for stage in reversed(stages):
+            _stop_processes([service.process for service in stage if service.process])
+    logger.info("node_stopped")
+
+
+def _list_stages(node: Node) -> list[list[Service]]:
+    """Return the services. Each stage depends only on the earlier ones."""
+    default_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAXIMUM_DEFAULT_GATEWAY_COUNT)
+    gateway_count = node.cluster_config.gateway_count or default_count
+    return [
+        [Service("member", run_member_service)] if node.runs_etcd else [],
+        [Service("storage", run_storage_service)],
+        [Service("controller", run_controller)],
+        [Service("gateway", run_gateway) for _ in range(gateway_count)],
+    ]
+
+
+def _ensure_running(service: Service, node: Node) -> None:
+    if service.process is not None and not service.process.is_alive():
+        logger.error("process_exited", role=service.role, exit_status=service.process.exitcode)
+        if time.monotonic() - service.start_time > STABLE_RUN_SECONDS:
+            service.crash_count = 0
+        delay_index = min(service.crash_count, len(RESTART_DELAYS_SECONDS) - 1)
+        service.start_time = time.monotonic() + RESTART_DELAYS_SECONDS[delay_index]
+        service.crash_count += 1
+        service.process = None
+    if service.process is None and time.monotonic() >= service.start_time:
+        service.process = multiprocessing.get_context("fork").Process(
+            target=_run_service, args=(service, node, os.getpid())
+        )
+        service.start_time = time.monotonic()
+        service.process.start()
+
+
+def _stop_processes(processes: list[BaseProcess]) -> None:
+    deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        process.join(max(deadline - time.monotonic(), 0))
+        process.kill()
+        process.join()
+
+
+def _run_service(service: Service, node: Node, supervisor_id: int) -> None:
+    exit_with_parent(supervisor_id)
+    set_process_name(service.role)
+    gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
+    configure_logging(node=node.name, process=service.role)
+    # A terminal sends SIGINT to the whole group, but the supervisor chooses the order.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        uvloop.run(_run_until_terminated(service, node))
+    except Exception:
+        logger.exception("process_failed")
+        sys.exit(1)
+
+
+async def _run_until_terminated(service: Service, node: Node) -> None:
+    task = asyncio.create_task(service.run(node))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+    with suppress(asyncio.CancelledError):
+        await task

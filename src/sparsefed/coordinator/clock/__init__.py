@@ -1,0 +1,1 @@
+"""The cluster's time: the nodes' wall clocks, or a simulated clock."""

@@ -1,0 +1,1 @@
+"""Differences between published versions, and their caches."""

@@ -1,0 +1,129 @@
+"""Chooses the parts of a download: narrowest shell first, as far as the budget allows."""
+
+import dataclasses
+import itertools
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+from sparsefed.coordinator.downloads.differences import Difference, DifferenceKey
+from sparsefed.coordinator.state.records import Head
+from sparsefed.coordinator.state.versions import is_version_retained
+from sparsefed.protocol.messages import Part, ShellProgress
+
+ANCHOR_INTERVAL = 32
+# A shorter piece of a difference is not worth its entry in the reply.
+_MINIMUM_PARTIAL_BYTES = 128
+
+DifferenceReader = Callable[[DifferenceKey], Awaitable[Difference]]
+
+
+class Download(NamedTuple):
+    parts: tuple[Part, ...]
+    shell_count: int
+    """The number of leading shells that are at the head version after the parts."""
+
+
+def find_route(head: Head, from_version: int, period_slots: float) -> list[int]:
+    """Return the versions through which a shell gets to the head, from its first base on.
+
+    A device that is about on schedule gets one difference. Others go through anchors, so a fleet at
+    arbitrary versions shares a few large differences, and only small ones are particular to one.
+    """
+    if not is_version_retained(head, from_version):
+        from_version = 0
+    route = [from_version, head.version]
+    if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
+        route.append(math.ceil(from_version / ANCHOR_INTERVAL) * ANCHOR_INTERVAL)
+        route.append(head.version // ANCHOR_INTERVAL * ANCHOR_INTERVAL)
+    return sorted(set(route))
+
+
+async def plan_download(
+    head: Head,
+    shells: Sequence[ShellProgress],
+    period_slots: float,
+    byte_limits: Sequence[int],
+    read_difference: DifferenceReader,
+) -> Download:
+    """Return a new transfer. `byte_limits[s]` bounds the total of the parts up to shell `s`."""
+    parts: list[Part] = []
+    for shell, (progress, byte_limit) in enumerate(zip(shells, byte_limits, strict=True)):
+        if progress.version > head.version:
+            return Download(tuple(parts), shell)
+        for key, offset in _list_steps(head, shell, progress, period_slots):
+            available = byte_limit - sum(part.length for part in parts)
+            if available < 0:
+                return Download(tuple(parts), shell)
+            payload, checksum = await read_difference(key)
+            offset = offset if offset < len(payload) else 0
+            length = min(len(payload) - offset, available)
+            is_complete = offset + length == len(payload)
+            if is_complete or length >= _MINIMUM_PARTIAL_BYTES:
+                parts.append(Part(*key, offset, length, len(payload), checksum))
+            if not is_complete:
+                return Download(tuple(parts), shell)
+    return Download(tuple(parts), len(shells))
+
+
+def resume_download(
+    head: Head, shells: Sequence[ShellProgress], parts: Sequence[Part], byte_limit: int
+) -> Download:
+    """Return up to `byte_limit` bytes of what a device still lacks of its charged `parts`."""
+    progress = list(shells)
+    remaining_parts = []
+    for charged_part in parts:
+        shell = charged_part.shell
+        if shell < len(progress) and (part := _trim_part(head, charged_part, progress[shell])):
+            if part.length > byte_limit:
+                if byte_limit >= _MINIMUM_PARTIAL_BYTES:
+                    remaining_parts.append(dataclasses.replace(part, length=byte_limit))
+                break
+            remaining_parts.append(part)
+            byte_limit -= part.length
+            if part.offset + part.length == part.size:
+                progress[shell] = ShellProgress(part.to_version)
+    return Download(tuple(remaining_parts), count_leading_shells(progress, head.version))
+
+
+def count_leading_shells(shells: Sequence[ShellProgress], version: int) -> int:
+    """Return how many leading shells are at `version`."""
+    stale = (index for index, progress in enumerate(shells) if progress.version != version)
+    return next(stale, len(shells))
+
+
+def _list_steps(
+    head: Head, shell: int, progress: ShellProgress, period_slots: float
+) -> list[tuple[DifferenceKey, int]]:
+    """Return the differences that bring a shell to the head, each with its first missing byte."""
+    steps = []
+    version, partial = progress.version, progress.partial
+    if partial and _can_apply(head, partial.from_version, partial.to_version, version):
+        key = DifferenceKey(shell, partial.from_version, partial.to_version)
+        steps.append((key, partial.received_bytes))
+        version = partial.to_version
+    route = find_route(head, version, period_slots)
+    return steps + [(DifferenceKey(shell, *pair), 0) for pair in itertools.pairwise(route)]
+
+
+def _trim_part(head: Head, part: Part, progress: ShellProgress) -> Part | None:
+    if not _can_apply(head, part.from_version, part.to_version, progress.version):
+        return None
+    partial, offset, stop = progress.partial, 0, part.offset + part.length
+    if partial and (partial.from_version, partial.to_version) == (
+        part.from_version,
+        part.to_version,
+    ):
+        offset = partial.received_bytes
+    if offset < part.offset or (offset >= stop and part.size > 0):
+        return None
+    return dataclasses.replace(part, offset=min(offset, stop), length=max(0, stop - offset))
+
+
+def _can_apply(head: Head, from_version: int, to_version: int, held_version: int) -> bool:
+    return (
+        from_version in (0, held_version)
+        and to_version > held_version
+        and is_version_retained(head, from_version)
+        and is_version_retained(head, to_version)
+    )

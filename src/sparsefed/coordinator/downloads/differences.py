@@ -1,0 +1,165 @@
+"""Computes and caches the difference between two published versions of a shell."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from cachetools import LRUCache
+from numpy.typing import NDArray
+
+from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense, encode_sparse
+from sparsefed.coordinator.downloads.file_cache import FileCache
+from sparsefed.coordinator.downloads.task_cache import TaskCache
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.state.versions import read_payloads, read_snapshots, read_versions
+
+SNAPSHOT_INTERVAL = 64
+
+_DIFFERENCE_CACHE_BYTES = 64 << 20
+_MOVES_CACHE_BYTES = 48 << 20
+_RECORD_CACHE_COUNT = 2048
+_CACHE_ENTRY_OVERHEAD_BYTES = 2048
+# For smaller shells, recomputing a difference is cheaper than sharing it through a file.
+_MINIMUM_SHARED_SHELL_SIZE = 1 << 18
+# Sorting one move costs about as much as scanning this many elements of a dense shell.
+_ELEMENTS_PER_SORTED_MOVE = 64
+
+Lattice = NDArray[np.signedinteger[Any]]
+
+
+class DifferenceKey(NamedTuple):
+    shell: int
+    from_version: int
+    to_version: int
+
+
+class Difference(NamedTuple):
+    payload: bytes
+    checksum: int
+    """Of the shell at `to_version`."""
+
+
+class _ShellMoves(NamedTuple):
+    payload: bytes
+    indices: NDArray[np.int32]
+    values: Lattice
+
+
+class DifferenceStore:
+    """Published versions are immutable, so nothing here is ever invalidated."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
+        self._files = FileCache(context.cache_directory / "differences")
+        self._records: LRUCache[int, VersionRecord] = LRUCache(_RECORD_CACHE_COUNT)
+        self._moves = TaskCache(self._load_moves, _MOVES_CACHE_BYTES, _measure_moves)
+        self._differences = TaskCache(
+            self._load_difference,
+            _DIFFERENCE_CACHE_BYTES,
+            lambda difference: len(difference.payload) + _CACHE_ENTRY_OVERHEAD_BYTES,
+        )
+
+    async def read_difference(self, key: DifferenceKey) -> Difference:
+        """Return a difference between two retained versions."""
+        return await self._differences.get(key)
+
+    async def read_lattice(self, version: int) -> Lattice:
+        """Return the whole lattice of a retained version."""
+        shells = range(self._context.manifest.shell_count)
+        return np.concatenate([await self._read_shell(shell, version) for shell in shells])
+
+    async def _load_difference(self, key: DifferenceKey) -> Difference:
+        [record] = await self._read_records(key.to_version, key.to_version)
+        if self._shell_sizes[key.shell] < _MINIMUM_SHARED_SHELL_SIZE:
+            payload = await self._compute_difference(key)
+        else:
+            name = "-".join(map(str, key))
+            payload = await self._files.read_or_compute(name, lambda: self._compute_difference(key))
+        return Difference(payload, record.checksums[key.shell])
+
+    async def _compute_difference(self, key: DifferenceKey) -> bytes:
+        shell, from_version, to_version = key
+        if to_version - from_version > 2 * SNAPSHOT_INTERVAL:
+            lattice = await self._read_shell(shell, to_version)
+            lattice -= await self._read_shell(shell, from_version)
+            return await asyncio.to_thread(encode_dense, lattice)
+        moves = await self._read_moves(shell, from_version + 1, to_version)
+        chain = b"".join(item.payload for item in moves)
+        if len(moves) == 1:
+            return chain
+        composed = await asyncio.to_thread(self._compose_moves, shell, moves)
+        # Lattice moves merge and cancel, but the deltas of the baselines are smaller as a chain.
+        return min(composed, chain, key=len)
+
+    def _compose_moves(self, shell: int, moves: Sequence[_ShellMoves]) -> bytes:
+        move_count = sum(len(item.indices) for item in moves)
+        if move_count * _ELEMENTS_PER_SORTED_MOVE > self._shell_sizes[shell]:
+            return encode_dense(_add_moves(self._create_shell(shell), moves))
+        return _encode_sorted_sum(moves) if move_count else b""
+
+    async def _read_shell(self, shell: int, version: int) -> Lattice:
+        lattice, start_version = self._create_shell(shell), 0
+        snapshots = await read_snapshots(self._context.metadata)
+        if earlier := [snapshot for snapshot in snapshots if snapshot.version <= version]:
+            start_version = earlier[-1].version
+            payloads = await read_payloads(self._context.blobs, earlier[-1].lattice)
+            await asyncio.to_thread(add_payload, lattice, payloads[shell])
+        moves = await self._read_moves(shell, start_version + 1, version)
+        return await asyncio.to_thread(_add_moves, lattice, moves)
+
+    async def _read_moves(self, shell: int, first: int, last: int) -> list[_ShellMoves]:
+        await self._read_records(first, last)  # One range read instead of one per version.
+        moves = await self._moves.get_all(range(first, last + 1))
+        return [shells[shell] for shells in moves]
+
+    async def _read_records(self, first: int, last: int) -> list[VersionRecord]:
+        versions = range(first, last + 1)
+        if missing := [version for version in versions if version not in self._records]:
+            records = await read_versions(self._context.metadata, missing[0], last)
+            self._records.update((record.version, record) for record in records)
+        return [self._records[version] for version in versions]
+
+    async def _load_moves(self, version: int) -> list[_ShellMoves]:
+        [record] = await self._read_records(version, version)
+        payloads = await read_payloads(self._context.blobs, record.moves)
+        return [self._decode_moves(shell, payload) for shell, payload in enumerate(payloads)]
+
+    def _decode_moves(self, shell: int, payload: bytes) -> _ShellMoves:
+        empty_block = np.empty((2, 0), np.int64)
+        indices, values = zip(
+            empty_block, *decode_blocks(payload, self._shell_sizes[shell]), strict=True
+        )
+        return _ShellMoves(
+            payload,
+            np.concatenate(indices, dtype=np.int32),
+            np.concatenate(values, dtype=self._context.manifest.index_dtype),
+        )
+
+    def _create_shell(self, shell: int) -> Lattice:
+        return np.zeros(self._shell_sizes[shell], self._context.manifest.index_dtype)
+
+
+def _add_moves(lattice: Lattice, moves: Sequence[_ShellMoves]) -> Lattice:
+    for item in moves:
+        np.add.at(lattice, item.indices, item.values)
+    return lattice
+
+
+def _encode_sorted_sum(moves: Sequence[_ShellMoves]) -> bytes:
+    """Encode the sum of `moves` in a time that does not depend on the shell's size."""
+    indices = np.concatenate([item.indices for item in moves])
+    values = np.concatenate([item.values for item in moves])
+    order = np.argsort(indices)
+    indices = indices[order]
+    starts = np.flatnonzero(np.diff(indices, prepend=-1))
+    sums = np.add.reduceat(values[order], starts, dtype=values.dtype)
+    return encode_sparse(indices[starts][sums != 0], sums[sums != 0])
+
+
+def _measure_moves(shells: list[_ShellMoves]) -> int:
+    return _CACHE_ENTRY_OVERHEAD_BYTES + sum(
+        len(item.payload) + item.indices.nbytes + item.values.nbytes for item in shells
+    )

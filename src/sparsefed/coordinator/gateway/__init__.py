@@ -1,0 +1,1 @@
+"""The gateway processes, which answer the devices' requests."""

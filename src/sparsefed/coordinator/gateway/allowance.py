@@ -1,0 +1,60 @@
+"""Divides what is left of a device's daily budget between this contact and the later ones."""
+
+import math
+
+from sparsefed.budget.costs import PAYLOAD_EXPANSION
+from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.protocol.messages import CheckIn
+from sparsefed.units import SECONDS_PER_DAY
+
+
+def get_day_end(record: DeviceRecord) -> float:
+    return (record.ledger.day + 1) * SECONDS_PER_DAY
+
+
+def get_spent_bytes(record: DeviceRecord, check_in: CheckIn) -> int:
+    """Return the wire meter's count for the ledger's day."""
+    return check_in.carried_bytes if check_in.day < record.ledger.day else check_in.spent_bytes
+
+
+def compute_wire_limit(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, reserve: float = 0.0
+) -> int:
+    """Return the payload bytes that the device's wire meter allows in this contact."""
+    plan = context.view.control.plan
+    wire_bytes = plan.daily_bytes - get_spent_bytes(record, check_in) - plan.contact_overhead_bytes
+    return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
+
+
+def compute_payload_limits(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, shell_count: int
+) -> list[int]:
+    """Return, by shell, the payload bytes that this contact may use if it goes as far as the shell.
+
+    An outer shell gets only what the inner ones do not need for the rest of the day. A device that
+    is widening therefore stays current, and keeps training, at a narrower width.
+    """
+    plan = context.view.control.plan
+    ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
+    period_seconds = context.view.schedule.get_period_seconds(record.tier)
+    seconds_left = min(get_day_end(record) - context.get_next_check_in(record), SECONDS_PER_DAY)
+    later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
+    reserves = [
+        later_contact_count * _estimate_contact_bytes(context, record, shell) if shell else 0
+        for shell in range(shell_count)
+    ]
+    return [
+        min(ledger_bytes, compute_wire_limit(context, record, check_in, reserve))
+        for reserve in reserves
+    ]
+
+
+def _estimate_contact_bytes(
+    context: RequestContext, record: DeviceRecord, shell_count: int
+) -> float:
+    plan = context.view.control.plan
+    shells = plan.shells[:shell_count]
+    version_count = plan.tiers[record.tier].period_slots
+    payload = version_count * sum(shell.version_bytes for shell in shells) + shells[-1].upload_bytes
+    return plan.contact_overhead_bytes + PAYLOAD_EXPANSION * payload

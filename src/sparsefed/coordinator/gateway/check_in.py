@@ -1,0 +1,148 @@
+"""Decides the reply to a check-in: the pending verdict, the download and the assignment."""
+
+import dataclasses
+
+from msgspec.structs import replace
+
+from sparsefed.coordinator.downloads.catch_up import (
+    DifferenceReader,
+    count_leading_shells,
+    plan_download,
+    resume_download,
+)
+from sparsefed.coordinator.gateway import allowance, ledger, selection
+from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.gateway.verdicts import decide_query
+from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
+from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT, Action, CheckIn, Reason, Verdict
+
+
+async def decide_check_in(
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    read_difference: DifferenceReader,
+) -> Decision:
+    """Decide on an authenticated check-in that names at least one shell."""
+    if check_in.pending is None:
+        is_superseded = check_in.sequence < record.receipt.sequence
+        verdict = Verdict.SUPERSEDED if is_superseded else None
+        query = Decision(context.create_reply(record, verdict=verdict))
+    else:
+        query = decide_query(context, record, check_in.pending)
+        record = query.record or record
+        # The device has just synchronized, unless its verdict has waited for a whole period.
+        is_repeat = ledger.is_repeat(record.ledger, check_in.transfer_number)
+        needs_transfer = is_repeat or selection.is_due(context, record)
+        if query.reply.action == Action.UPLOAD or not needs_transfer:
+            return query
+    decision = await _decide_transfer(context, record, check_in, read_difference)
+    reply = dataclasses.replace(
+        decision.reply, verdict=query.reply.verdict, verdict_reason=query.reply.verdict_reason
+    )
+    changed_record = decision.record or query.record
+    if changed_record is None:
+        return Decision(reply)
+    contact = Contact(
+        time=context.time,
+        version=check_in.shells[0].version,
+        shell_count=count_leading_shells(check_in.shells, check_in.shells[0].version),
+        spent_bytes=allowance.get_spent_bytes(record, check_in),
+        reason=reply.reason,
+        next_check_in=reply.next_check_in,
+    )
+    error_report = record.error_report
+    if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
+        error_report = ErrorReport(contact.version, check_in.error_percent)
+    return Decision(reply, replace(changed_record, contact=contact, error_report=error_report))
+
+
+async def _decide_transfer(
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    read_difference: DifferenceReader,
+) -> Decision:
+    if record.revoked:
+        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        return Decision(context.create_reply(record, reason=Reason.REVOKED), record)
+    if check_in.transfer_number < record.ledger.transfer.number:
+        reason = Reason.STALE_TRANSFER
+        return Decision(context.create_reply(record, action=Action.CHECK_IN, reason=reason))
+    exclusion = selection.find_exclusion(context, record, check_in)
+    if ledger.is_repeat(record.ledger, check_in.transfer_number):
+        return _repeat_transfer(context, record, check_in, exclusion)
+    if exclusion == Reason.ROUND_CLOSING:
+        # The device stays due. A download now would be out of date in the next round.
+        # The empty transfer keeps a delayed duplicate of this check-in from being charged.
+        closed = ledger.charge_download(record.ledger, check_in.transfer_number, ())
+        record = replace(record, due_time=context.time, ledger=closed)
+        return Decision(context.create_reply(record, reason=exclusion), record)
+    return await _start_transfer(context, record, check_in, exclusion, read_difference)
+
+
+async def _start_transfer(
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    exclusion: Reason,
+    read_difference: DifferenceReader,
+) -> Decision:
+    head, plan = context.view.head, context.view.control.plan
+    shells = check_in.shells[: context.get_shell_count(record)]
+    record = selection.advance_due_time(context, record)
+    payload_limits = allowance.compute_payload_limits(context, record, check_in, len(shells))
+    download_limits = [
+        limit - (0 if exclusion else shell.upload_bytes)
+        for limit, shell in zip(payload_limits, plan.shells, strict=False)
+    ]
+    period_slots = plan.tiers[record.tier].period_slots
+    parts, current_count = await plan_download(
+        head, shells, period_slots, download_limits, read_difference
+    )
+    charged = ledger.charge_download(record.ledger, check_in.transfer_number, parts)
+    record = replace(record, ledger=charged)
+    download_bytes = sum(part.length for part in parts)
+    shell_count = sum(download_bytes <= limit for limit in download_limits[:current_count])
+    if shell_count == 0:
+        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        exclusion = Reason.CATCHING_UP if parts else Reason.OVER_BUDGET
+    if exclusion:
+        return Decision(context.create_reply(record, reason=exclusion, parts=parts), record)
+    assignment = selection.create_assignment(context, shell_count)
+    charged = ledger.charge_upload(charged, assignment.upload_bytes)
+    record = replace(record, selected_version=head.version, ledger=charged)
+    reply = context.create_reply(record, action=Action.TRAIN, parts=parts, assignment=assignment)
+    return Decision(reply, record)
+
+
+def _repeat_transfer(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, exclusion: Reason
+) -> Decision:
+    """Serve the rest of a charged transfer, and its assignment if that is still valid."""
+    head, plan = context.view.head, context.view.control.plan
+    transfer = record.ledger.transfer
+    if transfer.repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
+        return Decision(context.create_reply(record, reason=Reason.TOO_MANY_REPEATS), record)
+    shells = check_in.shells[: context.get_shell_count(record)]
+    # A repeat is free in the ledger, but the failed attempts have cost the device wire bytes.
+    wire_limit = allowance.compute_wire_limit(context, record, check_in)
+    parts, current_count = resume_download(head, shells, transfer.parts, wire_limit)
+    if parts:
+        record = replace(record, ledger=ledger.count_download_repeat(record.ledger))
+    if parts != resume_download(head, shells, transfer.parts, plan.daily_bytes).parts:
+        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        return Decision(
+            context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
+        )
+    upload_limit = min(record.ledger.upload_credit, wire_limit - sum(p.length for p in parts))
+    shell_count = sum(shell.upload_bytes <= upload_limit for shell in plan.shells[:current_count])
+    if not exclusion and shell_count and record.selected_version == head.version:
+        assignment = selection.create_assignment(context, shell_count)
+        reply = context.create_reply(
+            record, action=Action.TRAIN, parts=parts, assignment=assignment
+        )
+    else:
+        action = Action.WAIT if exclusion else Action.CHECK_IN
+        reply = context.create_reply(record, action=action, reason=exclusion, parts=parts)
+    return Decision(reply, record)

@@ -1,0 +1,54 @@
+"""What a decision about one request is based on, and what it results in."""
+
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.messages import Reply
+from sparsefed.protocol.tiers import get_shell_count
+
+
+class Decision(NamedTuple):
+    """`reply` may be sent only after `record` has been committed."""
+
+    reply: Reply
+    record: DeviceRecord | None = None
+    """None if nothing changes."""
+    stages_update: bool = False
+
+
+@dataclass(frozen=True)
+class RequestContext:
+    manifest: Manifest
+    view: ClusterView
+    time: float
+
+    def get_shell_count(self, record: DeviceRecord) -> int:
+        """Return the widest slice that the device may download and train."""
+        limit = self.view.control.plan.maximum_shell_count
+        return min(get_shell_count(record.tier, self.manifest), limit)
+
+    def get_next_check_in(self, record: DeviceRecord) -> float:
+        """Return the device's check-in time in the first later round in which it is due."""
+        schedule = self.view.schedule
+        slot = schedule.get_slot(self.time) + 1
+        if record.due_time is not None:
+            slot = max(slot, schedule.get_first_slot_from(record.due_time))
+        return schedule.get_check_in_time(slot, record.rank)
+
+    def create_reply(self, record: DeviceRecord, **fields: Any) -> Reply:
+        plan = self.view.control.plan
+        return Reply(
+            time=self.time,
+            day=record.ledger.day,
+            daily_bytes=plan.daily_bytes,
+            charged_bytes=record.ledger.charged_bytes,
+            head_version=self.view.head.version,
+            sequence=record.receipt.sequence,
+            transfer_number=record.ledger.transfer.number,
+            next_check_in=self.get_next_check_in(record),
+            round_seconds=plan.round_seconds,
+            **fields,
+        )

@@ -1,0 +1,125 @@
+"""Accepts the devices' connections, and bounds their number and the rate of their handshakes.
+
+A connection waits in a queue until the gateway has capacity. There it costs a descriptor, but no
+handshake and no buffer. See journal/overload.md.
+"""
+
+import asyncio
+import contextlib
+import functools
+import resource
+import socket
+import time
+from collections import OrderedDict
+from collections.abc import AsyncIterator
+
+from OpenSSL import SSL
+
+from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.gateway.http_connection import HttpConnection
+from sparsefed.network.listening import accept_connections
+from sparsefed.network.tls_stream import TlsStream
+
+MAXIMUM_CONNECTION_COUNT = 16_384
+
+# The remaining descriptors are for blobs, cached differences and the other nodes.
+_DESCRIPTOR_SHARE = 0.75
+# Enough for full batches, and low enough that requests are seldom shed after their handshake.
+_MAXIMUM_BACKLOG_COUNT = 320
+# A stalled handshake holds up the queue for no longer.
+_HANDSHAKE_SECONDS = 1.0
+_CAPACITY_POLL_SECONDS = 0.005
+_SHUTDOWN_SECONDS = 5
+_TCP_ESTABLISHED = b"\x01"
+
+
+@contextlib.asynccontextmanager
+async def serve_devices(
+    gateway: Gateway, server_socket: socket.socket, tls_context: SSL.Context
+) -> AsyncIterator[None]:
+    """Serve on `server_socket`. On exit, close it and finish the requests in progress."""
+    listener = _Listener(gateway, tls_context)
+    try:
+        with accept_connections(server_socket, listener.enqueue_connection):
+            yield
+    finally:
+        await listener.stop()
+
+
+class _Listener:
+    def __init__(self, gateway: Gateway, tls_context: SSL.Context) -> None:
+        self._gateway = gateway
+        self._tls_context = tls_context
+        descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._connection_limit = min(MAXIMUM_CONNECTION_COUNT, descriptor_limit * _DESCRIPTOR_SHARE)
+        self._queue: asyncio.Queue[socket.socket] = asyncio.Queue()
+        self._tasks: dict[TlsStream, asyncio.Task[None]] = {}
+        # The connections without an authenticated request, from the longest idle one on.
+        self._idle_streams: OrderedDict[TlsStream, None] = OrderedDict()
+        self._handshake_start_times: OrderedDict[TlsStream, float] = OrderedDict()
+        self._is_stopping = False
+        self._starter = asyncio.create_task(self._start_connections())
+
+    async def stop(self) -> None:
+        self._is_stopping = True
+        self._starter.cancel()
+        while not self._queue.empty():
+            self._queue.get_nowait().close()
+        while self._idle_streams:
+            self._close_longest_idle()
+        if self._tasks:
+            _, unfinished = await asyncio.wait(self._tasks.values(), timeout=_SHUTDOWN_SECONDS)
+            for task in unfinished:
+                task.cancel()
+
+    def enqueue_connection(self, connected_socket: socket.socket) -> None:
+        if self._queue.qsize() + len(self._tasks) >= self._connection_limit:
+            if not self._idle_streams:
+                connected_socket.close()  # The device tries another node.
+                return
+            self._close_longest_idle()
+        self._queue.put_nowait(connected_socket)
+
+    def _close_longest_idle(self) -> None:
+        stream, _ = self._idle_streams.popitem(last=False)
+        self._tasks[stream].cancel()
+
+    async def _start_connections(self) -> None:
+        while True:
+            while self._count_backlog() >= _MAXIMUM_BACKLOG_COUNT:
+                await asyncio.sleep(_CAPACITY_POLL_SECONDS)
+            connected_socket = await self._queue.get()
+            state = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+            if state != _TCP_ESTABLISHED:  # The device's timeout has passed.
+                connected_socket.close()
+                continue
+            stream = TlsStream(self._tls_context, connected_socket)
+            self._handshake_start_times[stream] = time.monotonic()
+            self._tasks[stream] = asyncio.create_task(self._serve_connection(stream))
+            # With one handshake per iteration, a busy process first finishes what it has started.
+            await asyncio.sleep(0)
+
+    def _count_backlog(self) -> int:
+        """Return the number of requests that wait for the stores, or are about to arrive."""
+        start_times = self._handshake_start_times
+        oldest_time = time.monotonic() - _HANDSHAKE_SECONDS
+        while start_times and next(iter(start_times.values())) < oldest_time:
+            start_times.popitem(last=False)
+        return len(start_times) + self._gateway.count_waiting_requests()
+
+    async def _serve_connection(self, stream: TlsStream) -> None:
+        connection = HttpConnection(stream)
+        mark_active = functools.partial(self._idle_streams.pop, stream)
+        try:
+            with contextlib.suppress(ConnectionError, TimeoutError):
+                while not self._is_stopping:
+                    self._idle_streams[stream] = None
+                    await connection.wait_for_request()
+                    self._handshake_start_times.pop(stream, None)
+                    if not await self._gateway.handle_request(connection, mark_active):
+                        break
+        finally:
+            self._idle_streams.pop(stream, None)
+            self._handshake_start_times.pop(stream, None)
+            del self._tasks[stream]
+            stream.close()

@@ -1,0 +1,143 @@
+"""Answers one request of a device: framing, authentication, size limits and load shedding."""
+
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable, Iterator
+from http import HTTPStatus
+from typing import NamedTuple
+
+import structlog
+
+from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError
+from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
+from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.protocol import framing
+from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.credentials import derive_device_secret
+from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader
+from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+MAXIMUM_REQUEST_COUNT = 1024
+MAXIMUM_BUFFERED_UPLOAD_BYTES = 128 << 20
+
+_RETRY_AFTER_SECONDS = (1, 5)
+_SIMULATED_TIME_HEADER = framing.SIMULATED_TIME_HEADER.lower().encode("ascii")
+
+_logger = structlog.get_logger()
+
+
+class _RejectionError(Exception):
+    def __init__(self, status: HTTPStatus) -> None:
+        self.status = status
+
+
+class _Request(NamedTuple):
+    device_number: int
+    message: CheckIn | UpdateHeader
+    signed_size: int
+    """The bytes of the body that precede the payload."""
+
+
+class Gateway:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._device_secret = context.device_secret
+        self._admission = Admission(context)
+        self._metrics = RequestMetrics(context.cache_directory)
+        self._request_count = 0
+        self._upload_bytes = 0
+
+    def count_waiting_requests(self) -> int:
+        """Return how many requests are waiting for the stores, as opposed to their devices."""
+        return self._admission.pacer.call_count
+
+    async def handle_request(
+        self, connection: HttpConnection, on_authenticated: Callable[[], None]
+    ) -> bool:
+        """Answer the next request, and return whether the connection may carry another."""
+        start_time = time.monotonic()
+        try:
+            head = await connection.read_head()
+            request = await self._authenticate_request(connection, head)
+            on_authenticated()
+            reply, parts = await self._admit_request(connection, head, request)
+        except _RejectionError as error:
+            status = error.status
+        except framing.UnsupportedVersionError:
+            status = HTTPStatus.UPGRADE_REQUIRED
+        except framing.AuthenticationError:
+            status = HTTPStatus.UNAUTHORIZED
+        except (DecodeError, ConnectionError, TimeoutError):
+            status = HTTPStatus.BAD_REQUEST
+        except (MetadataUnavailableError, BlobUnavailableError, RetryLaterError) as error:
+            _logger.warning("request_unavailable", error=str(error))
+            status = HTTPStatus.SERVICE_UNAVAILABLE
+        except Exception:
+            _logger.exception("request_failed")
+            status = HTTPStatus.INTERNAL_SERVER_ERROR
+        else:
+            outcome = reply.verdict or reply.reason or reply.action
+            self._metrics.record_request(outcome.name.lower(), time.monotonic() - start_time)
+            await connection.send_response([framing.encode_reply(reply), *parts])
+            return head.is_persistent
+        self._metrics.record_request(f"http_{status.value}", time.monotonic() - start_time)
+        is_temporary = status == HTTPStatus.SERVICE_UNAVAILABLE
+        retry_seconds = random.randint(*_RETRY_AFTER_SECONDS) if is_temporary else None
+        await connection.send_error(status, retry_seconds)
+        await connection.discard_body()
+        return False
+
+    async def _authenticate_request(
+        self, connection: HttpConnection, head: RequestHead
+    ) -> _Request:
+        if head.method != b"POST" or head.target != b"/":
+            raise _RejectionError(HTTPStatus.NOT_FOUND)
+        encoded_prefix = await connection.read_body(framing.REQUEST_PREFIX_BYTES)
+        prefix = framing.decode_request_prefix(encoded_prefix)
+        secret = derive_device_secret(self._device_secret, prefix.device_number)
+        encoded = await connection.read_body(prefix.message_size)
+        message = framing.decode_request_message(prefix, secret, encoded)
+        return _Request(prefix.device_number, message, len(encoded_prefix) + len(encoded))
+
+    async def _admit_request(
+        self, connection: HttpConnection, head: RequestHead, request: _Request
+    ) -> tuple[Reply, list[memoryview]]:
+        number, message, signed_size = request
+        payload_size = 0 if isinstance(message, CheckIn) else message.size
+        if not await self._admission.is_upload_size_allowed(payload_size):
+            raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
+        if head.content_length != signed_size + payload_size:
+            raise DecodeError(f"Content-Length {head.content_length} does not fit the message")
+        seconds = _get_window_seconds(head)
+        with self._reserve_capacity(payload_size):
+            if isinstance(message, CheckIn):
+                return await self._admission.handle_check_in(number, message, seconds)
+            payload = await connection.read_body(payload_size)
+            return await self._admission.handle_upload(number, message, payload, seconds), []
+
+    @contextlib.contextmanager
+    def _reserve_capacity(self, payload_size: int) -> Iterator[None]:
+        # Uploads finish work that is already paid for, so check-ins are shed first.
+        limit = MAXIMUM_REQUEST_COUNT if payload_size else MAXIMUM_REQUEST_COUNT // 2
+        if self._request_count >= limit or self._upload_bytes >= MAXIMUM_BUFFERED_UPLOAD_BYTES:
+            raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
+        self._request_count += 1
+        self._upload_bytes += payload_size
+        try:
+            yield
+        finally:
+            self._request_count -= 1
+            self._upload_bytes -= payload_size
+
+
+def _get_window_seconds(head: RequestHead) -> float:
+    try:
+        seconds = float(head.headers.get(_SIMULATED_TIME_HEADER, 0))
+    except ValueError as error:
+        raise DecodeError(str(error)) from error
+    if not math.isfinite(seconds):
+        raise DecodeError(f"the simulated time is {seconds}")
+    return seconds

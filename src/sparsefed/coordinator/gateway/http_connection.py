@@ -1,0 +1,111 @@
+"""HTTP/1.1 on a device's connection: requests with a Content-Length, and minimal responses."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from http import HTTPStatus
+
+import httptools
+
+from sparsefed.network.tls_stream import TlsStream
+from sparsefed.protocol.binary import DecodeError
+
+MAXIMUM_HEAD_BYTES = 8_192
+
+_HEAD_END = b"\r\n\r\n"
+# A device keeps its connection while it trains, to save the bytes of a second handshake.
+_KEEPALIVE_SECONDS = 900
+_LINGER_SECONDS = 10
+
+
+class RequestHead:
+    """The parsed request line and headers. The methods are the callbacks of httptools."""
+
+    def __init__(self, data: bytes) -> None:
+        self.target = b""
+        self.headers: dict[bytes, bytes] = {}
+        """By lowercase name."""
+        parser = httptools.HttpRequestParser(self)
+        try:
+            parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            raise DecodeError(f"the request head is invalid: {error}") from error
+        self.method = parser.get_method()
+        self.is_persistent = parser.should_keep_alive()
+        # The parser has rejected a length that is repeated, not decimal or beside an encoding.
+        self.content_length = int(self.headers.get(b"content-length", b"").lstrip(b"0") or 0)
+
+    def on_url(self, target: bytes) -> None:
+        self.target += target
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers[name.lower()] = value.strip()
+
+
+class HttpConnection:
+    """The methods raise the errors of `TlsStream`."""
+
+    def __init__(self, stream: TlsStream) -> None:
+        self._stream = stream
+        self._buffer = b""
+        self._unread_body_bytes = 0
+        self._has_responded = False
+
+    async def wait_for_request(self) -> None:
+        """Return once the first bytes of the next request have arrived."""
+        if not self._buffer:
+            timeout_seconds = _KEEPALIVE_SECONDS if self._has_responded else None
+            self._buffer = await self._stream.receive(timeout_seconds)
+
+    async def read_head(self) -> RequestHead:
+        """Start the next request. The body of the previous one must have been read."""
+        while (index := self._buffer.find(_HEAD_END, 0, MAXIMUM_HEAD_BYTES)) < 0:
+            if len(self._buffer) >= MAXIMUM_HEAD_BYTES:
+                raise DecodeError(f"the request head exceeds {MAXIMUM_HEAD_BYTES} bytes")
+            self._buffer += await self._stream.receive()
+        size = index + len(_HEAD_END)
+        head, self._buffer = RequestHead(self._buffer[:size]), self._buffer[size:]
+        self._unread_body_bytes = head.content_length
+        return head
+
+    async def read_body(self, size: int) -> bytes:
+        """Return the next `size` bytes, or fewer if the body ends."""
+        missing_bytes = min(size, self._unread_body_bytes)
+        self._unread_body_bytes -= missing_bytes
+        chunks = []
+        while len(self._buffer) < missing_bytes:
+            chunks.append(self._buffer)
+            missing_bytes -= len(self._buffer)
+            self._buffer = await self._stream.receive()
+        chunks.append(self._buffer[:missing_bytes])
+        self._buffer = self._buffer[missing_bytes:]
+        return b"".join(chunks)
+
+    async def send_response(self, chunks: Sequence[bytes | memoryview]) -> None:
+        """Send status 200. Date, Server and Content-Type would cost 110 bytes of the budget."""
+        head = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % sum(map(len, chunks))
+        self._has_responded = True
+        await self._stream.send([head + chunks[0], *chunks[1:]])
+
+    async def send_error(self, status: HTTPStatus, retry_seconds: int | None) -> None:
+        """Send the last response of the connection."""
+        body = status.name.lower()
+        lines = [
+            f"HTTP/1.1 {status.value} {status.phrase}",
+            f"Content-Length: {len(body)}",
+            "Connection: close",
+            *([] if retry_seconds is None else [f"Retry-After: {retry_seconds}"]),
+        ]
+        await self._stream.send(["\r\n".join([*lines, "", body]).encode("ascii")])
+
+    async def discard_body(self) -> None:
+        """Wait a limited time for the rest of the body.
+
+        Closing a socket with unread data resets it, and the client could lose the response.
+        """
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_LINGER_SECONDS):
+                while len(self._buffer) < self._unread_body_bytes:
+                    self._unread_body_bytes -= len(self._buffer)
+                    self._buffer = await self._stream.receive()
+                    await asyncio.sleep(0)  # A fast sender must not hold up the event loop.

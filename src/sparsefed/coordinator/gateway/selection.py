@@ -1,0 +1,77 @@
+"""Decides whether a device that checks in trains now, and when it is due next."""
+
+from msgspec.structs import replace
+
+from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.protocol.messages import Assignment, CheckIn, Reason
+
+# A late device waits for the next round if less than the smaller of these is left of this one.
+_MINIMUM_ROUND_SHARE = 0.5
+_MINIMUM_ROUND_SECONDS = 180
+# The first devices of a tier train at their first contact, so a new cluster starts at once.
+_IMMEDIATE_RANK_COUNT = 4
+
+
+def is_due(context: RequestContext, record: DeviceRecord) -> bool:
+    """Return whether the device's slot has come. It can make up for a missed one in any round."""
+    if record.selected_version is not None:
+        return True
+    if record.due_time is not None:
+        return context.time >= record.due_time
+    schedule = context.view.schedule
+    is_scheduled = schedule.is_scheduled(record.tier, record.rank, schedule.get_slot(context.time))
+    return is_scheduled or record.rank < _IMMEDIATE_RANK_COUNT
+
+
+def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> Reason:
+    """Return why the device does not train in this round, apart from its budget."""
+    view = context.view
+    if not is_due(context, record):
+        return Reason.NOT_SELECTED
+    if view.control.settings.paused:
+        return Reason.PAUSED
+    if not check_in.can_train:
+        return Reason.CANNOT_TRAIN
+    if record.acknowledged_version == view.head.version:
+        return Reason.ALREADY_CONTRIBUTED
+    seconds_left = view.schedule.get_deadline(context.time) - context.time
+    round_seconds = view.control.plan.round_seconds
+    required_seconds = min(_MINIMUM_ROUND_SHARE * round_seconds, _MINIMUM_ROUND_SECONDS)
+    if view.head.sealed or seconds_left < required_seconds:
+        return Reason.ROUND_CLOSING
+    return Reason.NONE
+
+
+def advance_due_time(
+    context: RequestContext, record: DeviceRecord, earliest_time: float = 0.0
+) -> DeviceRecord:
+    """Make the device due in its next regular slot that does not start before `earliest_time`."""
+    schedule = context.view.schedule
+    if is_due(context, record):
+        # A device that made up for a missed slot skips a regular one that follows too closely.
+        gap_seconds = schedule.get_period_seconds(record.tier) / 2
+        slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
+        earliest_time = max(earliest_time, slot_start + gap_seconds)
+    elif record.due_time is not None:
+        earliest_time = max(earliest_time, record.due_time)
+    first_slot = max(
+        schedule.get_slot(context.time) + 1, schedule.get_first_slot_from(earliest_time)
+    )
+    slot = schedule.find_next_slot(record.tier, record.rank, first_slot)
+    return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
+
+
+def create_assignment(context: RequestContext, shell_count: int) -> Assignment:
+    plan = context.view.control.plan
+    shell = plan.shells[shell_count - 1]
+    return Assignment(
+        shell_count=shell_count,
+        deadline=context.view.schedule.get_deadline(context.time),
+        step_count=plan.recipe.step_count,
+        learning_rate=plan.recipe.learning_rate,
+        compression=plan.recipe.compression,
+        nonzero_count=shell.nonzero_count,
+        norm_bound=shell.norm_bound,
+        upload_bytes=shell.upload_bytes,
+    )

@@ -1,0 +1,103 @@
+"""Decides the verdict on an update. These functions do no I/O."""
+
+from msgspec.structs import replace
+
+from sparsefed.compression.codec import CodecError, inspect_update
+from sparsefed.coordinator.gateway import ledger
+from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.state.records import DeviceRecord, Receipt
+from sparsefed.protocol.messages import Action, Reason, Reply, UpdateHeader, Verdict
+
+
+def decide_upload(
+    context: RequestContext, record: DeviceRecord, header: UpdateHeader, payload: bytes
+) -> Decision:
+    """Decide on an authenticated, complete upload whose payload has `header.digest`."""
+    if decision := _find_recorded_verdict(context, record, header):
+        return decision
+    reason = _find_refusal(context, record, header) or _validate_payload(context, header, payload)
+    if reason:
+        return _record_verdict(context, record, header, Verdict.REFUSED, reason)
+    record = replace(
+        record,
+        acknowledged_version=header.base_version,
+        ledger=ledger.charge_upload(record.ledger, header.size),
+    )
+    decision = _record_verdict(context, record, header, Verdict.ACKNOWLEDGED, Reason.NONE)
+    return decision._replace(stages_update=True)
+
+
+def decide_query(context: RequestContext, record: DeviceRecord, header: UpdateHeader) -> Decision:
+    """Return the verdict on a pending update, or ask for its payload if it can still be staged."""
+    if decision := _find_recorded_verdict(context, record, header):
+        return decision
+    reason = _find_refusal(context, record, header)
+    if not reason and record.ledger.upload_repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
+        reason = Reason.TOO_MANY_REPEATS
+    if reason:
+        # Recording the refusal keeps a delayed copy of the upload from being accepted later.
+        return _record_verdict(context, record, header, Verdict.REFUSED, reason)
+    charged = ledger.count_upload_repeat(ledger.charge_upload(record.ledger, header.size))
+    record = replace(record, ledger=charged)
+    return Decision(context.create_reply(record, action=Action.UPLOAD), record)
+
+
+def _find_recorded_verdict(
+    context: RequestContext, record: DeviceRecord, header: UpdateHeader
+) -> Decision | None:
+    receipt = record.receipt
+    if header.sequence > receipt.sequence:
+        return None
+    identity = (header.sequence, header.digest, header.base_version)
+    if identity != (receipt.sequence, receipt.digest, receipt.base_version):
+        return Decision(context.create_reply(record, verdict=Verdict.SUPERSEDED))
+    return Decision(_create_verdict_reply(context, record))
+
+
+def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateHeader) -> Reason:
+    head, plan = context.view.head, context.view.control.plan
+    if record.revoked:
+        return Reason.REVOKED
+    if head.sealed or header.base_version != head.version:
+        return Reason.VERSION_CLOSED
+    if record.acknowledged_version == head.version:
+        return Reason.ALREADY_CONTRIBUTED
+    if record.selected_version != head.version:
+        return Reason.NOT_SELECTED
+    if not 1 <= header.shell_count <= context.get_shell_count(record):
+        return Reason.INVALID_PAYLOAD
+    if header.size > plan.shells[header.shell_count - 1].upload_bytes:
+        return Reason.INVALID_PAYLOAD
+    if ledger.charge_upload(record.ledger, header.size).charged_bytes > plan.daily_bytes:
+        return Reason.OVER_BUDGET
+    return Reason.NONE
+
+
+def _validate_payload(context: RequestContext, header: UpdateHeader, payload: bytes) -> Reason:
+    try:
+        summary = inspect_update(payload, context.manifest.shell_bounds[header.shell_count])
+    except CodecError:
+        return Reason.INVALID_PAYLOAD
+    norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
+    return Reason.NORM_EXCEEDED if summary.norm > norm_bound else Reason.NONE
+
+
+def _record_verdict(
+    context: RequestContext,
+    record: DeviceRecord,
+    header: UpdateHeader,
+    verdict: Verdict,
+    reason: Reason,
+) -> Decision:
+    record = replace(
+        record,
+        receipt=Receipt(header.sequence, header.digest, header.base_version, verdict, reason),
+        selected_version=None,
+        ledger=ledger.close_upload(record.ledger),
+    )
+    return Decision(_create_verdict_reply(context, record), record)
+
+
+def _create_verdict_reply(context: RequestContext, record: DeviceRecord) -> Reply:
+    receipt = record.receipt
+    return context.create_reply(record, verdict=receipt.verdict, verdict_reason=receipt.reason)

@@ -1,0 +1,1 @@
+"""The leader, which seals, merges and publishes versions."""

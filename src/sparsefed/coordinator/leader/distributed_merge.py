@@ -1,0 +1,119 @@
+"""The leader's merge, which has other nodes add up the segments that the leader does not hold.
+
+A partial sum is only a cache. The leader adds every segment that no partial sum has covered, so a
+node that is slow or down costs only time. See journal/partial-sums.md.
+"""
+
+import asyncio
+from collections import defaultdict
+
+import msgspec
+import structlog
+
+from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest
+from sparsefed.coordinator.state.segments import Segments, count_bytes
+from sparsefed.storage.blobs import BlobData, BlobUnavailableError
+
+# The usual size of a partial sum. Fewer bytes of segments are cheaper to fetch as they are.
+_PARTIAL_SUM_BYTES_PER_PARAMETER = 3
+# Generous, because a busy peer is still faster than fetching its segments. `request_sum` notices
+# a silent one much earlier.
+_BASE_TIMEOUT_SECONDS = 10.0
+_MINIMUM_BYTES_PER_SECOND = 20_000_000
+
+_logger = structlog.get_logger()
+
+
+class DistributedMerge:
+    """Works on the segments of one base version at a time. Do not call it concurrently."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._merge = Merge(context.manifest)
+        self._minimum_share_bytes = _PARTIAL_SUM_BYTES_PER_PARAMETER * len(self._merge.sums)
+        self._addition: asyncio.Task[None] | None = None
+        self._failed_peers: set[str] = set()
+        self._requested_shares: dict[str, Segments] = {}
+        self._requests: dict[str, asyncio.Task[BlobData | None]] = {}
+
+    async def add_early(self, segments: Segments) -> None:
+        """Start work on an open version's segments, so that little remains after the seal."""
+        own_share, shares = self._assign_segments(segments)
+        for name, share in shares.items():
+            new_keys = share.keys() - self._requested_shares.get(name, {}).keys()
+            if self._merge.is_worth_a_pass(count_bytes({key: share[key] for key in new_keys})):
+                self._start_early_request(name, share)
+        for name in self._failed_peers:
+            self._start_early_request(name, {})  # Only a probe.
+        if self._addition is None or self._addition.done():
+            await self._prepare_sum(segments)
+            if self._merge.is_worth_a_pass(count_bytes(own_share)):
+                addition = self._merge.add_segments(self._context.blobs, own_share)
+                self._addition = asyncio.create_task(addition)
+
+    async def compute_sum(self, segments: Segments) -> Merge:
+        """Return the sum of exactly `segments`. It is valid until the next call of a method."""
+        own_share, shares = self._assign_segments(segments)
+        fetches = {}
+        for name, share in shares.items():
+            if count_bytes(share) >= self._minimum_share_bytes:
+                request = SumRequest(share, is_final=True)
+                fetches[name] = asyncio.create_task(self._send_request(name, request))
+            else:
+                own_share |= share
+        try:
+            await self._prepare_sum(segments)
+            await self._merge.add_segments(self._context.blobs, own_share)
+            for name, fetch in fetches.items():
+                if (response := await fetch) is not None:
+                    await self._merge.add_partial_sum(PartialSum(response), shares[name])
+                    _logger.info("partial_sum_received", peer=name, byte_count=len(response))
+        finally:
+            for fetch in fetches.values():
+                fetch.cancel()
+        await self._merge.add_segments(self._context.blobs, segments)
+        return self._merge
+
+    async def _prepare_sum(self, segments: Segments) -> None:
+        """Wait for the addition in progress, then clear a sum that has other segments."""
+        addition, self._addition = self._addition, None
+        if addition is not None:
+            await addition
+        await self._merge.retain_subset(segments)
+
+    def _assign_segments(self, segments: Segments) -> tuple[Segments, dict[str, Segments]]:
+        """Split the segments that the sum lacks into this node's share and each peer's."""
+        peers = self._context.merge_peers
+        writers = {segment.blob.writer_name for segment in segments.values()}
+        peer_names = {writer: peers.select_peer(writer) for writer in writers} if peers else {}
+        own_share: Segments = {}
+        shares: dict[str, Segments] = defaultdict(dict)
+        for key, segment in self._merge.select_missing(segments).items():
+            name = peer_names.get(segment.blob.writer_name)
+            share = own_share if name is None or name in self._failed_peers else shares[name]
+            share[key] = segment
+        return own_share, shares
+
+    def _start_early_request(self, name: str, share: Segments) -> None:
+        if name not in self._requests or self._requests[name].done():
+            self._requested_shares[name] = share
+            request = SumRequest(share, is_final=False)
+            self._requests[name] = asyncio.create_task(self._send_request(name, request))
+
+    async def _send_request(self, name: str, request: SumRequest) -> BlobData | None:
+        """Return None after a failure. The peer then gets no segments until a probe succeeds."""
+        peers = self._context.merge_peers
+        assert peers is not None
+        work_seconds = count_bytes(request.segments) / _MINIMUM_BYTES_PER_SECOND
+        body = msgspec.msgpack.encode(request)
+        try:
+            response = await peers.request_sum(name, body, _BASE_TIMEOUT_SECONDS + work_seconds)
+        except BlobUnavailableError as error:
+            if name not in self._failed_peers:
+                _logger.warning("partial_sum_failed", peer=name, error=str(error))
+            self._failed_peers.add(name)
+            return None
+        self._failed_peers.discard(name)
+        return response

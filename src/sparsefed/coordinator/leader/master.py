@@ -1,0 +1,123 @@
+"""The leader's copy of the model state, and its recovery from a checkpoint and later segments.
+
+Acknowledged segments are already durable, so they serve as a write-ahead log. Publishing a version
+therefore writes only its moves, and the large state is checkpointed off the critical path.
+"""
+
+import asyncio
+from itertools import pairwise
+
+import safetensors.numpy
+
+from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
+from sparsefed.aggregation.publication import select_moves
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.recipe import Recipe
+from sparsefed.compression.codec import add_payload, encode_dense
+from sparsefed.coordinator.downloads.differences import Lattice
+from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
+from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    CHECKPOINT_KEY,
+    Checkpoint,
+    VersionRecord,
+    decode_value,
+)
+from sparsefed.coordinator.state.segments import count_bytes, read_segments
+from sparsefed.coordinator.state.versions import read_payloads, read_versions
+from sparsefed.model.manifest import Manifest
+from sparsefed.model.weights import compute_shell_checksum
+
+_CHECKPOINT_METADATA = {"format_version": "1"}
+
+
+class ReplayError(Exception):
+    """Replaying a version did not reproduce its record."""
+
+
+class MasterModel:
+    """The methods compute for up to a second at full size, so callers run them in a thread."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.version = 0
+        self.checkpoint_version = 0
+        self.replay_bytes = 0
+        """The payload that a new leader would have to merge again."""
+        self._manifest = manifest
+        self._state = create_state(manifest)
+
+    def advance(self, merge: Merge, plan: Plan) -> list[bytes]:
+        """Become the next version by applying `merge`. Return the moves of each shell."""
+        self._apply_merge(merge, plan.recipe)
+        moves = select_moves(self._state, self._manifest, plan, self.version)
+        self._apply_moves(moves)
+        return moves
+
+    def roll_back(self, lattice: Lattice) -> list[bytes]:
+        """Become the next version with the weights `lattice`. Return the moves of each shell."""
+        moves = [encode_dense(shell) for shell in self._split_shells(lattice - self._state.lattice)]
+        self._apply_rollback(moves)
+        return moves
+
+    def replay(self, record: VersionRecord, merge: Merge, moves: list[bytes]) -> None:
+        """Become the published version `record`."""
+        if record.rollback_target is None:
+            self._apply_merge(merge, record.recipe)
+            self._apply_moves(moves)
+        else:
+            self._apply_rollback(moves)
+        if merge.compute_digests() != record.sum_digests:
+            raise ReplayError(f"the segments of version {record.version} differ from its digests")
+        if self.compute_checksums() != record.checksums:
+            raise ReplayError(f"the moves of version {record.version} differ from its checksums")
+
+    def compute_checksums(self) -> list[int]:
+        return [compute_shell_checksum(shell) for shell in self._split_shells(self._state.lattice)]
+
+    def encode_snapshot(self) -> list[bytes]:
+        return [encode_dense(shell) for shell in self._split_shells(self._state.lattice)]
+
+    def encode_checkpoint(self) -> bytes:
+        return safetensors.numpy.save(self._state.get_arrays(), _CHECKPOINT_METADATA)
+
+    def restore_checkpoint(self, version: int, data: bytes) -> None:
+        stored = safetensors.numpy.load(data)
+        for name, array in self._state.get_arrays().items():
+            array[...] = stored[name]
+        self.version = self.checkpoint_version = version
+
+    def _apply_merge(self, merge: Merge, recipe: Recipe) -> None:
+        counts = merge.count_shell_updates()
+        apply_sums(self._state, self._manifest, recipe, self.version, merge.sums, counts)
+        self.replay_bytes += count_bytes(merge.segments)
+
+    def _apply_rollback(self, moves: list[bytes]) -> None:
+        self._apply_moves(moves)
+        reset_optimizer(self._state)
+
+    def _apply_moves(self, moves: list[bytes]) -> None:
+        for shell, payload in zip(self._split_shells(self._state.lattice), moves, strict=True):
+            add_payload(shell, payload)
+        self.version += 1
+
+    def _split_shells(self, lattice: Lattice) -> list[Lattice]:
+        return [lattice[start:stop] for start, stop in pairwise(self._manifest.shell_bounds)]
+
+
+async def load_master(
+    context: CoordinatorContext, version: int, distributed_merge: DistributedMerge
+) -> MasterModel:
+    """Return the model at `version`, or at the checkpoint's version if that is later."""
+    model = await asyncio.to_thread(MasterModel, context.manifest)
+    [entry] = await context.metadata.read([CHECKPOINT_KEY])
+    if entry is not None:
+        checkpoint = decode_value(Checkpoint, entry.value)
+        data = await context.blobs.read(checkpoint.blob)
+        await asyncio.to_thread(model.restore_checkpoint, checkpoint.version, data)
+    for record in await read_versions(context.metadata, model.version + 1, version):
+        segments = await read_segments(context.metadata, model.version)
+        merge = await distributed_merge.compute_sum(segments)
+        moves = await read_payloads(context.blobs, record.moves)
+        await asyncio.to_thread(model.replay, record, merge, moves)
+    return model

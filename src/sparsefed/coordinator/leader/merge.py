@@ -1,0 +1,123 @@
+"""Adds staged updates into one integer sum. The result does not depend on their order."""
+
+import asyncio
+from itertools import pairwise
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from sparsefed.compression.codec import BLOCK_SIZE, add_payload, encode_dense
+from sparsefed.coordinator.state.partial_sums import PartialSum
+from sparsefed.coordinator.state.segments import Segments, count_bytes, count_updates
+from sparsefed.model.manifest import Manifest
+from sparsefed.storage.blobs import BlobData, BlobStore
+
+# Each call of the kernel passes over the whole sum, which only enough payload repays.
+_PASS_BYTES_PER_PARAMETER = 3
+# Bounds the payloads that are in memory at a time.
+_GROUP_BYTES = 96 << 20
+# More reads would queue on the link until they are hedged, which multiplies the traffic.
+_CONCURRENT_READ_COUNT = 12
+# Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.
+_KERNEL_UPDATE_COUNT = 1000
+
+
+class Merge:
+    """The sum of `segments`. Discard it after any exception except BlobUnavailableError."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.sums = np.zeros(manifest.parameter_count, "<i8")
+        self.segments: Segments = {}
+        self._shell_bounds = manifest.shell_bounds
+        self._buffer = memoryview(b"")  # Reused, because new pages cost as much as decoding.
+
+    async def retain_subset(self, segments: Segments) -> None:
+        """Clear the sum unless it holds only some of `segments`."""
+        if any(segments.get(key) != segment for key, segment in self.segments.items()):
+            self.segments = {}
+            await asyncio.to_thread(self.sums.fill, 0)  # Cheaper than faulting in new pages.
+
+    def select_missing(self, segments: Segments) -> Segments:
+        return {key: segment for key, segment in segments.items() if key not in self.segments}
+
+    def is_worth_a_pass(self, byte_count: int) -> bool:
+        """Return whether `byte_count` bytes of segments should be added before more arrive."""
+        return byte_count >= _PASS_BYTES_PER_PARAMETER * len(self.sums)
+
+    async def add_segments(self, blobs: BlobStore, segments: Segments) -> None:
+        """Add the segments that are not yet in the sum. A failed read leaves the sum consistent."""
+        update_count = count_updates(self.segments | segments)
+        for group in _split_groups(self.select_missing(segments)):
+            payloads = await self._read_payloads(blobs, group)
+            await asyncio.to_thread(_add_payloads, self.sums, payloads, update_count)
+            self.segments |= group
+
+    async def add_partial_sum(self, partial_sum: PartialSum, segments: Segments) -> None:
+        """Add `partial_sum` if it is the sum of exactly `segments`, and all of them are missing."""
+        if partial_sum.get_keys() == segments.keys() and self.segments.keys().isdisjoint(segments):
+            await asyncio.to_thread(partial_sum.add_to, self.sums)
+            self.segments |= segments
+
+    def count_shell_updates(self) -> list[int]:
+        """Return the number of updates that cover each shell."""
+        updates = [update for segment in self.segments.values() for update in segment.updates]
+        shells = range(len(self._shell_bounds) - 1)
+        return [sum(update.shell_count > shell for update in updates) for shell in shells]
+
+    def compute_digests(self) -> list[bytes]:
+        return [
+            xxhash.xxh3_128_digest(self.sums[start:stop].data)
+            for start, stop in pairwise(self._shell_bounds)
+        ]
+
+    async def _read_payloads(self, blobs: BlobStore, segments: Segments) -> memoryview:
+        """Return the staged payloads, concatenated in any order. The next call overwrites them."""
+        if len(self._buffer) < count_bytes(segments):
+            self._buffer = np.empty(max(count_bytes(segments), _GROUP_BYTES), np.uint8).data
+        remaining_segments, size = iter(segments.values()), 0
+
+        async def read_remaining() -> None:
+            nonlocal size
+            for segment in remaining_segments:
+                content = memoryview(await blobs.read(segment.blob))
+                for update in segment.updates:
+                    payload = content[update.offset : update.offset + update.size]
+                    self._buffer[size : size + update.size] = payload
+                    size += update.size
+
+        readers = [asyncio.create_task(read_remaining()) for _ in range(_CONCURRENT_READ_COUNT)]
+        try:
+            await asyncio.gather(*readers)
+        finally:
+            for reader in readers:
+                reader.cancel()
+            await asyncio.wait(readers)  # A late reader would write into the next call's payloads.
+        return self._buffer[:size]
+
+
+def compile_merge(manifest: Manifest) -> None:
+    """Compile the kernel if the model needs it, so that the process's first merge is not slow."""
+    sums = np.zeros(min(manifest.parameter_count, BLOCK_SIZE + 1), np.int64)
+    _add_payloads(sums, encode_dense(np.ones(1, np.int8)), version_update_count=1)
+
+
+def _add_payloads(sums: NDArray[np.int64], payloads: BlobData, version_update_count: int) -> None:
+    if len(sums) > BLOCK_SIZE or version_update_count >= _KERNEL_UPDATE_COUNT:
+        from sparsefed.aggregation.merge_kernel import add_updates
+
+        add_updates(sums, payloads)
+    else:
+        add_payload(sums, payloads)
+
+
+def _split_groups(segments: Segments) -> list[Segments]:
+    groups: list[Segments] = []
+    group_bytes = 0
+    for key, segment in segments.items():
+        group_bytes += segment.blob.size
+        if not groups or group_bytes > _GROUP_BYTES:
+            groups.append({})
+            group_bytes = segment.blob.size
+        groups[-1][key] = segment
+    return groups

@@ -1,0 +1,152 @@
+"""Turns a sealed version into the next published one. Any leader can do so, even two at once."""
+
+import asyncio
+
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.leader import retention
+from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
+from sparsefed.coordinator.leader.master import MasterModel, load_master
+from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    HEAD_KEY,
+    SNAPSHOT_PREFIX,
+    Head,
+    VersionRecord,
+    encode_value,
+    get_snapshot_key,
+    get_version_key,
+)
+from sparsefed.coordinator.state.segments import Segments, count_updates, read_segments
+from sparsefed.coordinator.state.versions import write_payloads
+from sparsefed.coordinator.state.view import ClusterView, write_head
+from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+_logger = structlog.get_logger()
+
+
+class Publisher:
+    """Holds the master model and the sum of the staged updates. Both are only caches."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self.segments: Segments = {}
+        """The result of the last call of `read_segments`."""
+        self._context = context
+        self._model: MasterModel | None = None
+        self._merge = DistributedMerge(context)
+        self._checkpoint_task: asyncio.Task[None] | None = None
+
+    async def read_segments(self, version: int) -> Segments:
+        self.segments = await read_segments(self._context.metadata, version, self.segments)
+        return self.segments
+
+    async def prepare_version(self, base_version: int, segments: Segments) -> None:
+        """Do the work that need not wait for the seal of `base_version`."""
+        await self._load_model(base_version)
+        await self._merge.add_early(segments)
+
+    async def roll_forward(self, view: ClusterView) -> None:
+        """Try to publish the successor of the sealed head in `view`."""
+        head = view.head
+        model = await self._load_model(head.version)
+        if model.version != head.version:
+            return
+        segments = await self.read_segments(head.version)
+        update_count = count_updates(segments)
+        is_below_quorum = 0 < update_count < view.control.plan.quorum
+        if head.rollback and is_below_quorum and not head.rollback.allow_below_quorum:
+            await write_head(self._context, view, replace(head, sealed=False, rollback=None))
+            return
+        merge = await self._merge.compute_sum(segments)
+        # From here until the commit is known to have succeeded, the model is ahead of the cluster.
+        self._model = None
+        if head.rollback and update_count == 0:
+            target_version = head.rollback.target_version
+            lattice = await DifferenceStore(self._context).read_lattice(target_version)
+            moves = await asyncio.to_thread(model.roll_back, lattice)
+        else:
+            target_version = None
+            moves = await asyncio.to_thread(model.advance, merge, view.control.plan)
+        _logger.info("round_merged", version=model.version, update_count=update_count)
+        if await self._publish(view, model, merge, moves, target_version):
+            _logger.info("version_published", version=model.version, update_count=update_count)
+            self._model = model
+            await self._start_checkpoint(model)
+
+    async def _publish(
+        self,
+        view: ClusterView,
+        model: MasterModel,
+        merge: Merge,
+        moves: list[bytes],
+        rollback_target: int | None,
+    ) -> bool:
+        version, context = model.version, self._context
+        stored_moves, snapshot, sum_digests, checksums = await asyncio.gather(
+            write_payloads(context.blobs, retention.MOVES_KIND, version, moves),
+            retention.write_snapshot(context, model),
+            asyncio.to_thread(merge.compute_digests),
+            asyncio.to_thread(model.compute_checksums),
+        )
+        record = VersionRecord(
+            version=version,
+            time=view.time,
+            update_counts=merge.count_shell_updates(),
+            sum_digests=sum_digests,
+            checksums=checksums,
+            moves=stored_moves,
+            recipe=view.control.plan.recipe,
+            quorum=0 if view.head.rollback else view.head.sealed_quorum,
+            rollback_target=rollback_target,
+        )
+        head = _create_next_head(view.head, record)
+        comparisons = view.get_comparisons(HEAD_KEY) | stored_moves.blob.get_comparisons()
+        puts = {HEAD_KEY: encode_value(head), get_version_key(version): encode_value(record)}
+        if snapshot is not None:
+            comparisons |= snapshot.lattice.blob.get_comparisons()
+            puts[get_snapshot_key(version)] = encode_value(snapshot)
+        expired = [(SNAPSHOT_PREFIX, get_snapshot_key(head.oldest_version))]
+        return await context.metadata.transact(comparisons, puts, expired) is not None
+
+    async def _load_model(self, version: int) -> MasterModel:
+        """Return the model of `version`, or of a later one that another leader has published."""
+        if self._model is None or self._model.version != version:
+            self._model = None  # Frees the memory before the next model is allocated.
+            self._model = await load_master(self._context, version, self._merge)
+        return self._model
+
+    async def _start_checkpoint(self, model: MasterModel) -> None:
+        is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
+        if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
+            data = await asyncio.to_thread(model.encode_checkpoint)
+            self._checkpoint_task = asyncio.create_task(
+                self._save_checkpoint(model, model.version, data)
+            )
+
+    async def _save_checkpoint(self, model: MasterModel, version: int, data: bytes) -> None:
+        replay_bytes = model.replay_bytes
+        try:
+            if await retention.save_checkpoint(self._context, version, data):
+                model.checkpoint_version = version
+                model.replay_bytes -= replay_bytes
+        except (BlobUnavailableError, MetadataUnavailableError) as error:
+            _logger.warning("checkpoint_failed", version=version, error=str(error))
+
+
+def _create_next_head(head: Head, record: VersionRecord) -> Head:
+    # After the commit of the staged updates, admission stays closed for the rollback itself.
+    rollback = head.rollback if record.rollback_target is None else None
+    oldest_version = (
+        head.oldest_version if rollback else retention.get_oldest_version(record.version)
+    )
+    return replace(
+        head,
+        version=record.version,
+        sealed=rollback is not None,
+        oldest_version=max(head.oldest_version, oldest_version),
+        rollback=rollback,
+    )

@@ -1,0 +1,91 @@
+"""Decides what stored data is still needed, and retires the rest."""
+
+import asyncio
+
+from sparsefed.coordinator.downloads.differences import SNAPSHOT_INTERVAL
+from sparsefed.coordinator.leader.master import MasterModel
+from sparsefed.coordinator.state.commits import SEGMENT_KIND
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    CHECKPOINT_KEY,
+    HEAD_KEY,
+    SEGMENT_PREFIX,
+    Checkpoint,
+    Head,
+    Segment,
+    Snapshot,
+    decode_value,
+    encode_value,
+    get_segment_prefix,
+)
+from sparsefed.coordinator.state.versions import read_snapshots, read_versions, write_payloads
+from sparsefed.model.manifest import Manifest
+from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.metadata import MetadataStore, scan_prefix
+
+MOVES_KIND = "moves"
+SNAPSHOT_KIND = "snapshot"
+CHECKPOINT_KIND = "checkpoint"
+
+RETAINED_VERSION_COUNT = 1024
+"""At least this many of the newest versions can be downloaded, exported and rolled back to."""
+
+# These two bound the time that a new leader needs for its replay.
+_CHECKPOINT_INTERVAL = 16
+_MAXIMUM_REPLAY_BYTES_PER_PARAMETER = 64  # About 7 times the checkpoint's size.
+
+
+async def write_snapshot(context: CoordinatorContext, model: MasterModel) -> Snapshot | None:
+    """Write the blob of the snapshot that is published with the model's version, if one is due."""
+    if model.version % SNAPSHOT_INTERVAL:
+        return None
+    payloads = await asyncio.to_thread(model.encode_snapshot)
+    lattice = await write_payloads(context.blobs, SNAPSHOT_KIND, model.version, payloads)
+    return Snapshot(model.version, lattice)
+
+
+def get_oldest_version(head_version: int) -> int:
+    """Return the start of the retention window, which is always a snapshot's version."""
+    return max(0, head_version - RETAINED_VERSION_COUNT) // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
+
+
+def is_checkpoint_due(model: MasterModel, manifest: Manifest) -> bool:
+    return (
+        model.version - model.checkpoint_version >= _CHECKPOINT_INTERVAL
+        or model.replay_bytes >= _MAXIMUM_REPLAY_BYTES_PER_PARAMETER * manifest.parameter_count
+    )
+
+
+async def save_checkpoint(context: CoordinatorContext, version: int, data: bytes) -> bool:
+    """Store the state of a published version, and drop the segments that it contains."""
+    blob = await context.blobs.write(CHECKPOINT_KIND, version, data)
+    [entry] = await context.metadata.read([CHECKPOINT_KEY])
+    if entry is not None and decode_value(Checkpoint, entry.value).version >= version:
+        return True
+    revision = await context.metadata.transact(
+        {CHECKPOINT_KEY: entry.revision if entry else 0} | blob.get_comparisons(),
+        {CHECKPOINT_KEY: encode_value(Checkpoint(version, blob))},
+        [(SEGMENT_PREFIX, get_segment_prefix(version))],
+    )
+    return revision is not None
+
+
+async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
+    """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
+    head_entry, checkpoint_entry = await metadata.read([HEAD_KEY, CHECKPOINT_KEY])
+    head = decode_value(Head, head_entry.value) if head_entry else Head()
+    checkpoints = [decode_value(Checkpoint, checkpoint_entry.value)] if checkpoint_entry else []
+    checkpoint_version = checkpoints[0].version if checkpoints else 0
+    watermarks = {
+        SEGMENT_KIND: checkpoint_version,
+        CHECKPOINT_KIND: checkpoint_version,
+        MOVES_KIND: min(head.oldest_version, checkpoint_version),
+        SNAPSHOT_KIND: head.oldest_version,
+    }
+    pointers = [checkpoint.blob for checkpoint in checkpoints]
+    async for entry in scan_prefix(metadata, SEGMENT_PREFIX):
+        pointers.append(decode_value(Segment, entry.value).blob)
+    records = await read_versions(metadata, watermarks[MOVES_KIND], head.version)
+    pointers += [record.moves.blob for record in records]
+    pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
+    return watermarks, pointers

@@ -1,0 +1,1 @@
+"""The stored state that gateways and the leader share."""

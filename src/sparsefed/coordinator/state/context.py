@@ -1,0 +1,22 @@
+"""What a coordinator process gets from its node."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from sparsefed.coordinator.state.partial_sums import MergePeers
+from sparsefed.model.manifest import Manifest
+from sparsefed.storage.blobs import BlobStore
+from sparsefed.storage.metadata import MetadataStore
+
+
+@dataclass(frozen=True)
+class CoordinatorContext:
+    node_name: str
+    manifest: Manifest
+    metadata: MetadataStore
+    blobs: BlobStore
+    device_secret: bytes = field(repr=False)
+    """The cluster secret from which each device's secret is derived."""
+    cache_directory: Path
+    """Shared by the node's processes. Its files can be recomputed and are not synced."""
+    merge_peers: MergePeers | None = None

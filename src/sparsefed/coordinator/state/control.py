@@ -1,0 +1,119 @@
+"""Cluster creation and the operator's changes to a running cluster."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from sparsefed.budget.planner import check_cohort_size, create_plan
+from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    CLOCK_KEY,
+    CONTROL_KEY,
+    HEAD_KEY,
+    Clock,
+    Control,
+    Head,
+    Rollback,
+    Window,
+    encode_value,
+)
+from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
+from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
+from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.tiers import TIERS
+from sparsefed.units import SECONDS_PER_DAY
+
+_POLL_SECONDS = 0.05
+
+
+async def initialize_cluster(
+    context: CoordinatorContext, settings: Settings, simulated_start_time: float | None
+) -> None:
+    """Create the cluster-wide records, unless they exist."""
+    start = time.time() if simulated_start_time is None else simulated_start_time
+    window = None if simulated_start_time is None else Window(-1, start, start)
+    device_counts = dict.fromkeys(TIERS, 0)
+    plan = create_plan(context.manifest, settings, device_counts)
+    puts = {
+        HEAD_KEY: encode_value(Head()),
+        CONTROL_KEY: encode_value(Control(settings, device_counts, plan, start)),
+        CLOCK_KEY: encode_value(Clock(int(start // SECONDS_PER_DAY), window=window)),
+    }
+    await context.metadata.transact({HEAD_KEY: 0}, puts)
+
+
+def replan_control(
+    manifest: Manifest, view: ClusterView, settings: Settings, device_counts: dict[int, int]
+) -> Control:
+    """Return the control record for new settings or a larger fleet.
+
+    Check-in times that devices already have stay valid: a device is selected once it is due.
+    """
+    plan = create_plan(manifest, settings, device_counts)
+    keeps_pace = plan.round_seconds == view.control.plan.round_seconds
+    origin = view.control.schedule_origin if keeps_pace else view.time
+    return Control(settings, device_counts, plan, origin)
+
+
+async def change_settings(
+    context: CoordinatorContext,
+    change: Callable[[Settings], Settings],
+    observed_revision: int | None = None,
+) -> Control | None:
+    """Apply `change` to the current settings. Raise InputError if the result cannot fit.
+
+    Return None, and change nothing, if the control record is no longer at `observed_revision`.
+    """
+    while True:
+        view = await read_view(context)
+        if observed_revision not in (None, view.revisions[CONTROL_KEY]):
+            return None
+        settings = change(view.control.settings)
+        control = replan_control(context.manifest, view, settings, view.control.device_counts)
+        # A pause or a new quorum must work even while the fleet is too small for its cohort.
+        previous = view.control.settings
+        if replace(settings, paused=previous.paused, quorum=previous.quorum) != previous:
+            check_cohort_size(control.plan, settings)
+        puts = {CONTROL_KEY: encode_value(control)}
+        if await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts):
+            return control
+
+
+async def roll_back(
+    context: CoordinatorContext,
+    target_version: int,
+    observed_version: int,
+    allow_below_quorum: bool = False,
+) -> int:
+    """Have the leader publish the weights of `target_version` again. Return the new version.
+
+    If that has happened since `observed_version`, this is a retry and returns that version.
+    """
+    is_requested = False
+    while True:
+        view = await _wait_until_open(context)
+        head = view.head
+        for record in await read_versions(context.metadata, observed_version + 1, head.version):
+            if record.rollback_target == target_version:
+                return record.version
+        if is_requested:
+            raise InputError(
+                f"version {head.version} has acknowledged updates, but fewer than the quorum of "
+                f"{view.control.plan.quorum}. They must be committed before a rollback: wait for "
+                "the next version, or pass --allow-below-quorum"
+            )
+        check_version_is_retained(head, target_version)
+        rollback = Rollback(target_version, allow_below_quorum)
+        is_requested = await write_head(
+            context, view, replace(head, sealed=True, rollback=rollback)
+        )
+
+
+async def _wait_until_open(context: CoordinatorContext) -> ClusterView:
+    while (view := await read_view(context)).head.sealed:
+        await asyncio.sleep(_POLL_SECONDS)
+    return view

@@ -1,0 +1,1 @@
+"""Child processes, worker pools and logs."""

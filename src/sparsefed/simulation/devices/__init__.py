@@ -1,0 +1,1 @@
+"""Simulated devices: the real agent with simulated firmware, links and power."""

@@ -1,0 +1,107 @@
+"""What a shard needs from a simulated device, whichever way it trains."""
+
+import dataclasses
+import math
+import ssl
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.audit.history import HistoryWriter
+from sparsefed.budget.plan import Plan
+from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.task_loop import TaskLoop
+from sparsefed.simulation.evaluation.device_evaluation import Predictor
+from sparsefed.simulation.evaluation.results import DeviceTotals
+from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
+from sparsefed.simulation.scenario.setup import RunSetup
+from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.units import SECONDS_PER_DAY
+
+
+@dataclass(frozen=True)
+class ShardContext:
+    """What the devices of one shard share."""
+
+    setup: RunSetup
+    plan: Plan
+    ssl_context: ssl.SSLContext
+    history: HistoryWriter
+    task_loop: TaskLoop
+    wait_for_cluster: Callable[[Exception], None]
+    """Blocks, in real time, after a failure that the cluster caused."""
+
+
+class SimulatedDevice(ABC):
+    """A device's data and schedule. The shard resumes it when the clock reaches `due_time`."""
+
+    def __init__(
+        self, context: ShardContext, profile: DeviceProfile, credential: Credential
+    ) -> None:
+        setup, scenario = context.setup, context.setup.scenario
+        self.profile = profile
+        self.device_id = credential.device_id
+        self.telemetry = setup.telemetry.load_device(profile.index, profile.site_index)
+        self.join_time = self.due_time = setup.start_time + profile.join_seconds
+        self.totals = DeviceTotals(
+            profile.site,
+            profile.tier,
+            round(profile.link.bytes_per_second * 8 / 1000, 1),
+            round(scenario.days - setup.get_day(self.join_time), 4),
+            math.ceil(setup.end_time / SECONDS_PER_DAY) - int(self.join_time // SECONDS_PER_DAY),
+            profile.is_faulty,
+        )
+        self._context = context
+        self._generator = create_generator(scenario.seed, RandomStream.DEVICE_FAULTS, profile.index)
+
+    @abstractmethod
+    def run_steps(self, end_time: float, window_start: float) -> bool:
+        """Run the steps that are due before `end_time`, up to one that leaves a contact open.
+
+        Return True if it stopped at such a step.
+        """
+
+    @abstractmethod
+    def get_held_model(self) -> tuple[int, int]:
+        """Return the active version and shell count."""
+
+    @abstractmethod
+    def reboot(self, time: float) -> None:
+        """Cut the power at `time`."""
+
+    @abstractmethod
+    def wipe(self, time: float) -> None:
+        """Delete all state but the credential."""
+
+    @abstractmethod
+    def shut_down(self) -> None:
+        """Record the final state."""
+
+    @abstractmethod
+    def _get_trained_weights(self) -> NDArray[np.float32] | None:
+        """Return the active slice, or None without a trained model."""
+
+    def create_predictor(self, time: float) -> Predictor | None:
+        """Return the forecasts of the active model, with the local statistics of `time`."""
+        weights = self._get_trained_weights()
+        if weights is None:
+            return None
+        forecaster = Forecaster(self._context.setup.manifest, partial(self._read_telemetry, time))
+        shell_count = self.get_held_model()[1]
+        return partial(
+            forecaster.predict, weights, shell_count, self._apply_clock_skew(self.telemetry)
+        )
+
+    def _read_telemetry(self, time: float) -> Telemetry:
+        test_start_time = self._context.setup.telemetry.test_start_time
+        return self._apply_clock_skew(self.telemetry.select_rows_until(min(time, test_start_time)))
+
+    def _apply_clock_skew(self, telemetry: Telemetry) -> Telemetry:
+        """Return `telemetry` with the timestamps of the device's own wall clock."""
+        start_time = telemetry.start_time + self.profile.clock_skew_seconds
+        return dataclasses.replace(telemetry, start_time=start_time)

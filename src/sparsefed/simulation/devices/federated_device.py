@@ -1,0 +1,142 @@
+"""The real agent and runner, on simulated time."""
+
+import contextlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.device.agent import Agent
+from sparsefed.device.meter import write_first_meter
+from sparsefed.device.runner import Runner
+from sparsefed.device.transport import Transport
+from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
+from sparsefed.simulation.devices.firmware import (
+    Defect,
+    SimulatedHost,
+    TimedTrainer,
+    UnclippedAgent,
+)
+from sparsefed.simulation.devices.link import REQUEST_TIMEOUT_SECONDS, Link
+from sparsefed.simulation.devices.power import InterruptibleStorage, PowerLoss, PowerSupply
+from sparsefed.simulation.devices.recorder import DeviceRecorder
+from sparsefed.simulation.scenario.availability import Availability
+from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
+from sparsefed.units import SECONDS_PER_DAY
+
+_BOOT_SECONDS = 30.0
+
+
+class FederatedDevice(SimulatedDevice):
+    """Resumes the product's runner. Its faults happen in the socket and in the storage."""
+
+    def __init__(
+        self, context: ShardContext, profile: DeviceProfile, credential: Credential
+    ) -> None:
+        super().__init__(context, profile, credential)
+        self._credential = credential
+        scenario = context.setup.scenario
+        self._availability = Availability(
+            scenario.fleet.availability,
+            profile.events,
+            create_generator(scenario.seed, RandomStream.AVAILABILITY, profile.index),
+        )
+        self._power = PowerSupply(scenario.fleet.reboots_per_day, self._generator, self.join_time)
+        self._storage = InterruptibleStorage(self._power)
+        self._link = Link(
+            profile.link,
+            self._generator,
+            self._is_online,
+            self._power.check_power,
+            context.task_loop.wait_for_socket,
+        )
+        self._link.time = self.join_time
+        self._recorder = DeviceRecorder(
+            credential.device_number, self.totals, self._link, context.history
+        )
+        self._defect = list(Defect)[profile.index % len(Defect)] if profile.is_faulty else None
+        write_first_meter(self._storage, credential)
+        self._boot()
+
+    def run_steps(self, end_time: float, window_start: float) -> bool:
+        self._link.window_start = window_start
+        while self.due_time < end_time and not self._is_upload_late(end_time, window_start):
+            self._run_step()
+            if self._link.is_connected:
+                return True
+        return False
+
+    def get_held_model(self) -> tuple[int, int]:
+        return self._agent.model.version, self._agent.model.shell_count
+
+    def reboot(self, time: float) -> None:
+        self.totals.reboot_count += 1
+        self._link.close_socket()
+        self._link.advance_to(max(time, self._link.time) + _BOOT_SECONDS)
+        self._boot()
+
+    def wipe(self, time: float) -> None:
+        self.shut_down()
+        self._recorder.record_wipe(int(time // SECONDS_PER_DAY))
+        self._storage.files.clear()
+        self.reboot(time)
+
+    def shut_down(self) -> None:
+        self._link.close_socket()
+        self._recorder.record_wire_bytes(self._link.take_wire_bytes())
+        self._recorder.record_mass(self._agent.updates)
+
+    def _get_trained_weights(self) -> NDArray[np.float32] | None:
+        return self._agent.model.get_weights() if self._agent.model.is_trained else None
+
+    def _run_step(self) -> None:
+        link, recorder = self._link, self._recorder
+        # A shard that the clock left behind continues at the present.
+        link.advance_to(max(self.due_time, link.window_start))
+        self._power.schedule_losses(link.time)
+        try:
+            self.due_time = self._host.boot_time + next(self._steps)
+        except PowerLoss:
+            self.reboot(link.time)
+        recorder.settle_change(self._agent.updates)
+        if not link.is_connected:
+            recorder.record_wire_bytes(link.take_wire_bytes())
+        if failure := recorder.cluster_failure:
+            recorder.cluster_failure = None
+            self._context.wait_for_cluster(failure)
+
+    def _is_online(self, time: float) -> bool:
+        return self._availability.is_online(time - self._context.setup.start_time)
+
+    def _is_upload_late(self, end_time: float, window_start: float) -> bool:
+        """An upload that cannot arrive within this window is left to the next one, once."""
+        pending = self._agent.updates.pending
+        if pending is None or self.due_time < window_start:
+            return False
+        return self.due_time + pending.size / self.profile.link.bytes_per_second >= end_time
+
+    def _boot(self) -> None:
+        """Build everything from the storage alone. The power can fail during that, too."""
+        while True:
+            self._power.is_on = True
+            with contextlib.suppress(PowerLoss):
+                return self._start_runner()
+
+    def _start_runner(self) -> None:
+        link, manifest = self._link, self._context.setup.manifest
+        agent_type = UnclippedAgent if self._defect is Defect.UNCLIPPED else Agent
+        self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
+        forecaster = Forecaster(manifest, lambda: self._read_telemetry(link.time))
+        self._host = SimulatedHost(link, self.profile.clock_skew_seconds, forecaster)
+        transport = Transport(
+            self._credential.addresses,
+            self._context.ssl_context,
+            link.create_socket,
+            link.start_request,
+            REQUEST_TIMEOUT_SECONDS,
+        )
+        trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
+        seed = int(self._generator.integers(2**63))
+        self._steps = Runner(self._agent, transport, trainer, self._host, seed).run()
+        self.due_time = link.time

@@ -1,0 +1,1 @@
+"""Forecast quality during the test period, and its baselines."""

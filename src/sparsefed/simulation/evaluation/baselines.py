@@ -1,0 +1,92 @@
+"""Reference forecasts that need no fleet. All are on the log scale, one per origin row."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
+from sparsefed.units import SECONDS_PER_DAY
+
+RIDGE_LAG_COUNT = 12
+RIDGE_PENALTIES = (1.0, 10.0, 100.0, 1000.0)
+
+_Values = NDArray[np.floating]
+_Rows = NDArray[np.intp]
+
+
+def predict_persistence(target: _Values, origin_rows: _Rows) -> _Values:
+    """Return the target at each origin."""
+    return apply_log_scale(target[origin_rows])
+
+
+def predict_seasonal_naive(
+    target: _Values, horizon_steps: int, interval_seconds: float, origin_rows: _Rows
+) -> _Values:
+    """Return the target at the same time on the previous day, or persistence if it is missing."""
+    rows_per_day = max(round(SECONDS_PER_DAY / interval_seconds), 1)
+    lag = rows_per_day * math.ceil(horizon_steps / rows_per_day)  # Never later than the origin.
+    rows = origin_rows + horizon_steps - lag
+    values = np.where(rows >= 0, target[rows.clip(min=0)], np.nan)
+    return apply_log_scale(np.where(np.isnan(values), target[origin_rows], values))
+
+
+def fit_ridge(
+    telemetry: Telemetry, target_column: str, horizon_steps: int, training_row_count: int
+) -> Callable[[_Rows], _Values]:
+    """Fit a ridge regression on the first `training_row_count` rows, and return its predictor.
+
+    The penalty is the best of `RIDGE_PENALTIES` on the last quarter of those rows. A device with
+    too few rows for that split uses persistence.
+    """
+    target = telemetry.get_column(target_column)
+    training_rows = list_origin_rows(target[:training_row_count], horizon_steps)
+    split = 3 * len(training_rows) // 4
+    if split == 0:
+        return partial(predict_persistence, target)
+
+    features = _standardize_features(telemetry.values, training_row_count)
+    inputs = _build_inputs(telemetry, features, training_rows)
+    outputs = apply_log_scale(target[training_rows + horizon_steps]).astype(np.float64)
+    weights, intercepts = _solve_ridge(inputs[:split], outputs[:split], RIDGE_PENALTIES)
+    errors = inputs[split:] @ weights + intercepts - outputs[split:, None]
+    penalty = RIDGE_PENALTIES[np.square(errors).sum(axis=0).argmin()]
+
+    weights, intercepts = _solve_ridge(inputs, outputs, (penalty,))
+    return lambda rows: (_build_inputs(telemetry, features, rows) @ weights + intercepts)[:, 0]
+
+
+def _standardize_features(values: _Values, training_row_count: int) -> _Values:
+    """Return standardized logs. A missing value repeats the previous one, or else is the mean."""
+    features = np.zeros(values.shape)
+    for index, column in enumerate(apply_log_scale(values).T):
+        rows = np.flatnonzero(~np.isnan(column))
+        sample = column[rows[rows < training_row_count]].astype(np.float64)
+        if len(sample) and np.ptp(sample) > 0:
+            standardized = (column[rows] - sample.mean()) / sample.std()
+            features[rows[0] :, index] = np.repeat(standardized, np.diff(rows, append=len(column)))
+    return features
+
+
+def _build_inputs(telemetry: Telemetry, features: _Values, origin_rows: _Rows) -> _Values:
+    lag_rows = (origin_rows[:, None] - np.arange(RIDGE_LAG_COUNT)).clip(min=0)
+    lags = features.take(lag_rows, axis=0)
+    angles = 2 * np.pi / SECONDS_PER_DAY * (telemetry.timestamps[origin_rows] % SECONDS_PER_DAY)
+    lag_inputs = lags.reshape(len(origin_rows), RIDGE_LAG_COUNT * features.shape[1])
+    return np.column_stack([lag_inputs, np.sin(angles), np.cos(angles)])
+
+
+def _solve_ridge(
+    inputs: _Values, outputs: _Values, penalties: tuple[float, ...]
+) -> tuple[_Values, _Values]:
+    """Return one column of weights and one unpenalized intercept for each of `penalties`."""
+    means = inputs.mean(axis=0)
+    centered = inputs - means
+    gram, moments = centered.T @ centered, centered.T @ outputs
+    identity = np.eye(len(gram))
+    weights = np.column_stack(
+        [np.linalg.solve(gram + penalty * identity, moments) for penalty in penalties]
+    )
+    return weights, outputs.mean() - means @ weights

@@ -1,0 +1,162 @@
+"""Forecast quality of a fleet: each shard records sums, and the report merges them."""
+
+import csv
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from sparsefed.simulation.evaluation.device_evaluation import (
+    DeviceErrors,
+    DeviceEvaluation,
+    Forecasts,
+    Predictor,
+)
+from sparsefed.simulation.evaluation.surge_metrics import SurgeSums, summarize_surges
+from sparsefed.simulation.scenario.definition import Scenario
+from sparsefed.telemetry.measurements import Telemetry, format_timestamp, invert_log_scale
+
+FORECAST_DEVICE_COUNT = 256
+FORECAST_COLUMNS = ("device_id", "timestamp", "forecast")
+
+_FORMULA_PREFIXES = ("=", "+", "-", "@")
+_SURGE_BASELINES = ("persistence", "ridge")
+_WORST_SITE_SHARE = 0.1
+
+
+class QualitySums(msgspec.Struct):
+    """One shard's measurements."""
+
+    by_day: dict[float, list[DeviceErrors]] = {}
+    by_baseline: dict[str, list[DeviceErrors]] = {}
+    surges: SurgeSums = msgspec.field(default_factory=SurgeSums)
+
+
+def select_evaluated_devices(scenario: Scenario) -> list[int]:
+    """Return the evenly spaced indices of the devices that are evaluated."""
+    device_count = scenario.fleet.device_count
+    return _space_evenly(range(device_count), scenario.evaluation.device_count)
+
+
+def select_forecast_devices(scenario: Scenario) -> list[int]:
+    """Return the indices of the evaluated devices that `forecasts.csv` covers."""
+    return _space_evenly(select_evaluated_devices(scenario), FORECAST_DEVICE_COUNT)
+
+
+class QualityRecorder:
+    """Evaluates one shard's devices. A `predict` of `None` is a device without a model."""
+
+    def __init__(self, scenario: Scenario, test_start_time: float) -> None:
+        self.sums = QualitySums()
+        self._scenario = scenario
+        self._test_start_time = test_start_time
+        self._devices: dict[str, DeviceEvaluation] = {}
+
+    def add_device(self, device_id: str, site: str, tier: int, telemetry: Telemetry) -> None:
+        """Register a device's whole `telemetry`, and evaluate the baselines on it."""
+        device = DeviceEvaluation(
+            self._scenario, self._test_start_time, device_id, site, tier, telemetry
+        )
+        self._devices[device_id] = device
+        for name, predict in device.create_baselines().items():
+            forecasts = predict(device.origin_rows)
+            self.sums.by_baseline.setdefault(name, []).append(device.measure_errors(forecasts))
+            if name in _SURGE_BASELINES:
+                histograms = self.sums.surges.histograms.setdefault(name, {})
+                device.add_baseline_scores(histograms, predict, forecasts)
+
+    def record_quality(self, day: float, device_id: str, predict: Predictor | None) -> None:
+        """Evaluate the model that the device holds `day` days after the run's start."""
+        self._record_errors(day, self._devices[device_id], predict)
+
+    def record_final(self, day: float, device_id: str, predict: Predictor | None) -> None:
+        """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
+        device = self._devices[device_id]
+        device.add_surge_flags(self.sums.surges, predict, self._record_errors(day, device, predict))
+
+    def write_forecasts(self, path: Path, models: Iterable[tuple[str, Predictor | None]]) -> None:
+        """Write `forecasts.csv` for `models`, which pairs device IDs with their final models."""
+        with path.open("w", encoding="utf-8", newline="") as file:
+            writer = csv.writer(file, lineterminator="\n")
+            writer.writerow(FORECAST_COLUMNS)
+            for device_id, predict in models:
+                timestamps, forecasts = self._devices[device_id].predict_test_period(predict)
+                values = invert_log_scale(forecasts)
+                # A spreadsheet would evaluate such an ID as a formula.
+                cell = f"'{device_id}" if device_id.startswith(_FORMULA_PREFIXES) else device_id
+                writer.writerows(
+                    (cell, format_timestamp(timestamp), f"{value:.7g}")
+                    for timestamp, value in zip(timestamps.tolist(), values.tolist(), strict=True)
+                )
+
+    def _record_errors(
+        self, day: float, device: DeviceEvaluation, predict: Predictor | None
+    ) -> Forecasts:
+        forecasts = device.predict_rows(predict, device.origin_rows)
+        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
+        return forecasts
+
+
+def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
+    """Return `quality`, `baselines` and `surges` of `report.json`."""
+    by_day = _merge_groups(shard.by_day for shard in shards)
+    by_baseline = _merge_groups(shard.by_baseline for shard in shards)
+    last_day = max(by_day, default=0.0)
+    return {
+        "quality": [_summarize_fleet(day, by_day[day]) for day in sorted(by_day)],
+        "baselines": {
+            name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()
+        },
+        "surges": summarize_surges([shard.surges for shard in shards]),
+    }
+
+
+def _space_evenly(indices: Sequence[int], maximum_count: int) -> list[int]:
+    count = min(len(indices), maximum_count)
+    return [indices[position * len(indices) // count] for position in range(count)]
+
+
+def _merge_groups(
+    shards: Iterable[Mapping[Any, list[DeviceErrors]]],
+) -> dict[Any, list[DeviceErrors]]:
+    merged: dict[Any, list[DeviceErrors]] = defaultdict(list)
+    for groups in shards:
+        for key, devices in groups.items():
+            merged[key] += devices
+    return merged
+
+
+def _summarize_fleet(day: float, devices: list[DeviceErrors]) -> dict[str, Any]:
+    by_tier = _merge_groups({device.tier: [device]} for device in devices)
+    return {
+        "day": day,
+        **_summarize_devices(devices),
+        "tiers": {str(tier): _summarize_devices(by_tier[tier]) for tier in sorted(by_tier)},
+        "worst_sites": _summarize_worst_sites(devices),
+    }
+
+
+def _summarize_worst_sites(devices: list[DeviceErrors]) -> dict[str, Any]:
+    """Summarize the tenth of sites with the highest error, and name them, the worst first."""
+    by_site = _merge_groups({device.site: [device]} for device in devices if device.row_count)
+    sites = sorted(by_site, key=lambda site: (-_summarize_devices(by_site[site])["log_rmse"], site))
+    worst_sites = sites[: math.ceil(_WORST_SITE_SHARE * len(sites))]
+    worst_devices = [device for site in worst_sites for device in by_site[site]]
+    return {**_summarize_devices(worst_devices), "sites": worst_sites}
+
+
+def _summarize_devices(devices: list[DeviceErrors]) -> dict[str, Any]:
+    return {
+        "log_rmse": _compute_rmse([(d.squared_error, d.row_count) for d in devices]),
+        "onset_log_rmse": _compute_rmse([(d.onset_squared_error, d.onset_count) for d in devices]),
+        "device_count": len(devices),
+    }
+
+
+def _compute_rmse(sums: list[tuple[float, int]]) -> float | None:
+    """Pool `(squared_error, row_count)` pairs. `fsum` makes the order of shards irrelevant."""
+    row_count = sum(count for _, count in sums)
+    return math.sqrt(math.fsum(error for error, _ in sums) / row_count) if row_count else None

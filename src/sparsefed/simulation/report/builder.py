@@ -1,0 +1,112 @@
+"""Merges and audits the output of shards, and writes `report.json` and `report.html`."""
+
+import json
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from sparsefed.audit.checker import audit_histories
+from sparsefed.audit.result import AuditResult
+from sparsefed.errors import InputError
+from sparsefed.files import write_atomically
+from sparsefed.simulation.evaluation import results
+from sparsefed.simulation.evaluation.quality import summarize_quality
+from sparsefed.simulation.evaluation.results import ShardResult
+from sparsefed.simulation.report.fleet_statistics import (
+    summarize_participation,
+    summarize_version_lag,
+)
+
+JSON_FILE_NAME = "report.json"
+HTML_FILE_NAME = "report.html"
+REPORT_FILE_NAMES = (JSON_FILE_NAME, HTML_FILE_NAME, results.FORECASTS_FILE_NAME)
+
+
+def write_report(shard_directories: Sequence[Path], output_directory: Path) -> dict[str, Any]:
+    """Write and return the report. A shard that died contributes only its history."""
+    # Attached shards import this module too, and Matplotlib takes half a second to import.
+    from sparsefed.simulation.report.html_report import write_html_report
+
+    finished = [path for path in shard_directories if (path / results.RESULT_FILE_NAME).is_file()]
+    if not finished:
+        raise InputError(f"no shard has finished: there is no {results.RESULT_FILE_NAME}")
+    shards = [results.read_result(directory) for directory in finished]
+    if len({(shard.seed, shard.days, shard.preset) for shard in shards}) > 1:
+        raise InputError("the shards differ in seed, days or preset: they are not of one run")
+    report = _create_report(shards, audit_histories(shard_directories))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    text = json.dumps(report, indent=2, allow_nan=False) + "\n"
+    write_atomically(output_directory / JSON_FILE_NAME, [text.encode()], mode=0o644)
+    write_html_report(report, output_directory / HTML_FILE_NAME)
+    _merge_forecasts(finished, output_directory / results.FORECASTS_FILE_NAME)
+    return report
+
+
+def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[str, Any]:
+    first = shards[0]
+    devices = [device for shard in shards for device in shard.devices]
+    observations = [shard.cluster for shard in shards if shard.cluster]
+    cluster = max(observations, key=lambda summary: len(summary.versions), default=None)
+    versions = cluster.versions if cluster else []
+    wire_bytes = sum(device.wire_bytes for device in devices)
+    payload_bytes = sum(device.payload_bytes for device in devices)
+    return {
+        "seed": first.seed,
+        "days": first.days,
+        "preset": first.preset,
+        "device_count": len(devices),
+        "node_count": cluster and cluster.node_count,
+        "parameter_count": first.parameter_count,
+        "budget": {
+            "daily_bytes": first.daily_bytes,
+            "maximum_wire_bytes": audit.maximum_wire_bytes,
+            "maximum_charged_bytes": audit.maximum_charged_bytes,
+            "overhead_share": 1 - payload_bytes / wire_bytes if wire_bytes else 0.0,
+            "mean_wire_bytes": wire_bytes / sum(device.budget_day_count for device in devices),
+            "over_budget_refusals": sum(device.over_budget_count for device in devices),
+        },
+        "mass": {
+            "unreconciled_device_count": audit.unreconciled_device_count,
+            "lost_with_disk_device_count": audit.lost_with_disk_device_count,
+        },
+        "rounds": {
+            "committed": audit.committed_version_count,
+            "aborted": cluster.aborted_count if cluster else 0,
+            "minimum_update_count": audit.minimum_update_count,
+            "maximum_delta_bytes": max((version.delta_bytes for version in versions), default=0),
+            "round_seconds": first.plan.round_seconds,
+            "cohort_size": first.plan.cohort_size,
+            "quorum": first.plan.quorum,
+        },
+        "updates": {
+            "acknowledged": audit.acknowledged_count,
+            "applied": audit.applied_count,
+            "staged": audit.staged_count,
+            "refused": audit.refused_count,
+            "duplicate_requests": audit.duplicate_request_count,
+        },
+        "devices": {
+            "failed_exchanges": sum(device.failure_count for device in devices),
+            "reboots": sum(device.reboot_count for device in devices),
+            "faulty_count": sum(device.is_faulty for device in devices),
+        },
+        "faults": msgspec.to_builtins([fault for shard in shards for fault in shard.faults]),
+        "violations": [
+            {"promise": violation.promise, "evidence": violation.message}
+            for violation in audit.violations
+        ],
+        "audit_gaps": audit.gaps,
+        "participation": summarize_participation(devices),
+        "version_lag": summarize_version_lag(shards, versions),
+        **summarize_quality([shard.quality for shard in shards]),
+    }
+
+
+def _merge_forecasts(directories: Sequence[Path], output_path: Path) -> None:
+    """`output_path` may be one of the inputs, so it is replaced only after they are read."""
+    paths = [directory / results.FORECASTS_FILE_NAME for directory in directories]
+    if contents := [path.read_bytes() for path in paths if path.is_file()]:
+        later_rows = [content.partition(b"\n")[2] for content in contents[1:]]
+        write_atomically(output_path, [contents[0], *later_rows], mode=0o644)

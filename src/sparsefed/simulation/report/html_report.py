@@ -1,0 +1,61 @@
+"""Renders `report.json` as one HTML file that needs neither scripts nor a network."""
+
+import base64
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import jinja2
+
+from sparsefed.files import write_atomically
+from sparsefed.simulation.report import plots as report_plots
+
+MAXIMUM_LIST_LENGTH = 100
+
+_UNKNOWN = "\N{EN DASH}"
+
+
+def write_html_report(report: Mapping[str, Any], path: Path) -> None:
+    """Write `report`, the content of `report.json`, to `path`."""
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader("sparsefed.simulation.report"),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters |= {"number": _format_number, "change": _format_change}
+    page = environment.get_template("report.html.jinja").render(
+        report=report,
+        final=report["quality"][-1] if report["quality"] else None,
+        plots=_create_plots(report) if report["quality"] else {},
+        baseline_labels=report_plots.BASELINE_LABELS,
+        list_limit=MAXIMUM_LIST_LENGTH,
+    )
+    write_atomically(path, [page.encode()], mode=0o644)
+
+
+def _create_plots(report: Mapping[str, Any]) -> dict[str, str]:
+    """Return each plot as a data URL."""
+    documents = {
+        "error": report_plots.plot_learning_curve(report, "log_rmse"),
+        "onset_error": report_plots.plot_learning_curve(report, "onset_log_rmse"),
+        "tiers": report_plots.plot_tier_curves(report),
+        "surges": report_plots.plot_surge_recall(report["surges"]),
+        "version_lag": report_plots.plot_version_lag(report["version_lag"]),
+        "participation": report_plots.plot_participation(report["participation"]["by_bandwidth"]),
+    }
+    return {
+        name: "data:image/svg+xml;base64," + base64.b64encode(document.encode()).decode()
+        for name, document in documents.items()
+    }
+
+
+def _format_number(value: float | None, specification: str = ",") -> str:
+    return _UNKNOWN if value is None else format(value, specification)
+
+
+def _format_change(value: float | None, reference: float | None) -> str:
+    if value is None or not reference:
+        return _UNKNOWN
+    return f"{value / reference - 1:+.1%}".replace("-", "\N{MINUS SIGN}")

@@ -1,0 +1,59 @@
+"""The summary of a report for the terminal."""
+
+from pathlib import Path
+from typing import Any
+
+from rich.console import Console
+from rich.table import Table
+
+from sparsefed.simulation.report.builder import HTML_FILE_NAME
+
+_MAXIMUM_FINDING_COUNT = 10
+
+
+def print_summary(report: dict[str, Any], output_directory: Path) -> None:
+    console = Console(highlight=False, markup=False, soft_wrap=True)
+    if report["quality"]:  # Some shards of a large fleet have no evaluated device.
+        console.print(_create_quality_table(report))
+    budget, rounds, updates = report["budget"], report["rounds"], report["updates"]
+    console.print(
+        f"Training: {report['device_count']:,} devices, {rounds['committed']:,} versions, "
+        f"{updates['applied']:,} updates applied, {updates['refused']:,} refused, "
+        f"{updates['duplicate_requests']:,} repeated requests"
+    )
+    console.print(
+        f"Budget:   at most {budget['maximum_wire_bytes']:,} of {budget['daily_bytes']:,} wire "
+        f"bytes per device-day, {budget['mean_wire_bytes']:,.0f} on average"
+    )
+    for fault in report["faults"]:
+        console.print(f"Fault:    {describe_fault(fault)}")
+    violations = report["violations"]
+    console.print(f"Audit:    {len(violations) or 'no'} violations of the promises P1 to P6")
+    for violation in violations[:_MAXIMUM_FINDING_COUNT]:
+        console.print(f"          {violation['promise']}: {violation['evidence']}")
+    for gap in report["audit_gaps"][:_MAXIMUM_FINDING_COUNT]:
+        console.print(f"          Not checked: {gap}")
+    console.print(f"Report:   {output_directory / HTML_FILE_NAME}")
+
+
+def _create_quality_table(report: dict[str, Any]) -> Table:
+    final, baselines = report["quality"][-1], report["baselines"]
+    sources = {"Model": final, "Persistence": baselines["persistence"], "Ridge": baselines["ridge"]}
+    table = Table("Devices", *sources, title="Forecast error (log RMSE)", title_justify="left")
+    table.add_row("All", *map(_format_error, sources.values()))
+    for tier in final["tiers"]:
+        table.add_row(f"{tier} MB", *(_format_error(s["tiers"][tier]) for s in sources.values()))
+    return table
+
+
+def _format_error(errors: dict[str, Any]) -> str:
+    return "none" if errors["log_rmse"] is None else f"{errors['log_rmse']:.4f}"
+
+
+def describe_fault(fault: dict[str, Any]) -> str:
+    name = f"{fault['kind']} {fault['target']} ({fault['phase'] or 'any phase'})"
+    if not fault["fired"]:
+        return f"{name} did not fire"
+    if fault["recovery_seconds"] is None:
+        return f"{name}: no commit followed"
+    return f"{name}: next commit after {fault['recovery_seconds']:.1f} s"

@@ -1,0 +1,1 @@
+"""Runs a scenario: shards, the clock and node faults."""

@@ -1,0 +1,88 @@
+"""Runs one shard of a scenario, in this process, against a running cluster."""
+
+from pathlib import Path
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.errors import InputError
+from sparsefed.simulation.run.clock import ClockClient
+from sparsefed.simulation.run.local_run import RunOptions
+from sparsefed.simulation.run.progress import ProgressDisplay
+from sparsefed.simulation.run.shard import Shard, ShardAssignment
+from sparsefed.simulation.run.shard_layout import ShardLayout
+from sparsefed.simulation.scenario.definition import Scenario
+from sparsefed.simulation.scenario.setup import RunSetup, create_setup
+
+_TIMEOUT_SECONDS = 600.0
+# Several shards record the cluster's versions, because any of them may die.
+_OBSERVER_COUNT = 8
+
+
+def run_attached_shard(
+    scenario: Scenario,
+    config: ClusterConfig,
+    shard_index: int,
+    shard_count: int,
+    options: RunOptions,
+) -> Path:
+    """Return the directory that holds the shard's output."""
+    if not 0 <= shard_index < shard_count <= scenario.fleet.device_count:
+        raise InputError(
+            f"expected 0 <= shard index ({shard_index}) < shard count ({shard_count}) <= "
+            f"fleet.device_count ({scenario.fleet.device_count})"
+        )
+    if scenario.cluster.faults:
+        raise InputError("cluster.faults needs a local cluster; remove it to attach a shard")
+    setup = create_setup(scenario)
+    _check_cluster(setup, config)
+    layout = ShardLayout(
+        setup, shard_count, options.output_directory, options.writes_forecasts, _TIMEOUT_SECONDS
+    )
+    observers = {index * shard_count // _OBSERVER_COUNT for index in range(_OBSERVER_COUNT)}
+    (assignment,) = layout.enroll_shards(config, [shard_index])
+    _check_devices_are_new(assignment)
+    clock = ClockClient(config, shard_index, shard_count, _TIMEOUT_SECONDS)
+    with ProgressDisplay(scenario.days, options.is_quiet) as display, clock:
+        shard = Shard(assignment)
+        _run_windows(setup, shard, clock, display)
+        # A shard that fell behind may have uploaded after the others recorded the cluster's state.
+        shard.write_output(observes_cluster=shard_index in observers or clock.has_missed_windows)
+    return assignment.output_directory
+
+
+def _run_windows(
+    setup: RunSetup, shard: Shard, clock: ClockClient, display: ProgressDisplay
+) -> None:
+    display.show_stage("Waiting for the other shards")
+    window = clock.join_run()
+    display.show_stage("Training")
+    while window.start < setup.end_time:
+        end_time = min(window.end, setup.end_time)
+        progress = shard.run_window(window.start, end_time)
+        display.show_day(setup.get_day(end_time), progress.acknowledged_count)
+        window = clock.finish_window(window)
+    shard.run_window(setup.end_time, setup.end_time)  # The evaluations of any missed windows.
+
+
+def _check_cluster(setup: RunSetup, config: ClusterConfig) -> None:
+    is_same_run = (
+        config.simulated_start_time == setup.start_time
+        and config.settings == setup.settings
+        and config.load_manifest().to_json() == setup.manifest.to_json()
+    )
+    if not is_same_run:
+        raise InputError(
+            f"the cluster in {config.directory} has another model, other settings or another "
+            "start time than the scenario; create it with 'sparsefed init --scenario'"
+        )
+
+
+def _check_devices_are_new(assignment: ShardAssignment) -> None:
+    """Device state is in memory, so a second run would only overwrite the first one's history."""
+    numbers = [credential.device_number for credential in assignment.credentials]
+    with create_operator_client(assignment.config, _TIMEOUT_SECONDS) as client:
+        records = client.get_device_records(numbers)
+    if any(record.contact for record in records):
+        raise InputError(
+            f"shard {assignment.shard_index} has already run on this cluster, and a shard cannot "
+            "be restarted; create a new cluster"
+        )

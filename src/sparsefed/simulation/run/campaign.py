@@ -1,0 +1,164 @@
+"""Seeded random fault schedules. Each one is an ordinary scenario file, run by `simulate`."""
+
+import json
+import random
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+import msgspec
+
+from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.simulation.report.builder import JSON_FILE_NAME
+from sparsefed.simulation.report.summary import describe_fault
+from sparsefed.simulation.scenario.definition import DISK_FAULT_KINDS, FaultKind, RoundPhase
+from sparsefed.units import SECONDS_PER_HOUR
+
+MAXIMUM_RECOVERY_SECONDS = 30.0
+SCENARIO_FILE_NAME = "scenario.toml"
+
+_DAYS = 0.5
+_FAULT_COUNT = 3
+_TIMEOUT_SECONDS = 900
+_KINDS = get_args(FaultKind)
+_PHASES = (*get_args(RoundPhase), None)
+
+
+class ScheduleResult(msgspec.Struct, frozen=True):
+    seed: int
+    node_count: int
+    seconds: float
+    problems: list[str]
+    """Empty if the schedule passed."""
+    faults: list[dict[str, Any]]
+    acknowledged_count: int
+
+
+def create_schedule(seed: int) -> dict[str, Any]:
+    """Return the scenario of `seed`, as a TOML document. Even seeds have 5 nodes, odd seeds 3."""
+    generator = random.Random(seed)
+    days = sorted(round(generator.uniform(0.05, 0.9) * _DAYS, 3) for _ in range(_FAULT_COUNT))
+    return {
+        "seed": seed,
+        "days": _DAYS,
+        "fleet": {
+            "device_count": 120,
+            "site_count": 8,
+            "reboots_per_day": generator.choice([0.5, 4.0]),
+            "request_loss": generator.choice([0.02, 0.1]),
+            "response_loss": generator.choice([0.02, 0.2]),
+            "transfer_cut": generator.choice([0.02, 0.1]),
+            "clock_skew_seconds": generator.choice([60, 4 * SECONDS_PER_HOUR]),
+            "faulty_share": generator.choice([0.0, 0.05]),
+            "events": [_draw_event(generator)],
+        },
+        "model": {"parameter_count": 65_000},
+        # The run starts at 18:00 UTC, so that it crosses the boundary of a budget day.
+        "telemetry": {"history_days": 2.75},
+        "evaluation": {"row_count": 16},
+        "cluster": {
+            "node_count": 3 if seed % 2 else 5,
+            "faults": [_draw_fault(generator, day) for day in days],
+        },
+    }
+
+
+def _draw_event(generator: random.Random) -> dict[str, Any]:
+    kind = generator.choice(["outage", "reboot", "wipe"])
+    event = {"at_day": round(generator.uniform(0, _DAYS), 3), "kind": kind, "site_share": 0.25}
+    return event | {"duration_days": _DAYS / 5} if kind == "outage" else event
+
+
+def _draw_fault(generator: random.Random, day: float) -> dict[str, Any]:
+    kind = generator.choice(_KINDS)
+    # Losing every disk is beyond what any cluster tolerates.
+    targets = ["leader", "leader", "follower", "any" if kind in DISK_FAULT_KINDS else "all"]
+    fault = {
+        "at_day": day,
+        "kind": kind,
+        "target": generator.choice(targets),
+        "duration_seconds": round(generator.uniform(0, 5), 1),
+    }
+    phase = generator.choice(_PHASES)
+    return fault | {"phase": phase} if phase else fault
+
+
+def run_schedule(seed: int, output_directory: Path) -> ScheduleResult:
+    """Run one schedule in a child process. Only a schedule that fails keeps its directory."""
+    directory, schedule = get_schedule_directory(output_directory, seed), create_schedule(seed)
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.toml.encode(schedule))
+    start = time.monotonic()
+    try:
+        report = _run_scenario(directory)
+        problems = find_problems(report)
+        faults, acknowledged_count = report["faults"], report["updates"]["acknowledged"]
+    except (ChildProcessError, subprocess.TimeoutExpired) as error:
+        problems, faults, acknowledged_count = [str(error)], [], 0
+    if not problems:
+        shutil.rmtree(directory)
+    seconds, node_count = round(time.monotonic() - start, 1), schedule["cluster"]["node_count"]
+    return ScheduleResult(seed, node_count, seconds, problems, faults, acknowledged_count)
+
+
+def get_schedule_directory(output_directory: Path, seed: int) -> Path:
+    return output_directory / f"seed-{seed}"
+
+
+def find_problems(report: dict[str, Any]) -> list[str]:
+    """Return the violations, the gaps of the audit, and the faults without a timely recovery."""
+    problems = [f"{item['promise']}: {item['evidence']}" for item in report["violations"]]
+    problems += [f"not audited: {gap}" for gap in report["audit_gaps"]]
+    for fault in report["faults"]:
+        seconds = fault["recovery_seconds"]
+        if seconds is None or seconds > MAXIMUM_RECOVERY_SECONDS:
+            problems.append(describe_fault(fault))
+    return problems
+
+
+def summarize_campaign(results: Sequence[ScheduleResult]) -> dict[str, Any]:
+    faults = [f for r in results for f in r.faults if f["recovery_seconds"] is not None]
+    kinds = {kind: [fault for fault in faults if fault["kind"] == kind] for kind in _KINDS}
+    return {
+        "schedule_count": len(results),
+        "failed_seeds": sorted(result.seed for result in results if result.problems),
+        "acknowledged_count": sum(result.acknowledged_count for result in results),
+        "phases": Counter(fault["phase"] or "any" for fault in faults),
+        "recovery": {kind: _summarize_recovery(group) for kind, group in kinds.items() if group},
+        "schedules": msgspec.to_builtins(sorted(results, key=lambda result: result.seed)),
+    }
+
+
+def _summarize_recovery(faults: Sequence[dict[str, Any]]) -> dict[str, float]:
+    seconds = [fault["recovery_seconds"] for fault in faults]
+    return {
+        "fault_count": len(faults),
+        "median_seconds": statistics.median(seconds),
+        "maximum_seconds": max(seconds),
+    }
+
+
+def _run_scenario(directory: Path) -> dict[str, Any]:
+    report_path = directory / JSON_FILE_NAME
+    report_path.unlink(missing_ok=True)
+    command = [sys.executable, "-m", "sparsefed", "simulate", str(directory / SCENARIO_FILE_NAME)]
+    command += [f"--output-directory={directory}", "--process-count=2", "--quiet"]
+    # This process removes the cluster's data, because the child may be killed.
+    with tempfile.TemporaryDirectory(dir=directory, ignore_cleanup_errors=True) as data_directory:
+        process = subprocess.run(
+            tie_to_this_process([*command, f"--cluster-directory={data_directory}"]),
+            capture_output=True,
+            text=True,
+            timeout=_TIMEOUT_SECONDS,
+        )
+    if not report_path.is_file():
+        raise ChildProcessError(f"exit status {process.returncode}: {process.stderr.strip()}")
+    report: dict[str, Any] = json.loads(report_path.read_bytes())
+    return report

@@ -1,0 +1,33 @@
+"""Stops the leader inside a phase of a round, so that a fault is certain to fall into it."""
+
+import os
+import re
+import signal
+import time
+from collections.abc import Callable
+
+from sparsefed.local_cluster.local_node import LocalNode
+
+_EVENT_PATTERN = re.compile(rb'"(round_sealed|round_merged|round_aborted|version_published)"')
+_STARTING_EVENTS = {"merge": b"round_sealed", "publish": b"round_merged"}
+_POLL_SECONDS = 0.0002
+_SIGNAL_DELIVERY_SECONDS = 0.005
+
+
+def stop_in_phase(leader: LocalNode, phase: str, should_continue: Callable[[], bool]) -> bool:
+    """Return True with the leader's controller stopped in `phase`; `leader.resume` continues it.
+
+    A merge of a small model takes milliseconds, so the log is read again after the stop.
+    """
+    process_id = leader.get_process_id("controller")
+    with leader.log_path.open("rb", buffering=0) as log:
+        log.seek(0, os.SEEK_END)
+        while process_id is not None and should_continue():
+            if _EVENT_PATTERN.findall(log.read())[-1:] == [_STARTING_EVENTS[phase]]:
+                os.kill(process_id, signal.SIGSTOP)
+                time.sleep(_SIGNAL_DELIVERY_SECONDS)
+                if not _EVENT_PATTERN.search(log.read()):
+                    return True
+                os.kill(process_id, signal.SIGCONT)
+            time.sleep(_POLL_SECONDS)
+    return False

@@ -1,0 +1,212 @@
+"""One process's share of the fleet."""
+
+import math
+import time
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from sparsefed.audit.collector import collect_cluster_state, collect_verdicts
+from sparsefed.audit.events import RunDescription
+from sparsefed.audit.history import HistoryWriter
+from sparsefed.budget.plan import Plan
+from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.device.transport import StatusError, create_ssl_context
+from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
+from sparsefed.simulation.devices.device_scheduler import DeviceScheduler
+from sparsefed.simulation.devices.federated_device import FederatedDevice
+from sparsefed.simulation.devices.local_device import LocalDevice
+from sparsefed.simulation.devices.task_loop import TaskLoop
+from sparsefed.simulation.evaluation import results
+from sparsefed.simulation.evaluation.quality import (
+    QualityRecorder,
+    select_evaluated_devices,
+    select_forecast_devices,
+)
+from sparsefed.simulation.scenario.definition import FleetEvent
+from sparsefed.simulation.scenario.fleet import DeviceProfile
+from sparsefed.simulation.scenario.setup import RunSetup
+
+_MAXIMUM_RETRY_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class ShardAssignment:
+    """`profiles` and `credentials` have one item for each device."""
+
+    setup: RunSetup
+    config: ClusterConfig
+    plan: Plan
+    shard_index: int
+    shard_count: int
+    profiles: list[DeviceProfile]
+    credentials: list[Credential]
+    output_directory: Path
+    writes_forecasts: bool
+    group_size: int
+    """The most contacts that are open at a time."""
+    timeout_seconds: float
+    """The real time after which a silent cluster ends the run."""
+
+
+class ShardProgress(NamedTuple):
+    due_time: float
+    """The shard has nothing to do before this time."""
+    acknowledged_count: int
+
+
+class Shard:
+    """Runs the devices, and applies fleet events and evaluations between their steps."""
+
+    def __init__(self, assignment: ShardAssignment) -> None:
+        self._assignment = assignment
+        setup = self._setup = assignment.setup
+        self._client = create_operator_client(assignment.config, assignment.timeout_seconds)
+        self._last_answer_time = -math.inf
+        self._history = HistoryWriter(assignment.output_directory, _describe_run(assignment))
+        self._task_loop = TaskLoop()
+        self._devices = self._create_devices()
+        self._scheduler = DeviceScheduler(self._devices, self._task_loop, assignment.group_size)
+        self._actions = self._list_actions()
+        self._held_models: dict[float, list[results.HeldModel]] = {}
+        self._quality = QualityRecorder(setup.scenario, setup.telemetry.test_start_time)
+        self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
+        for device in self._evaluated:
+            profile = device.profile
+            self._quality.add_device(device.device_id, profile.site, profile.tier, device.telemetry)
+
+    def run_window(self, start_time: float, end_time: float) -> ShardProgress:
+        """Do everything that is due before `end_time`, in the window from `start_time`."""
+        while self._actions and self._actions[0][0] <= end_time:
+            action_time, action = self._actions.popleft()
+            self._scheduler.run_devices(action_time, start_time)
+            action()
+        self._scheduler.run_devices(end_time, start_time)
+        action_time = self._actions[0][0] if self._actions else math.inf
+        return ShardProgress(
+            min(self._scheduler.due_time, action_time), self._scheduler.acknowledged_count
+        )
+
+    def write_output(self, observes_cluster: bool) -> None:
+        """End the run. Every shard of it must have run its last window."""
+        for device in self._devices:
+            device.shut_down()
+        collect_verdicts(self._history, self._client)
+        cluster = self._observe_cluster() if observes_cluster else None
+        self._history.close()
+        self._client.close()
+        results.write_result(self._assignment.output_directory, self._create_result(cluster))
+
+    def _create_devices(self) -> list[SimulatedDevice]:
+        assignment = self._assignment
+        context = ShardContext(
+            self._setup,
+            assignment.plan,
+            create_ssl_context(assignment.credentials[0].authority_certificate),
+            self._history,
+            self._task_loop,
+            self._wait_for_cluster,
+        )
+        device_type = LocalDevice if self._setup.settings.preset == "local" else FederatedDevice
+        devices = zip(assignment.profiles, assignment.credentials, strict=True)
+        return [device_type(context, profile, credential) for profile, credential in devices]
+
+    def _select_devices(self, indices: list[int]) -> list[SimulatedDevice]:
+        selected = set(indices)
+        return [device for device in self._devices if device.profile.index in selected]
+
+    def _list_actions(self) -> deque[tuple[float, Callable[[], None]]]:
+        setup = self._setup
+        actions: list[tuple[float, Callable[[], None]]] = [
+            (setup.get_time(day), partial(self._evaluate, day))
+            for day in setup.list_evaluation_days()
+        ]
+        actions += [
+            (setup.get_time(event.at_day), partial(self._apply_event, event))
+            for event in setup.scenario.fleet.events
+            if event.kind != "outage"
+        ]
+        return deque(sorted(actions, key=lambda action: action[0]))
+
+    def _wait_for_cluster(self, failure: Exception) -> None:
+        """Block, in real time, until the cluster answers again.
+
+        A backoff takes no real time here. Without this wait, devices would spend simulated days,
+        and their budgets, on retries during an outage of a few seconds.
+        """
+        failure_time = time.monotonic()
+        self._task_loop.wait_until_idle()
+        if self._last_answer_time > failure_time:
+            return  # Another device has waited since.
+        if isinstance(failure, StatusError):
+            time.sleep(min(failure.retry_seconds, _MAXIMUM_RETRY_SECONDS))
+        self._client.get_device_records([self._assignment.credentials[0].device_number])
+        self._last_answer_time = time.monotonic()
+
+    def _apply_event(self, event: FleetEvent) -> None:
+        event_time = self._setup.get_time(event.at_day)
+        for device in self._devices:
+            is_affected = any(event is candidate for candidate in device.profile.events)
+            if is_affected and device.join_time <= event_time:
+                (device.wipe if event.kind == "wipe" else device.reboot)(event_time)
+        if event.kind == "wipe":
+            collect_verdicts(self._history, self._client)
+        self._scheduler.reschedule()
+
+    def _evaluate(self, day: float) -> None:
+        now, is_final = self._setup.get_time(day), day == self._setup.scenario.days
+        record = self._quality.record_final if is_final else self._quality.record_quality
+        for device in self._evaluated:
+            record(day, device.device_id, device.create_predictor(now))
+        counts = Counter(
+            (device.profile.tier, *device.get_held_model())
+            for device in self._devices
+            if device.join_time <= now
+        )
+        self._held_models[day] = [results.HeldModel(*key, count) for key, count in counts.items()]
+        if is_final and self._assignment.writes_forecasts:
+            devices = self._select_devices(select_forecast_devices(self._setup.scenario))
+            self._quality.write_forecasts(
+                self._assignment.output_directory / results.FORECASTS_FILE_NAME,
+                ((device.device_id, device.create_predictor(now)) for device in devices),
+            )
+
+    def _observe_cluster(self) -> results.ClusterSummary:
+        collect_cluster_state(self._history, self._client)
+        versions = [
+            results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))
+            for record in self._client.list_versions()
+        ]
+        aborted_count = self._client.get_status().aborted_count
+        return results.ClusterSummary(len(self._assignment.config.nodes), aborted_count, versions)
+
+    def _create_result(self, cluster: results.ClusterSummary | None) -> results.ShardResult:
+        scenario, plan = self._setup.scenario, self._assignment.plan
+        return results.ShardResult(
+            seed=scenario.seed,
+            days=scenario.days,
+            preset=scenario.training.preset,
+            parameter_count=self._setup.manifest.parameter_count,
+            daily_bytes=self._setup.daily_bytes,
+            plan=plan,
+            devices=[device.totals for device in self._devices],
+            held_models=self._held_models,
+            quality=self._quality.sums,
+            cluster=cluster,
+        )
+
+
+def _describe_run(assignment: ShardAssignment) -> RunDescription:
+    setup = assignment.setup
+    return RunDescription(
+        setup.manifest.shell_bounds,
+        None if setup.settings.preset == "uncompressed" else setup.daily_bytes,
+        setup.settings.quorum,
+        assignment.shard_index,
+        assignment.shard_count,
+        tuple(shell.upload_bytes for shell in assignment.plan.shells),
+    )

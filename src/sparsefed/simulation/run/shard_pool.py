@@ -1,0 +1,43 @@
+"""Shards in child processes."""
+
+import math
+from collections.abc import Sequence
+from operator import methodcaller
+from typing import Any
+
+from sparsefed.process.worker_pool import WorkerPool
+from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
+
+
+class _ShardServer:
+    """Creates a shard from the first request, and applies the others to it."""
+
+    _shard: Shard
+
+    def __call__(self, request: "ShardAssignment | methodcaller") -> Any:
+        if isinstance(request, ShardAssignment):
+            self._shard = Shard(request)
+            return None
+        return request(self._shard)
+
+
+class ShardPool(WorkerPool):
+    """Drives several shards like one. They import their modules while the caller continues."""
+
+    def __init__(self, shard_count: int) -> None:
+        super().__init__(shard_count, "shard", _ShardServer())
+        self._progress = dict.fromkeys(range(shard_count), ShardProgress(-math.inf, 0))
+
+    def assign_shards(self, assignments: Sequence[ShardAssignment]) -> None:
+        self.call_workers(dict(enumerate(assignments)))
+
+    def run_window(self, start_time: float, end_time: float) -> int:
+        """Run the shards that are due. Return the number of updates acknowledged so far."""
+        due = [index for index, shard in self._progress.items() if shard.due_time <= end_time]
+        request = methodcaller("run_window", start_time, end_time)
+        self._progress |= self.call_workers(dict.fromkeys(due, request))
+        return sum(progress.acknowledged_count for progress in self._progress.values())
+
+    def write_output(self) -> None:
+        """End the run of every shard. The first one also records the cluster's state."""
+        self.call_workers({i: methodcaller("write_output", i == 0) for i in self._progress})

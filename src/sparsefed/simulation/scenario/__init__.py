@@ -1,0 +1,1 @@
+"""The scenario file, and the fleet and telemetry that it describes."""

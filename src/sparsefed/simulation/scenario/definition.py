@@ -1,0 +1,291 @@
+"""The scenario file: its keys, their defaults and their limits."""
+
+import math
+import tomllib
+from dataclasses import fields
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, field
+from msgspec.structs import replace
+
+from sparsefed.budget.recipe import PRESETS, Preset, Recipe
+from sparsefed.errors import InputError
+from sparsefed.protocol.tiers import TIERS
+from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.tables import normalize_name
+
+MAXIMUM_DEVICE_COUNT = 1_000_000
+MINIMUM_EVALUATED_DEVICE_COUNT = 256
+_MAXIMUM_DAYS = 400
+_ENUMERATED_KEYS = {"kind", "target", "phase", "preset", "date_order"}
+
+FaultKind = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk"]
+RoundPhase = Literal["collect", "merge", "publish"]
+DISK_FAULT_KINDS = ("wipe_disk", "restore_old_disk")
+
+_Share = Annotated[float, Meta(ge=0, le=1)]
+_Loss = Annotated[float, Meta(ge=0, lt=1)]
+_Positive = Annotated[float, Meta(gt=0, le=1e9)]
+_NonNegative = Annotated[float, Meta(ge=0, le=1e9)]
+_Day = Annotated[float, Meta(ge=0, le=_MAXIMUM_DAYS)]
+_Count = Annotated[int, Meta(ge=1, le=MAXIMUM_DEVICE_COUNT)]
+
+
+class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A TOML table that rejects unknown keys."""
+
+
+class FleetEvent(_Section, frozen=True):
+    """Affects every device of `site_share` of the sites. Only an outage has a duration."""
+
+    at_day: _Day
+    kind: Literal["outage", "reboot", "wipe"]
+    site_share: _Share = 1.0
+    duration_days: _Day = 0.0
+
+    def __post_init__(self) -> None:
+        if self.kind == "outage" and self.duration_days == 0:
+            raise InputError("an outage needs a positive duration_days")
+
+
+class FleetSection(_Section, frozen=True):
+    device_count: _Count = 400
+    site_count: _Count = 20
+    site_size_skew: Annotated[float, Meta(ge=0, le=10)] = 1.0
+    tier_shares: dict[int, _Share] = field(
+        default_factory=lambda: {128: 0.40, 256: 0.35, 512: 0.25}
+    )
+    availability: Annotated[float, Meta(gt=0, le=1)] = 0.85
+    reboots_per_day: Annotated[float, Meta(ge=0, le=1000)] = 0.5
+    request_loss: _Loss = 0.02
+    response_loss: _Loss = 0.02
+    transfer_cut: _Loss = 0.02
+    clock_skew_seconds: _NonNegative = 60.0
+    late_join_share: _Share = 0.05
+    faulty_share: _Share = 0.0
+    bandwidth_kbit_per_second: _Positive = 2000.0
+    latency_seconds: _NonNegative = 0.05
+    training_seconds: _NonNegative = 120.0
+    events: tuple[FleetEvent, ...] = ()
+
+    def __post_init__(self) -> None:
+        if unknown_tiers := sorted(self.tier_shares.keys() - set(TIERS)):
+            raise InputError(f"tier_shares has the tier {unknown_tiers[0]}; the tiers are {TIERS}")
+        share_sum = sum(self.tier_shares.values())
+        # The tolerance accepts thirds written as 0.33.
+        if not math.isclose(share_sum, 1, abs_tol=0.011):
+            raise InputError(f"tier_shares must add up to 1, not {share_sum:g}")
+
+
+class ModelSection(_Section, frozen=True):
+    parameter_count: Annotated[int, Meta(ge=15_000, le=16_250_000)] = 162_500
+
+
+class RoundsSection(_Section, frozen=True):
+    """`None` leaves a value to the planner."""
+
+    cohort_size: _Count | None = None
+    quorum: _Count | None = None
+    round_seconds: _Positive | None = None
+
+    def __post_init__(self) -> None:
+        if self.quorum and self.cohort_size and self.quorum > self.cohort_size:
+            raise InputError(f"quorum {self.quorum} exceeds cohort_size {self.cohort_size}")
+
+
+class TrainingSection(_Section, frozen=True):
+    preset: Preset = "default"
+    recipe: dict[str, Any] = {}
+    """Replaces single hyperparameters of the preset."""
+
+    def __post_init__(self) -> None:
+        self.get_recipe()
+
+    def get_recipe(self) -> Recipe:
+        values = msgspec.to_builtins(PRESETS[self.preset]) | self.recipe
+        try:
+            return msgspec.convert(values, Recipe, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"training.recipe: {error}") from error
+
+
+if TYPE_CHECKING:
+    _ReadOptionsSection = _Section
+else:
+    _ReadOptionsSection = msgspec.defstruct(
+        "_ReadOptionsSection",
+        [(option.name, option.type, option.default) for option in fields(ReadOptions)],
+        bases=(_Section,),
+    )
+
+
+class TelemetrySection(_ReadOptionsSection, frozen=True):
+    """With `directory`, every field of `ReadOptions` is a key too."""
+
+    directory: str | None = None
+    target_column: str = "downlink_mbps"
+    feature_columns: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    """`None`: the generator's default columns, or every numeric column of the first file."""
+    horizon_steps: Annotated[int, Meta(ge=1, le=1000)] = 3
+    test_share: Annotated[float, Meta(gt=0, le=0.9)] = 0.25
+    surge_margin: Annotated[float, Meta(ge=0, le=1e30)] | None = None
+    """In the target's unit. `None`: each device's mean target before the test period."""
+
+    # Only for the built-in generator.
+    history_days: _Day = 21.0
+    pattern_change_day: _Day | None = None
+
+    def __post_init__(self) -> None:
+        options = self.get_read_options()
+        if self.directory is not None and self.pattern_change_day is not None:
+            raise InputError("pattern_change_day needs the built-in generator; remove directory")
+        for option in fields(options):
+            if self.directory is None and getattr(options, option.name) != option.default:
+                raise InputError(f"{option.name} describes telemetry files and needs directory")
+
+    def get_read_options(self) -> ReadOptions:
+        names = [option.name for option in fields(ReadOptions)]
+        return ReadOptions(**{name: getattr(self, name) for name in names})
+
+
+class EvaluationSection(_Section, frozen=True):
+    """The fixed sample on which the models and the baselines are evaluated."""
+
+    device_count: Annotated[int, Meta(ge=MINIMUM_EVALUATED_DEVICE_COUNT)] = (
+        MINIMUM_EVALUATED_DEVICE_COUNT
+    )
+    row_count: _Count | None = None
+    """Test rows per device. `None`: all of them."""
+
+
+class ClusterFault(_Section, frozen=True):
+    at_day: _Day
+    kind: FaultKind
+    target: Literal["leader", "follower", "any", "all"] = "any"
+    phase: RoundPhase | None = None
+    duration_seconds: Annotated[float, Meta(ge=0, le=3600)] = 4.0
+
+
+class ClusterSection(_Section, frozen=True):
+    node_count: Annotated[int, Meta(ge=1, le=15)] = 1
+    faults: tuple[ClusterFault, ...] = ()
+
+    def __post_init__(self) -> None:
+        for index, fault in enumerate(self.faults):
+            if fault.target == "follower" and self.node_count == 1:
+                raise InputError(f"faults[{index}].target 'follower' needs a node_count above 1")
+            if fault.kind in DISK_FAULT_KINDS and (fault.target == "all" or self.node_count < 3):
+                raise InputError(
+                    f"faults[{index}].kind {fault.kind!r} would destroy the only copy of the data; "
+                    "it needs a node_count of at least 3 and a target other than 'all'"
+                )
+
+
+class Scenario(_Section, frozen=True):
+    """A simulation's input. Times are simulated and count from the run's start."""
+
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
+    days: Annotated[float, Meta(gt=0, le=_MAXIMUM_DAYS)] = 2.0
+    fleet: FleetSection = field(default_factory=FleetSection)
+    model: ModelSection = field(default_factory=ModelSection)
+    rounds: RoundsSection = field(default_factory=RoundsSection)
+    training: TrainingSection = field(default_factory=TrainingSection)
+    telemetry: TelemetrySection = field(default_factory=TelemetrySection)
+    evaluation: EvaluationSection = field(default_factory=EvaluationSection)
+    cluster: ClusterSection = field(default_factory=ClusterSection)
+
+
+def load_scenario(path: Path | None) -> Scenario:
+    """Return the validated scenario in the TOML file `path`, or the defaults for `None`."""
+    if path is None:
+        return Scenario()
+    try:
+        document = _normalize_document(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+        # Without `strict`, a quoted number is accepted, and so are the tiers as table keys.
+        scenario = msgspec.convert(document, Scenario, strict=False)
+        scenario = _resolve_telemetry(scenario, path.resolve().parent)
+        scenario = _resolve_fleet_size(scenario, set(document.get("fleet", ())))
+        _check_consistency(scenario)
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path}: {str(error).replace('`$.', '`')}") from error
+    return scenario
+
+
+def list_telemetry_files(directory: Path) -> list[Path]:
+    """Return the `<device_id>.csv` files of `directory`, sorted by name, without hidden files."""
+    if not directory.is_dir():
+        raise InputError(f"telemetry.directory {directory} is not a directory")
+    paths = sorted(
+        path
+        for path in directory.iterdir()
+        if path.suffix.lower() == ".csv" and not path.name.startswith(".")
+    )
+    if not paths:
+        raise InputError(f"telemetry.directory {directory} has no <device_id>.csv file")
+    return paths
+
+
+def _normalize_document(value: Any, key: str = "") -> Any:
+    """Make keys, enumerated values and column names independent of letter case and hyphens."""
+    if isinstance(value, dict):
+        table: dict[str, Any] = {}
+        for spelling, item in value.items():
+            name = normalize_name(spelling)
+            if name in table:
+                raise InputError(f"the key {spelling!r} repeats {name!r}")
+            table[name] = _normalize_document(item, name)
+        return table
+    if isinstance(value, list):
+        return [_normalize_document(item, key) for item in value]
+    is_name = key in _ENUMERATED_KEYS or key.endswith(("_column", "_columns"))
+    return normalize_name(value) if is_name and isinstance(value, str) else value
+
+
+def _resolve_telemetry(scenario: Scenario, base_directory: Path) -> Scenario:
+    if scenario.telemetry.directory is None:
+        return scenario
+    directory = base_directory / Path(scenario.telemetry.directory).expanduser()
+    return replace(scenario, telemetry=replace(scenario.telemetry, directory=str(directory)))
+
+
+def _resolve_fleet_size(scenario: Scenario, given_keys: set[str]) -> Scenario:
+    """Fit the default `device_count` to the telemetry files, and `site_count` to the devices."""
+    fleet = scenario.fleet
+    if scenario.telemetry.directory is not None:
+        file_count = len(list_telemetry_files(Path(scenario.telemetry.directory)))
+        if "device_count" not in given_keys:
+            fleet = replace(fleet, device_count=file_count)
+        elif fleet.device_count > file_count:
+            raise InputError(
+                f"fleet.device_count {fleet.device_count} exceeds the {file_count} files "
+                "in telemetry.directory"
+            )
+    if "site_count" not in given_keys:
+        fleet = replace(fleet, site_count=min(fleet.site_count, fleet.device_count))
+    return replace(scenario, fleet=fleet)
+
+
+def _check_consistency(scenario: Scenario) -> None:
+    """Check the limits that relate keys of different tables."""
+    device_count = scenario.fleet.device_count
+    counts = {
+        "fleet.site_count": scenario.fleet.site_count,
+        "rounds.cohort_size": scenario.rounds.cohort_size,
+        "rounds.quorum": scenario.rounds.quorum,
+    }
+    for key, count in counts.items():
+        if count is not None and count > device_count:
+            raise InputError(f"{key} {count} exceeds fleet.device_count {device_count}")
+
+    days = {"telemetry.pattern_change_day": scenario.telemetry.pattern_change_day}
+    for index, event in enumerate(scenario.fleet.events):
+        days[f"fleet.events[{index}].at_day"] = event.at_day
+    for index, fault in enumerate(scenario.cluster.faults):
+        days[f"cluster.faults[{index}].at_day"] = fault.at_day
+    for key, day in days.items():
+        if day is not None and day > scenario.days:
+            raise InputError(f"{key} {day:g} is after the run's end (days = {scenario.days:g})")

@@ -1,0 +1,86 @@
+"""What a scenario implies for the cluster and for the timeline of the run."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.planner import check_cohort_size, create_plan
+from sparsefed.budget.settings import Settings, get_default_daily_bytes
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.model.manifest import Manifest
+from sparsefed.simulation.scenario.definition import Scenario, load_scenario
+from sparsefed.simulation.scenario.fleet import Fleet
+from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
+from sparsefed.units import HOURS_PER_DAY, SECONDS_PER_DAY
+
+_LATER_EVALUATION_HOURS = 6
+
+
+@dataclass(frozen=True)
+class RunSetup:
+    scenario: Scenario
+    telemetry: FleetTelemetry
+    manifest: Manifest
+    settings: Settings
+
+    @property
+    def start_time(self) -> float:
+        return self.telemetry.run_start_time
+
+    @property
+    def end_time(self) -> float:
+        return self.get_time(self.scenario.days)
+
+    @property
+    def daily_bytes(self) -> int:
+        return get_default_daily_bytes(self.scenario.model.parameter_count)
+
+    def get_time(self, day: float) -> float:
+        """Return the Unix time that is `day` days after the run's start."""
+        return self.start_time + day * SECONDS_PER_DAY
+
+    def get_day(self, time: float) -> float:
+        return (time - self.start_time) / SECONDS_PER_DAY
+
+    def create_fleet_plan(self) -> Plan:
+        """Return the plan that the cluster derives once the whole fleet is enrolled."""
+        plan = create_plan(self.manifest, self.settings, Fleet(self.scenario).count_tiers())
+        check_cohort_size(plan, self.settings)
+        return plan
+
+    def list_evaluation_days(self) -> list[float]:
+        """Return every hour of the first day, every sixth hour after it, and the run's end."""
+        hours = range(1, math.ceil(round(self.scenario.days * HOURS_PER_DAY, 6)))
+        days = [
+            hour / HOURS_PER_DAY
+            for hour in hours
+            if hour <= HOURS_PER_DAY or hour % _LATER_EVALUATION_HOURS == 0
+        ]
+        return [*days, self.scenario.days]
+
+
+def create_setup(scenario: Scenario) -> RunSetup:
+    telemetry = FleetTelemetry(scenario)
+    config = ForecasterConfig(
+        scenario.model.parameter_count,
+        telemetry.target_column,
+        telemetry.feature_columns,
+        scenario.telemetry.horizon_steps,
+    )
+    preset = scenario.training.preset
+    settings = Settings(
+        preset=preset,
+        daily_bytes=get_default_daily_bytes(scenario.model.parameter_count),
+        cohort_size=scenario.rounds.cohort_size,
+        quorum=scenario.rounds.quorum,
+        round_seconds=scenario.rounds.round_seconds,
+        paused=preset == "local",
+        recipe=scenario.training.get_recipe(),
+    )
+    return RunSetup(scenario, telemetry, create_manifest(config, scenario.seed, preset), settings)
+
+
+def prepare_run(scenario_path: Path | None) -> RunSetup:
+    """Return the setup of the scenario file, or of the default scenario for None."""
+    return create_setup(load_scenario(scenario_path))

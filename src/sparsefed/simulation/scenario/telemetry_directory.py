@@ -1,0 +1,58 @@
+"""Validates a directory of telemetry files, and finds their common interval and time span."""
+
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from sparsefed.errors import InputError
+from sparsefed.process.worker_pool import open_parallel_map
+from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.reader import read_telemetry
+
+_BYTES_PER_PROCESS = 8 * 2**20  # Parsing this much takes longer than starting a process.
+
+
+class FilePeriod(NamedTuple):
+    start_time: float
+    end_time: float
+    interval_seconds: float
+    path: Path
+
+
+def scan_files(
+    paths: Sequence[Path], columns: Sequence[str], options: ReadOptions
+) -> list[FilePeriod]:
+    """Read every file, so that an invalid one stops the run before it starts."""
+    scan_file = partial(_scan_file, columns, options)
+    byte_count = sum(path.stat().st_size for path in paths)
+    with open_parallel_map(min(byte_count // _BYTES_PER_PROCESS, len(paths))) as map_function:
+        return list(map_function(scan_file, paths))
+
+
+def get_common_interval(periods: Sequence[FilePeriod]) -> float:
+    first = periods[0]
+    for period in periods:
+        if period.interval_seconds != first.interval_seconds:
+            raise InputError(
+                f"{period.path} has a row every {period.interval_seconds:g} s, but {first.path} "
+                f"every {first.interval_seconds:g} s; set telemetry.interval_seconds to resample"
+            )
+    return first.interval_seconds
+
+
+def check_overlap(periods: Sequence[FilePeriod], test_start_time: float) -> None:
+    """Refuse a time span that one file with a wrong clock has stretched past all the others."""
+    if not any(period.start_time <= test_start_time < period.end_time for period in periods):
+        first, last = min(periods), max(periods)
+        raise InputError(
+            f"no file has rows both before and in the test period: {first.path} ends at "
+            f"{format_timestamp(first.end_time)}, and {last.path} starts at "
+            f"{format_timestamp(last.start_time)}; correct the timestamps or remove a file"
+        )
+
+
+def _scan_file(columns: Sequence[str], options: ReadOptions, path: Path) -> FilePeriod:
+    telemetry = read_telemetry(path, columns, options)
+    return FilePeriod(telemetry.start_time, telemetry.end_time, telemetry.interval_seconds, path)

@@ -1,0 +1,1 @@
+"""Telemetry files: tables, parsers, resampling and the follower."""

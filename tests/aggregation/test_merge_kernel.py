@@ -1,0 +1,49 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from sparsefed.aggregation.merge_kernel import add_updates
+from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
+from sparsefed.compression.codec import BLOCK_SIZE, MAXIMUM_MAGNITUDE, encode_sparse
+from tests.support.vectors import generate_sparse_vectors
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.lists(generate_sparse_vectors(is_ternary=True) | generate_sparse_vectors(), max_size=4))
+def test_sum_equals_a_dense_reference(vectors):
+    size = max((size for size, _, _ in vectors), default=1)
+    sums, expected = np.ones((2, size), np.int64)
+    for _, indices, values in vectors:
+        expected[indices] += values
+
+    add_updates(sums, b"".join(encode_sparse(indices, values) for _, indices, values in vectors))
+
+    assert np.array_equal(sums, expected)
+
+
+def test_more_values_than_one_group_holds():
+    size = BLOCK_SIZE + 1000
+    specs = [UpdateSpec(number, 0, size, size // 4, 1 << 30) for number in range(40)]
+    sums = np.zeros(size, np.int64)
+    add_updates(sums, b"".join(map(generate_payload, specs)))
+    assert np.array_equal(sums, compute_reference_sum(specs, size))
+
+
+@pytest.mark.parametrize("mean_gap", [1, 3, 100, 350, 2000])
+def test_many_blocks_of_every_density(mean_gap):
+    """More than 1,024 blocks, of which half have a gap of several tiles."""
+    generator, size = np.random.default_rng(mean_gap), 2 * BLOCK_SIZE + 5
+    sums, expected = np.zeros((2, size), np.int64)
+    payloads = []
+    for count in generator.integers(1, 700, 1100):
+        indices = np.cumsum(generator.geometric(1 / mean_gap, count))
+        indices[count // 2 :] += generator.choice([0, 70_000])
+        indices += generator.integers(size - indices[-1])
+        values = generator.choice([-1, 1], count) * generator.integers(1, MAXIMUM_MAGNITUDE)
+        expected[indices] += values
+        payloads.append(encode_sparse(indices, values))
+
+    add_updates(sums, b"".join(payloads))
+
+    assert np.array_equal(sums, expected)

@@ -1,0 +1,30 @@
+import asyncio
+import errno
+import socket
+
+from sparsefed.network.listening import accept_connections
+
+
+async def test_accepting_pauses_while_no_descriptor_is_free():
+    failure_times = []
+
+    class ExhaustedSocket(socket.socket):
+        def accept(self):
+            if len(failure_times) < 2:
+                failure_times.append(asyncio.get_running_loop().time())
+                raise OSError(errno.EMFILE, "Too many open files")
+            return super().accept()
+
+    server_socket, accepted = ExhaustedSocket(), asyncio.Queue()
+    server_socket.bind(("127.0.0.1", 0))
+    server_socket.listen()
+    server_socket.setblocking(False)
+
+    with (
+        accept_connections(server_socket, accepted.put_nowait),
+        socket.create_connection(server_socket.getsockname()) as client,
+        await accepted.get() as connection,
+    ):
+        assert connection.getpeername() == client.getsockname()
+    first_time, second_time = failure_times
+    assert second_time - first_time > 0.05

@@ -1,0 +1,148 @@
+"""Federated training without sockets, with the product's model, codec, planner and optimizer.
+
+Devices follow the planner's schedule, which pays for the overhead of every contact. A device that
+is offline skips its turn, and is evaluated with the version of its last contact, or with
+persistence before it has a trained one.
+"""
+
+import math
+
+import numpy as np
+
+from sparsefed.aggregation.optimizer import apply_sums, create_state
+from sparsefed.aggregation.publication import select_moves
+from sparsefed.budget.costs import compute_contact_bytes
+from sparsefed.budget.planner import create_plan
+from sparsefed.budget.recipe import Downlink
+from sparsefed.compression.codec import add_payload, encode_dense, inspect_update
+from sparsefed.compression.update import compress_update
+from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.forecasting.forecaster import train_network
+from sparsefed.forecasting.network import Network
+from sparsefed.model.fixed_point import SCALE, to_fixed_point
+from sparsefed.model.layout import unflatten_slice
+from sparsefed.model.weights import compute_weights
+from sparsefed.protocol.tiers import TIERS
+from sparsefed.units import SECONDS_PER_DAY
+
+TIER_SHARES = (0.40, 0.35, 0.25)
+CONTACT_PROBABILITY = 0.82  # The default scenario's availability, less its failed contacts.
+TRAINING_SECONDS = 120
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Spreads the faulty devices evenly over the ranks.
+
+
+class Federation:
+    """A coordinator and a fleet. Devices reuse the dataset's series if it has fewer."""
+
+    def __init__(self, dataset, manifest, settings, device_count, seed, faulty_share=0.0) -> None:
+        self.dataset, self.manifest = dataset, manifest
+        counts = {t: round(device_count * s) for t, s in zip(TIERS, TIER_SHARES, strict=True)}
+        self.plan = create_plan(manifest, settings, counts)
+        self.state = create_state(manifest)
+        self.generator = np.random.default_rng(seed)
+        self.faulty_share = faulty_share
+        self.slot = self.version = 0
+        self.lattices = {0: self.state.lattice.copy()}
+        self.chain_bytes = [np.zeros(manifest.shell_count)]
+        self.held_versions = {tier: np.zeros(count, int) for tier, count in counts.items()}
+        self.residuals = {}
+        self.sums = np.zeros(manifest.parameter_count, np.int64)
+        self.update_counts = [0] * manifest.shell_count
+        self.update_norms = {tier: [] for tier in TIERS}
+        # Measured on the first device of each tier.
+        self.sampled_bytes = dict.fromkeys(TIERS, 0.0)
+
+    def run_until(self, day: float) -> None:
+        schedule = Schedule(self.plan, 0.0)
+        while schedule.get_slot_start(self.slot + 1) <= day * SECONDS_PER_DAY + 1e-3:
+            weights = compute_weights(self.manifest, self.state.lattice)
+            for tier, tier_plan in self.plan.tiers.items():
+                rate = tier_plan.device_count / tier_plan.period_slots
+                for position in range(int(self.slot * rate), int((self.slot + 1) * rate)):
+                    if self.generator.random() < CONTACT_PROBABILITY:
+                        self._run_contact(tier, position % tier_plan.device_count, weights)
+            if self.update_counts[0] >= self.plan.quorum:
+                self._publish()
+            self.slot += 1
+
+    def evaluate(self, tier: int) -> tuple[float, float]:
+        """Return the tier's error, as if its devices were spread over the test series."""
+        held, shell_count = self.held_versions[tier], self._get_shell_count(tier)
+        errors, tests = [], self.dataset.test_sets
+        for index, test in enumerate(tests):
+            version = held[index * len(held) // len(tests)]
+            if version == 0:
+                errors.append(test.errors["persistence"])
+                continue
+            weights = compute_weights(self.manifest, self.lattices[version][: self._get_size(tier)])
+            tensors = unflatten_slice(self.manifest, weights, shell_count)
+            errors.append(test.compute_errors(Network(tensors, shell_count)))
+        return self.dataset.summarize(errors)
+
+    def _get_shell_count(self, tier: int) -> int:
+        return min(TIERS.index(tier) + 1, self.plan.maximum_shell_count)
+
+    def _get_size(self, tier: int) -> int:
+        return self.manifest.shell_bounds[self._get_shell_count(tier)]
+
+    def _run_contact(self, tier: int, rank: int, published: np.ndarray) -> None:
+        recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
+        size, shell_plan = self._get_size(tier), self.plan.shells[shell_count - 1]
+        residual = self.residuals.get((tier, rank))
+        if residual is None:
+            residual = self.residuals[tier, rank] = np.zeros(size, np.int32)
+        if rank * GOLDEN_RATIO % 1 >= 1 - self.faulty_share:
+            residual[:] = self.generator.integers(-(2**29), 2**29, size)
+        else:
+            residual += to_fixed_point(self._train(tier, rank, published[:size]))
+        payload = compress_update(
+            residual,
+            self.manifest,
+            recipe.compression,
+            shell_plan.nonzero_count,
+            shell_plan.norm_bound,
+        )
+        add_payload(residual, payload, -1)
+        add_payload(self.sums, payload)
+        for shell in range(shell_count):
+            self.update_counts[shell] += 1
+        if rank == 0:
+            self.update_norms[tier].append(inspect_update(payload, size).norm / SCALE)
+            download_bytes = self._measure_download(tier, self.held_versions[tier][rank])
+            self.sampled_bytes[tier] += compute_contact_bytes(len(payload) + download_bytes)
+        self.held_versions[tier][rank] = self.version
+
+    def _train(self, tier: int, rank: int, published: np.ndarray) -> np.ndarray:
+        recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
+        training_sets = self.dataset.training_sets
+        earlier_count = sum(len(self.held_versions[other]) for other in TIERS if other < tier)
+        data = training_sets[(earlier_count + rank) % len(training_sets)]
+        # A slow device stops at the deadline.
+        seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
+        share = min(0.8 * self.plan.round_seconds / seconds, 1)
+        weights = published.copy()
+        network = Network(unflatten_slice(self.manifest, weights, shell_count), shell_count)
+        step_count, seed = math.ceil(share * recipe.step_count), self.generator.integers(2**32)
+        train_network(network, data, step_count, recipe.learning_rate, seed, lambda: True)
+        return weights - published
+
+    def _measure_download(self, tier: int, held_version: int) -> float:
+        if self.plan.recipe.downlink == Downlink.TERNARY:
+            shell_bytes = self.chain_bytes[self.version] - self.chain_bytes[held_version]
+            return shell_bytes[: self._get_shell_count(tier)].sum()
+        difference = self.state.lattice - self.lattices[held_version]
+        return len(encode_dense(difference[: self._get_size(tier)]))
+
+    def _publish(self) -> None:
+        state, manifest = self.state, self.manifest
+        apply_sums(state, manifest, self.plan.recipe, self.version, self.sums, self.update_counts)
+        payloads = select_moves(state, manifest, self.plan, self.version)
+        for start, payload in zip(manifest.shell_bounds, payloads, strict=False):
+            add_payload(state.lattice[start:], payload)
+        self.chain_bytes.append(self.chain_bytes[-1] + [len(payload) for payload in payloads])
+        self.sums.fill(0)
+        self.update_counts = [0] * manifest.shell_count
+        self.version += 1
+        held = set(np.concatenate(list(self.held_versions.values())).tolist())
+        self.lattices = {v: lattice for v, lattice in self.lattices.items() if v in held}
+        self.lattices[self.version] = state.lattice.copy()

@@ -1,0 +1,133 @@
+"""Runs trials in parallel. Each input line is one trial; each output line is its JSON result.
+
+    echo 'days=0.25 server_rate=0.5,1 seed=1,2' | python -m tools.learning.sweep
+
+A trial is a list of `name=value`, and comma-separated values form a grid. A name is a key of
+`DEFAULTS`, a field of `Recipe` or `Settings`, or an upper-case constant of the forecaster.
+"""
+
+import argparse
+import ast
+import itertools
+import json
+import multiprocessing
+import sys
+import time
+
+import msgspec
+import numpy as np
+
+from sparsefed.budget.recipe import PRESETS, Recipe
+from sparsefed.budget.settings import Settings
+from sparsefed.forecasting import (
+    architecture,
+    autoregression,
+    features,
+    forecaster,
+    network,
+    series,
+)
+from sparsefed.model.layout import unflatten_slice
+from sparsefed.protocol.tiers import TIERS
+from tools.learning.central import train_centrally
+from tools.learning.dataset import Dataset
+from tools.learning.federated import Federation
+
+DEFAULTS = {
+    "source": "builtin",
+    "seed": 101,
+    "series_count": 512,
+    "telemetry_days": None,
+    "device_count": 4000,
+    "parameter_count": 162_500,
+    "faulty_share": 0.0,
+    "days": 0.25,
+    "evaluation_count": 6,
+    "central_steps": 0,  # If positive, train centrally instead.
+    "central_shell_count": 1,
+}
+MODULES = (architecture, autoregression, features, forecaster, network, series)
+
+
+def parse_value(text: str):
+    try:
+        return ast.literal_eval(text.replace(":", ","))  # A colon separates a tuple's elements.
+    except (ValueError, SyntaxError):
+        return text
+
+
+def expand_grid(line: str) -> list[dict]:
+    axes = dict(item.split("=") for item in line.split())
+    grid = itertools.product(*(map(parse_value, values.split(",")) for values in axes.values()))
+    return [dict(zip(axes, values, strict=True)) for values in grid]
+
+
+def create_settings(trial: dict) -> Settings:
+    chosen = {name: value for name, value in trial.items() if name in Settings.__struct_fields__}
+    recipe = msgspec.to_builtins(PRESETS[trial.get("preset", "default")])
+    recipe |= {
+        name: value
+        for name, value in trial.items()
+        if not (name in chosen or name in DEFAULTS or name.isupper())
+    }
+    return Settings(**chosen, recipe=msgspec.convert(recipe, Recipe))
+
+
+def run_trial(trial: dict) -> dict:
+    start_time = time.process_time()
+    for name in filter(str.isupper, trial):
+        setattr(next(module for module in MODULES if hasattr(module, name)), name, trial[name])
+    options, settings = argparse.Namespace(**DEFAULTS | trial), create_settings(trial)
+    series_count = min(options.series_count, options.device_count)
+    dataset = Dataset(options.source, options.seed, series_count, options.telemetry_days)
+    config = dataset.create_config(options.parameter_count)
+    manifest = architecture.create_manifest(config, options.seed, settings.preset)
+    result = {name: dataset.summarize_baseline(name) for name in ("persistence", "ridge", "linear")}
+    if options.central_steps:
+        result |= run_central_trial(dataset, manifest, options)
+    else:
+        result |= run_federated_trial(dataset, manifest, settings, options)
+    return {"trial": trial, **result, "cpu_seconds": time.process_time() - start_time}
+
+
+def run_central_trial(dataset, manifest, options) -> dict:
+    shell_count = options.central_shell_count
+    weights = train_centrally(manifest, dataset.training_sets, options.central_steps, shell_count)
+    model = network.Network(unflatten_slice(manifest, weights, shell_count), shell_count)
+    return {"central": dataset.summarize([t.compute_errors(model) for t in dataset.test_sets])}
+
+
+def run_federated_trial(dataset, manifest, settings, options) -> dict:
+    federation = Federation(
+        dataset, manifest, settings, options.device_count, options.seed, options.faulty_share
+    )
+    curve = []
+    for day in np.linspace(0, options.days, options.evaluation_count + 1)[1:]:
+        federation.run_until(day)
+        curve.append({"day": day, "tiers": [federation.evaluate(tier) for tier in TIERS]})
+    plan = federation.plan
+    return {
+        "curve": curve,
+        "versions": federation.version,
+        "cohort_size": plan.cohort_size,
+        "move_limits": [round(shell.move_limit, 1) for shell in plan.shells],
+        "update_norms": [np.median(norms or [0]) for norms in federation.update_norms.values()],
+        "budget_shares": [
+            count / options.days / plan.daily_bytes for count in federation.sampled_bytes.values()
+        ],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--process-count", type=int, default=multiprocessing.cpu_count())
+    arguments = parser.parse_args()
+    trials = [trial for line in sys.stdin if line.strip() for trial in expand_grid(line)]
+    # A process runs one trial, because a trial can change module constants.
+    with multiprocessing.Pool(arguments.process_count, maxtasksperchild=1) as pool:
+        for result in pool.imap_unordered(run_trial, trials):
+            print(json.dumps(result), flush=True)
+
+
+if __name__ == "__main__":
+    main()

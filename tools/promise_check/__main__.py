@@ -1,0 +1,126 @@
+"""Records what clients send and receive while nodes fail, and checks it against the promises."""
+
+import argparse
+import asyncio
+import os
+import re
+import subprocess
+import sys
+import threading
+from collections import Counter
+from pathlib import Path
+
+from sparsefed.budget.settings import Settings
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.process.parent_death import tie_to_this_process
+
+from .defects import DEFECTS, copy_defective_product
+from .faults import FaultInjector
+from .recorder import Load, record_history
+from .report import check_history
+
+
+def run_locally(arguments: argparse.Namespace) -> int:
+    """Start a cluster on this machine, record it under faults, and check the history."""
+    directory: Path = arguments.output_directory.absolute()
+    directory.mkdir(parents=True)
+    if arguments.defect:
+        copy_defective_product(directory / "defective", arguments.defect)
+        os.environ["PYTHONPATH"] = str(directory / "defective")
+    cluster = LocalCluster.create(
+        directory / "cluster",
+        arguments.node_count,
+        create_manifest(ForecasterConfig(arguments.parameter_count), arguments.seed),
+        Settings(),
+        gateway_count=2,
+        voter_count=arguments.voter_count,
+        partitionable=arguments.node_count > 1,
+    )
+    # The recorder has its own process, so that it does not delay the partition proxy's thread.
+    command = [sys.executable, "-m", str(__package__), "record", str(directory / "record")]
+    command += [f"--config={cluster.config.directory}", f"--recipe={arguments.recipe}"]
+    command += [f"--seed={arguments.seed}", f"--seconds={arguments.seconds}"]
+    command += ["--dense"] * arguments.dense + ["--flash-errors"] * arguments.flash_errors
+    command += [f"--upgrade-from={arguments.upgrade_from}"] * bool(arguments.upgrade_from)
+    recorder_environment = dict(os.environ)
+    _start_with_old_source(arguments)
+    with cluster:
+        recorder = subprocess.Popen(tie_to_this_process(command), env=recorder_environment)
+        injector = FaultInjector(cluster, arguments.seed, arguments.faults)
+        counts = injector.inject_faults(arguments.seconds)
+        if status := recorder.wait():
+            return status
+    print(f"faults: {', '.join(f'{count} {name}' for name, count in sorted(counts.items()))}")
+    _print_log_events(cluster)
+    failed_names = check_history(directory / "record")
+    if not arguments.defect:
+        return bool(failed_names)
+    missed = [name for name in arguments.defect if DEFECTS[name].expected_check not in failed_names]
+    print(f"planted: {', '.join(arguments.defect)}; missed: {', '.join(missed) or 'none'}")
+    return bool(missed)
+
+
+def _start_with_old_source(arguments: argparse.Namespace) -> None:
+    """Nodes and agents that start in the first third of the run import the earlier release."""
+    if arguments.upgrade_from:
+        current = {"PYTHONPATH": os.environ.get("PYTHONPATH", "")}
+        os.environ["PYTHONPATH"] = str(arguments.upgrade_from)
+        timer = threading.Timer(arguments.seconds / 3, os.environ.update, [current])
+        timer.daemon = True
+        timer.start()
+
+
+def _print_log_events(cluster: LocalCluster) -> None:
+    """Show which mechanisms the run has reached. No check depends on the logs."""
+    text = "".join(node.log_path.read_text("utf-8") for node in cluster.nodes.values())
+    counts = Counter(re.findall(r'"event": ?"(\w+)"', text))
+    print(f"log events: {', '.join(f'{count} {name}' for name, count in sorted(counts.items()))}")
+
+
+def record_cluster(arguments: argparse.Namespace) -> int:
+    """Record a new cluster that runs elsewhere. Inject the faults by other means."""
+    config, is_linear = load_config(arguments.config), arguments.recipe == "linear"
+    load = Load(arguments.seconds, is_linear, arguments.dense, arguments.flash_errors)
+    _start_with_old_source(arguments)
+    asyncio.run(record_history(config, arguments.output_directory, arguments.seed, load))
+    return 0
+
+
+def check_record(arguments: argparse.Namespace) -> int:
+    """Check the history that `record` wrote."""
+    return bool(check_history(arguments.output_directory))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+    commands = {}
+    for name, run in {
+        "local": run_locally,
+        "record": record_cluster,
+        "check": check_record,
+    }.items():
+        commands[name] = subparsers.add_parser(name, help=run.__doc__)
+        commands[name].set_defaults(run=run)
+        commands[name].add_argument("output_directory", type=Path)
+    for name in ("local", "record"):
+        commands[name].add_argument("--seed", type=int, required=True)
+        commands[name].add_argument("--seconds", type=float, default=240.0)
+        commands[name].add_argument("--recipe", choices=["linear", "default"], default="linear")
+        commands[name].add_argument("--dense", action="store_true", help="uncompressed updates")
+        commands[name].add_argument("--flash-errors", action="store_true", help="on real agents")
+        commands[name].add_argument("--upgrade-from", type=Path, help="an earlier release's src/")
+    commands["local"].add_argument("--node-count", type=int, default=3)
+    commands["local"].add_argument("--voter-count", type=int, choices=[3, 5])
+    commands["local"].add_argument("--faults", default="", help="a pattern for the faults' names")
+    commands["local"].add_argument("--parameter-count", type=int, default=30_000)
+    commands["local"].add_argument("--defect", nargs="+", choices=DEFECTS, help="plant these")
+    commands["record"].add_argument("--config", type=Path, required=True)
+    arguments = parser.parse_args()
+    return int(arguments.run(arguments))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,76 @@
+"""Plants defects in a copy of the product, to show that the checks can fail."""
+
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import sparsefed
+
+
+class Defect(NamedTuple):
+    expected_check: str
+    module_path: str
+    appended_code: str
+
+
+DEFECTS = {
+    "drop_updates": Defect(
+        "check_sums",
+        "coordinator/leader/merge.py",
+        "from msgspec.structs import replace\n"
+        "_read = Merge._read_payloads\n"
+        "Merge._read_payloads = lambda self, blobs, segments: _read(self, blobs, {\n"
+        "    key: replace(item, updates=[u for u in item.updates if u.digest[0] % 64])\n"
+        "    for key, item in segments.items()\n"
+        "})",
+    ),
+    "drop_partial_sums": Defect(
+        "check_sums",
+        "coordinator/state/partial_sums.py",
+        "PartialSum.add_to = lambda self, sums: None",
+    ),
+    "lose_master_weights": Defect(
+        "check_weights",
+        "coordinator/leader/master.py",
+        "_load = load_master\n"
+        "async def load_master(*arguments):\n"
+        "    model = await _load(*arguments)\n"
+        "    model._state.master[:] = model._state.lattice\n"
+        "    return model",
+    ),
+    "charge_retries": Defect(
+        "check_charges", "coordinator/gateway/ledger.py", "is_repeat = lambda ledger, number: False"
+    ),
+    "undercount_wire_bytes": Defect(
+        "check_wire_bytes",
+        "device/meter.py",
+        "_settle = WireMeter.settle\n"
+        "WireMeter.settle = lambda self, size, reserved=0: _settle(self, size // 4, reserved)",
+    ),
+    "lose_refused_mass": Defect(
+        "check_mass",
+        "device/updates.py",
+        "_record = UpdateStore.record_verdict\n"
+        "UpdateStore.record_verdict = lambda self, _, n: _record(self, Verdict.ACKNOWLEDGED, n)",
+    ),
+    "restore_other_weights": Defect(
+        "check_rollbacks",
+        "coordinator/leader/master.py",
+        "_roll_back = MasterModel.roll_back\n"
+        "MasterModel.roll_back = lambda self, lattice: _roll_back(self, lattice // 2)",
+    ),
+    "ignore_quorum": Defect(
+        "check_quorums", "coordinator/leader/rounds.py", "count_updates = lambda segments: 10**6"
+    ),
+    "send_exact_error": Defect(
+        "check_privacy", "device/runner.py", "Runner._measure_error_percent = lambda self: 73"
+    ),
+}
+
+
+def copy_defective_product(directory: Path, defect_names: list[str]) -> None:
+    """Write a package with the named defects. `directory` belongs on PYTHONPATH."""
+    package = shutil.copytree(Path(sparsefed.__file__).parent, directory / "sparsefed")
+    for defect in map(DEFECTS.__getitem__, defect_names):
+        with (package / defect.module_path).open("a") as file:
+            file.write(f"\n\n{defect.appended_code}\n")
