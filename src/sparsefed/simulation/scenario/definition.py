@@ -19,7 +19,7 @@ from sparsefed.telemetry.tables import normalize_name
 MAXIMUM_DEVICE_COUNT = 1_000_000
 MINIMUM_EVALUATED_DEVICE_COUNT = 256
 _MAXIMUM_DAYS = 400
-_ENUMERATED_KEYS = {"kind", "target", "phase", "preset", "date_order"}
+_ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order"}
 
 FaultKind = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk"]
 RoundPhase = Literal["collect", "merge", "publish"]
@@ -65,6 +65,10 @@ class FleetSection(_Section, frozen=True):
     clock_skew_seconds: _NonNegative = 60.0
     late_join_share: _Share = 0.05
     faulty_share: _Share = 0.0
+    faulty_kind: Literal["mixed", "sign_flip", "constant"] = "mixed"
+    faulty_start_day: _Day = 0.0
+    faulty_end_day: _Day | None = None
+    """`None`: the defects last until the run's end."""
     bandwidth_kbit_per_second: _Positive = 2000.0
     latency_seconds: _NonNegative = 0.05
     training_seconds: _NonNegative = 120.0
@@ -77,6 +81,11 @@ class FleetSection(_Section, frozen=True):
         # The tolerance accepts thirds written as 0.33.
         if not math.isclose(share_sum, 1, abs_tol=0.011):
             raise InputError(f"tier_shares must add up to 1, not {share_sum:g}")
+        if self.faulty_end_day is not None and self.faulty_end_day <= self.faulty_start_day:
+            raise InputError(
+                f"faulty_end_day {self.faulty_end_day:g} is not after "
+                f"faulty_start_day {self.faulty_start_day:g}"
+            )
 
 
 class ModelSection(_Section, frozen=True):
@@ -132,6 +141,8 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
     test_share: Annotated[float, Meta(gt=0, le=0.9)] = 0.25
     surge_margin: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     """In the target's unit. `None`: each device's mean target before the test period."""
+    full_history: bool = False
+    """Whether devices can read all rows before the test period from the run's start."""
 
     # Only for the built-in generator.
     history_days: _Day = 21.0
@@ -158,6 +169,8 @@ class EvaluationSection(_Section, frozen=True):
     )
     row_count: _Count | None = None
     """Test rows per device. `None`: all of them."""
+    interval_hours: Annotated[float, Meta(ge=0.05, le=24 * _MAXIMUM_DAYS)] | None = None
+    """`None`: hourly in the first day, and then every 6 hours."""
 
 
 class ClusterFault(_Section, frozen=True):
@@ -281,7 +294,10 @@ def _check_consistency(scenario: Scenario) -> None:
         if count is not None and count > device_count:
             raise InputError(f"{key} {count} exceeds fleet.device_count {device_count}")
 
-    days = {"telemetry.pattern_change_day": scenario.telemetry.pattern_change_day}
+    days = {
+        "fleet.faulty_start_day": scenario.fleet.faulty_start_day,
+        "telemetry.pattern_change_day": scenario.telemetry.pattern_change_day,
+    }
     for index, event in enumerate(scenario.fleet.events):
         days[f"fleet.events[{index}].at_day"] = event.at_day
     for index, fault in enumerate(scenario.cluster.faults):
