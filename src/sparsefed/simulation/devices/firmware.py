@@ -1,6 +1,7 @@
 """What surrounds the agent on a simulated device: its clocks, its training speed, its defects."""
 
 import dataclasses
+import math
 from collections.abc import Callable
 from enum import Enum, auto
 
@@ -13,17 +14,70 @@ from sparsefed.device.trainer import Trainer
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Reply
 from sparsefed.simulation.devices.link import Link
+from sparsefed.simulation.scenario.fleet import DeviceProfile
+from sparsefed.simulation.scenario.setup import RunSetup
 
 _UNCLIPPED_NORM_FACTOR = 1_000
+# An update carries only the largest values of a change, so the change must exceed the bound.
+_CHANGE_NORM_FACTOR = 4
 
 
-class Defect(Enum):
+class DefectKind(Enum):
     NAN = auto()
     """Training produces NaN."""
     HUGE = auto()
     """Training produces huge noise, which the agent clips to the largest norm that is accepted."""
     UNCLIPPED = auto()
     """Like HUGE, but the agent sends the noise without clipping it."""
+    SIGN_FLIP = auto()
+    """Training moves the weights the wrong way, far enough for an update at the norm bound."""
+    CONSTANT = auto()
+    """Training makes the same change on every device and in every round, also that far."""
+
+
+_MIXED_KINDS = (DefectKind.NAN, DefectKind.HUGE, DefectKind.UNCLIPPED)
+
+
+@dataclasses.dataclass(frozen=True)
+class Defect:
+    """A fault of one device's training between two Unix times."""
+
+    kind: DefectKind
+    start_time: float
+    end_time: float
+    norm_bound: float
+
+    def corrupt_change(
+        self, change: NDArray[np.float32], generator: np.random.Generator
+    ) -> NDArray[np.float32]:
+        """Return what the device produces instead of the trained `change`, which it may modify."""
+        change_norm = _CHANGE_NORM_FACTOR * self.norm_bound
+        if self.kind is DefectKind.NAN:
+            change[generator.integers(len(change))] = np.nan
+        elif self.kind is DefectKind.SIGN_FLIP:
+            change *= -change_norm / (float(np.linalg.norm(change)) or 1.0)
+        elif self.kind is DefectKind.CONSTANT:
+            change = np.random.default_rng(0).standard_normal(len(change), np.float32)
+            change *= change_norm / math.sqrt(len(change))
+        else:
+            change += generator.standard_normal(len(change), np.float32)
+        return change
+
+
+def create_defect(setup: RunSetup, profile: DeviceProfile) -> Defect | None:
+    if not profile.is_faulty:
+        return None
+    fleet = setup.scenario.fleet
+    if fleet.faulty_kind == "mixed":
+        kind = _MIXED_KINDS[profile.index % len(_MIXED_KINDS)]
+    else:
+        kind = DefectKind[fleet.faulty_kind.upper()]
+    return Defect(
+        kind,
+        setup.get_time(fleet.faulty_start_day),
+        setup.get_time(fleet.faulty_end_day or math.inf),
+        setup.scenario.training.get_recipe().norm_bound,
+    )
 
 
 class SimulatedHost(Host):
@@ -72,14 +126,14 @@ class TimedTrainer:
             return True
 
         self._link.check_power()
+        defect = self._defect
+        is_defective = defect is not None and defect.start_time <= self._link.time < defect.end_time
+        base = weights.copy() if is_defective else None
         has_data = self._trainer.train(
             weights, shell_count, step_count, learning_rate, seed, start_step
         )
-        generator = self._link.generator
-        if self._defect is Defect.NAN:
-            weights[generator.integers(len(weights))] = np.nan
-        elif self._defect is not None:
-            weights += generator.standard_normal(len(weights), np.float32)
+        if defect is not None and base is not None:
+            weights[:] = base + defect.corrupt_change(weights - base, self._link.generator)
         return has_data
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
@@ -95,3 +149,7 @@ class UnclippedAgent(Agent):
             assignment = dataclasses.replace(reply.assignment, norm_bound=norm_bound)
             reply = dataclasses.replace(reply, assignment=assignment)
         super().train(trainer, reply, should_continue)
+
+
+def get_agent_type(defect: Defect | None) -> type[Agent]:
+    return UnclippedAgent if defect and defect.kind is DefectKind.UNCLIPPED else Agent
