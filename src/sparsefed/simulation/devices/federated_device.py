@@ -5,7 +5,6 @@ import contextlib
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.device.agent import Agent
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
 from sparsefed.device.transport import Transport
@@ -13,10 +12,10 @@ from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.firmware import (
-    Defect,
     SimulatedHost,
     TimedTrainer,
-    UnclippedAgent,
+    create_defect,
+    get_agent_type,
 )
 from sparsefed.simulation.devices.link import REQUEST_TIMEOUT_SECONDS, Link
 from sparsefed.simulation.devices.power import InterruptibleStorage, PowerLoss, PowerSupply
@@ -55,7 +54,7 @@ class FederatedDevice(SimulatedDevice):
         self._recorder = DeviceRecorder(
             credential.device_number, self.totals, self._link, context.history
         )
-        self._defect = list(Defect)[profile.index % len(Defect)] if profile.is_faulty else None
+        self._defect = create_defect(context.setup, profile)
         write_first_meter(self._storage, credential)
         self._boot()
 
@@ -125,7 +124,7 @@ class FederatedDevice(SimulatedDevice):
 
     def _start_runner(self) -> None:
         link, manifest = self._link, self._context.setup.manifest
-        agent_type = UnclippedAgent if self._defect is Defect.UNCLIPPED else Agent
+        agent_type = get_agent_type(self._defect)
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
         forecaster = Forecaster(manifest, lambda: self._read_telemetry(link.time))
         self._host = SimulatedHost(link, self.profile.clock_skew_seconds, forecaster)
