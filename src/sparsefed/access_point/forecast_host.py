@@ -11,7 +11,7 @@ from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 
@@ -36,7 +36,7 @@ class ForecastHost(Host):
         self._read_telemetry = follower.poll
         self._telemetry = follower.poll()
         # Row indices must mean the same to the stream and the forecaster, so both see one snapshot.
-        self.forecaster = Forecaster(agent.manifest, lambda: self._telemetry)
+        self.forecaster = create_forecaster(agent.manifest, lambda: self._telemetry)
         self.stream = ForecastStream(config, agent.model, self.forecaster, lambda: self._telemetry)
         self._output = output
         self._busy_path = busy_path

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
+from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.task_loop import TaskLoop
@@ -91,11 +92,15 @@ class SimulatedDevice(ABC):
         weights = self._get_trained_weights()
         if weights is None:
             return None
-        forecaster = Forecaster(self._context.setup.manifest, partial(self._read_telemetry, time))
+        forecaster = self._create_forecaster(lambda: time)
         shell_count = self.get_held_model()[1]
         return partial(
             forecaster.predict, weights, shell_count, self._apply_clock_skew(self.telemetry)
         )
+
+    def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster:
+        manifest = self._context.setup.manifest
+        return create_forecaster(manifest, lambda: self._read_telemetry(get_time()))
 
     def _read_telemetry(self, time: float) -> Telemetry:
         test_start_time = self._context.setup.telemetry.test_start_time

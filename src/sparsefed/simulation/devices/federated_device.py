@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
 from sparsefed.device.transport import Transport
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
 from sparsefed.simulation.devices.firmware import (
@@ -126,7 +125,7 @@ class FederatedDevice(SimulatedDevice):
         link, manifest = self._link, self._context.setup.manifest
         agent_type = get_agent_type(self._defect)
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
-        forecaster = Forecaster(manifest, lambda: self._read_telemetry(link.time))
+        forecaster = self._create_forecaster(lambda: link.time)
         self._host = SimulatedHost(link, self.profile.clock_skew_seconds, forecaster)
         transport = Transport(
             self._credential.addresses,

@@ -1,11 +1,8 @@
 """The `local` baseline: a device that learns only from its own telemetry."""
 
-from functools import partial
-
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.weights import compute_weights
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.tiers import get_shell_count
@@ -54,7 +51,7 @@ class LocalDevice(SimulatedDevice):
         if self._weights is None:
             lattice = np.zeros(manifest.shell_bounds[self._shell_count], manifest.index_dtype)
             self._weights = compute_weights(manifest, lattice)
-        Forecaster(manifest, partial(self._read_telemetry, self.due_time)).train(
+        self._create_forecaster(lambda: self.due_time).train(
             self._weights,
             self._shell_count,
             recipe.step_count,
