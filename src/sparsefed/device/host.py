@@ -22,6 +22,13 @@ class Host:
         """Return whether the trainer has enough data. If not, the device gets no assignment."""
         return True
 
+    def get_faults(self) -> int:
+        """Return the `DeviceFault` bits for the next check-in."""
+        return 0
+
+    def record_coordinator_time(self, unix_time: float) -> None:
+        """Receive the time of a reply, which is correct even if the wall clock is not."""
+
     def poll(self) -> None:
         """Do work that cannot wait for the end of training or of a transfer, such as forecasts."""
 
