@@ -39,6 +39,7 @@ class Endpoint:
         self.channel = grpc.aio.secure_channel(address, credentials, CHANNEL_OPTIONS)
         self._methods = vars(rpc_pb2_grpc.KVStub(self.channel))
         self._methods |= vars(rpc_pb2_grpc.ClusterStub(self.channel))
+        self._methods |= vars(rpc_pb2_grpc.MaintenanceStub(self.channel))
 
     async def call(self, method: str, request: Any, timeout_seconds: float) -> Any:
         try:
