@@ -18,7 +18,8 @@ import msgspec
 from sparsefed.process.parent_death import tie_to_this_process
 from sparsefed.simulation.report.builder import JSON_FILE_NAME
 from sparsefed.simulation.report.summary import describe_fault
-from sparsefed.simulation.scenario.definition import DISK_FAULT_KINDS, FaultKind, RoundPhase
+from sparsefed.simulation.scenario.definition import RoundPhase
+from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
 from sparsefed.units import SECONDS_PER_HOUR
 
 MAXIMUM_RECOVERY_SECONDS = 30.0
@@ -45,6 +46,7 @@ def create_schedule(seed: int) -> dict[str, Any]:
     """Return the scenario of `seed`, as a TOML document. Even seeds have 5 nodes, odd seeds 3."""
     generator = random.Random(seed)
     days = sorted(round(generator.uniform(0.05, 0.9) * _DAYS, 3) for _ in range(_FAULT_COUNT))
+    node_count = 3 if seed % 2 else 5
     return {
         "seed": seed,
         "days": _DAYS,
@@ -64,8 +66,8 @@ def create_schedule(seed: int) -> dict[str, Any]:
         "telemetry": {"history_days": 2.75},
         "evaluation": {"row_count": 16},
         "cluster": {
-            "node_count": 3 if seed % 2 else 5,
-            "faults": [_draw_fault(generator, day) for day in days],
+            "node_count": node_count,
+            "faults": [_draw_fault(generator, day, node_count) for day in days],
         },
     }
 
@@ -76,10 +78,10 @@ def _draw_event(generator: random.Random) -> dict[str, Any]:
     return event | {"duration_days": _DAYS / 5} if kind == "outage" else event
 
 
-def _draw_fault(generator: random.Random, day: float) -> dict[str, Any]:
+def _draw_fault(generator: random.Random, day: float, node_count: int) -> dict[str, Any]:
     kind = generator.choice(_KINDS)
-    # Losing every disk is beyond what any cluster tolerates.
-    targets = ["leader", "leader", "follower", "any" if kind in DISK_FAULT_KINDS else "all"]
+    widest_target = "any" if find_target_problem(kind, "all", node_count) else "all"
+    targets = ["leader", "leader", "follower", widest_target]
     fault = {
         "at_day": day,
         "kind": kind,

@@ -16,8 +16,9 @@ from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.evaluation.results import FaultOutcome
 from sparsefed.simulation.run.clock_gate import ClockGate, GateClosedError
+from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
 from sparsefed.simulation.run.phases import stop_in_phase
-from sparsefed.simulation.scenario.definition import ClusterFault, FaultKind, RoundPhase
+from sparsefed.simulation.scenario.definition import ClusterFault, RoundPhase
 from sparsefed.simulation.scenario.fleet import RandomStream, create_generator
 from sparsefed.simulation.scenario.setup import RunSetup
 
@@ -83,22 +84,25 @@ class FaultInjector:
 
     def _run_fault(self, fault: ClusterFault, outcome: FaultOutcome, next_time: float) -> None:
         gate = self.gate
-        if fault.kind == "restore_old_disk":
-            with self._lock_nodes():
-                for node in self._cluster.nodes.values():
-                    node.snapshot_disk()
+        action = FAULT_ACTIONS[fault.kind](self._cluster, gate, self._generator)
+        with self._lock_nodes():
+            action.prepare_fault()
         gate.hold_at(self._setup.get_time(fault.at_day))
         leader = self._wait_for_phase(fault.phase)
         nodes = self._select_nodes(fault.target, leader)
         fired_time = gate.window.start
         gate.set_limit(max((fired_time + next_time) / 2, gate.window.end))
         with self._lock_nodes():
-            self._start_fault(fault.kind, nodes, leader)
+            for node in nodes:
+                node.pause()
+            if leader not in nodes:
+                leader.resume()
+            action.start_fault(nodes)
         outcome.fired, outcome.nodes = True, [node.name for node in nodes]
         outcome.fired_day = self._setup.get_day(fired_time)
         gate.sleep(fault.duration_seconds)
         with self._lock_nodes():
-            self._end_fault(fault.kind, nodes)
+            action.end_fault(nodes)
         outcome.recovery_seconds = self._measure_recovery()
         gate.set_limit(min(next_time, self._setup.end_time - 1))
         self._cluster.wait_until_ready(RECOVERY_TIMEOUT_SECONDS)
@@ -145,30 +149,6 @@ class FaultInjector:
         if target != "any":
             nodes = [node for node in nodes if (node is leader) == (target == "leader")]
         return [nodes[self._generator.integers(len(nodes))]]
-
-    def _start_fault(self, kind: FaultKind, nodes: list[LocalNode], leader: LocalNode) -> None:
-        if kind == "partition":
-            self._cluster.partition(*(node.name for node in nodes))
-        else:
-            # Stopping all targets first makes a fault on several nodes simultaneous.
-            for node in nodes:
-                node.pause()
-        if kind == "partition" or leader not in nodes:
-            leader.resume()
-        for node in nodes:
-            if kind == "kill":
-                node.kill()
-            elif kind == "wipe_disk":
-                node.wipe_disk()
-            elif kind == "restore_old_disk":
-                node.restore_disk()
-
-    def _end_fault(self, kind: FaultKind, nodes: list[LocalNode]) -> None:
-        if kind == "partition":
-            self._cluster.heal()
-        for node in nodes:
-            node.resume()
-            node.start()
 
     def _measure_recovery(self) -> float | None:
         """Return the real time from now until a further version is committed."""
