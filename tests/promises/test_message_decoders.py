@@ -35,9 +35,9 @@ floats = st.floats(allow_nan=False, allow_infinity=False)
 
 def build_records(record_type, **strategies):
     """Return a strategy for `record_type` whose other fields are integers or floats."""
-    defaults = {int: integers, float: floats, bool: st.booleans()}
+    defaults = {int: integers, float: floats, bool: st.booleans(), int | None: st.none() | integers}
     for field in dataclasses.fields(record_type):
-        if field.name not in strategies:
+        if field.name not in strategies and field.type in defaults:
             strategies[field.name] = defaults[field.type]
     return st.builds(record_type, **strategies)
 
@@ -89,10 +89,17 @@ def test_reply_round_trips(reply):
     assert framing.decode_reply(message) == reply
 
 
+def reset_optional_fields(message):
+    fields = [f for f in dataclasses.fields(message) if f.default is not dataclasses.MISSING]
+    return dataclasses.replace(message, **{field.name: field.default for field in fields})
+
+
 @given(messages)
 def test_every_truncated_message_is_rejected(message):
     encoded = encode_record(message)
-    for size in range(len(encoded)):
+    # The required fields alone are a message. The size in the framing detects that truncation.
+    required_size = len(encode_record(reset_optional_fields(message)))
+    for size in set(range(len(encoded))) - {required_size}:
         with pytest.raises(DecodeError):
             decode_record(type(message), encoded[:size])
 
@@ -107,8 +114,9 @@ def test_every_truncated_request_is_rejected(message):
 
 @given(messages, st.binary(min_size=1))
 def test_trailing_bytes_are_rejected(message, trailer):
+    empty_mask = b"\0" if message == reset_optional_fields(message) else b""
     with pytest.raises(DecodeError, match="follow"):
-        decode_record(type(message), encode_record(message) + trailer)
+        decode_record(type(message), encode_record(message) + empty_mask + trailer)
 
 
 @given(requests, st.data())
@@ -150,7 +158,7 @@ def test_random_bytes_are_rejected_or_valid(message_type, encoded):
 
 @given(st.integers(framing.MAXIMUM_REQUEST_MESSAGE_BYTES + 1, 2**16 - 1))
 def test_oversized_message_is_rejected_from_its_prefix(size):
-    prefix = struct.pack("<BBIH16x", framing.PROTOCOL_VERSION, 0, 7, size)
+    prefix = struct.pack("<BBIIH12x", framing.PROTOCOL_VERSION, 0, 7, 0, size)
     with pytest.raises(DecodeError, match="exceeds"):
         framing.decode_request_prefix(prefix)
 

@@ -82,6 +82,7 @@ class Agent:
         carried_bytes: int,
         error_percent: int | None = None,
         can_train: bool = True,
+        faults: int = 0,
     ) -> CheckIn:
         """Return the next check-in. It is the only message besides an update that is ever sent."""
         return CheckIn(
@@ -94,6 +95,7 @@ class Agent:
             shells=self.model.get_progress(),
             can_train=can_train,
             error_percent=error_percent,
+            faults=faults,
         )
 
     def receive_verdict(self, reply: Reply) -> None:

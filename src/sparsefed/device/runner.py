@@ -140,6 +140,7 @@ class Runner:
             carried_bytes,
             self._measure_error_percent(),
             self._host.has_training_data(),
+            self._host.get_faults(),
         )
         start = self._host.get_uptime()
         reply, response = self._exchange(message, b"")
@@ -175,6 +176,7 @@ class Runner:
         agent.observer.record_reply(message, reply)
         self._schedule.follow(reply)
         self.meter.synchronize(reply)
+        self._host.record_coordinator_time(reply.time)
         agent.receive_verdict(reply)
         if reply.assignment is not None:
             self._deadline = self._host.get_uptime() + reply.assignment.deadline - reply.time

@@ -1,23 +1,34 @@
 """The format of every state file: a format version (u8), then checksummed frames.
 
 A frame is its size (u32), the CRC-32 of its data (u32) and the data; integers are little-endian.
-The first frame is a record in the encoding of `protocol.binary`.
+The first frame is a record in the encoding of `protocol.binary`, so it can gain fields.
+Its CRC starts at the format version minus 1, so that it covers the version. Every later format must
+begin in the same way, which distinguishes it from a corrupt file.
 """
 
 import io
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from sparsefed.device.observer import Observer
 from sparsefed.device.storage import StateStorage
-from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
+from sparsefed.protocol.binary import (
+    DecodeError,
+    decode_record,
+    decode_version_1_record,
+    encode_record,
+)
 
-_FORMAT_VERSION = b"\x01"
+_FORMAT_VERSION = 2
 _FRAME_HEADER = struct.Struct("<II")
 
 RecordT = TypeVar("RecordT")
+
+
+class NewerFormatError(OSError):
+    """A later release wrote the file. Like any unreadable file, it is kept as it is."""
 
 
 def write_state(
@@ -27,7 +38,9 @@ def write_state(
 
     def generate_chunks() -> Iterator[bytes | memoryview]:
         encoded = encode_record(record)
-        yield _FORMAT_VERSION + _encode_frame_header(encoded) + encoded
+        yield (
+            bytes([_FORMAT_VERSION]) + _encode_frame_header(encoded, _FORMAT_VERSION - 1) + encoded
+        )
         for frame in frames:
             yield _encode_frame_header(frame)
             yield frame
@@ -47,8 +60,16 @@ def read_state(
     Both this call and the iterator raise DecodeError at a corrupt frame.
     """
     frames = _read_frames(storage, name)
-    first_frame = next(frames, None)
-    return None if first_frame is None else decode_record(record_type, first_frame), frames
+    if (prefix := next(frames, None)) is None:
+        return None, frames
+    first_frame, version = next(frames), int.from_bytes(prefix)
+    if version > _FORMAT_VERSION:
+        raise NewerFormatError(
+            f"the state file {name!r} has format version {version}, and this agent reads up to "
+            f"{_FORMAT_VERSION}; upgrade the agent, or delete the file to give up its content"
+        )
+    decode = decode_version_1_record if version == 1 else decode_record
+    return decode(record_type, first_frame), frames
 
 
 def load_record(
@@ -62,28 +83,40 @@ def load_record(
         return None
 
 
-def _encode_frame_header(frame: bytes | memoryview) -> bytes:
-    return _FRAME_HEADER.pack(len(frame), zlib.crc32(frame))
+def _encode_frame_header(frame: bytes | memoryview, initial_checksum: int = 0) -> bytes:
+    return _FRAME_HEADER.pack(len(frame), zlib.crc32(frame, initial_checksum))
 
 
 def _read_frames(storage: StateStorage, name: str) -> Iterator[bytes]:
+    """Yield the byte of the format version, and then each frame."""
     file = storage.open(name)
     if file is None:
         return
     with file:
         file_size = file.seek(0, io.SEEK_END)
         file.seek(0)
-        if (version := file.read(1)) != _FORMAT_VERSION:
-            raise DecodeError(f"the format version is {version!r}, not {_FORMAT_VERSION!r}")
-        while True:
-            offset = file.tell()
-            header = file.read(_FRAME_HEADER.size)
-            if len(header) < _FRAME_HEADER.size:
-                raise DecodeError(f"the frame header at offset {offset} is truncated")
-            size, checksum = _FRAME_HEADER.unpack(header)
-            # The size is checked first, so that a corrupt one cannot cause a huge allocation.
-            if size > file_size - file.tell() or zlib.crc32(frame := file.read(size)) != checksum:
+        # The checksum identifies a known version even if its byte is corrupt.
+        versions = [*range(1, _FORMAT_VERSION + 1), *file.read(1)]
+        frame, checksum = _read_frame(file, file_size)
+        version = next((v for v in versions if v and zlib.crc32(frame, v - 1) == checksum), None)
+        if version is None:
+            raise DecodeError("the first frame fails its checksum")
+        yield bytes([version])
+        yield frame
+        while (offset := file.tell()) < file_size:
+            frame, checksum = _read_frame(file, file_size)
+            if zlib.crc32(frame) != checksum:
                 raise DecodeError(f"the frame at offset {offset} fails its checksum")
             yield frame
-            if file.tell() == file_size:
-                return
+
+
+def _read_frame(file: BinaryIO, file_size: int) -> tuple[bytes, int]:
+    """Return the data of the next frame and its stored checksum."""
+    offset = file.tell()
+    header = file.read(_FRAME_HEADER.size)
+    if len(header) == _FRAME_HEADER.size:
+        size, checksum = _FRAME_HEADER.unpack(header)
+        # A corrupt size must not cause a huge allocation.
+        if size <= file_size - file.tell():
+            return file.read(size), checksum
+    raise DecodeError(f"the frame at offset {offset} is truncated")

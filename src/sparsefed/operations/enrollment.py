@@ -13,17 +13,17 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
+    DeviceNumber,
     DeviceRecord,
     encode_value,
+    get_device_id_key,
     get_device_key,
 )
 from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import (
-    DeviceNumber,
     StoredDevice,
     find_devices,
-    get_device_id_key,
     require_devices,
 )
 from sparsefed.protocol.credentials import derive_device_secret

@@ -4,29 +4,23 @@ from collections.abc import Sequence
 
 import msgspec
 
-from sparsefed.coordinator.state.records import DeviceRecord, Record, decode_value, get_device_key
+from sparsefed.coordinator.state.records import (
+    DeviceNumber,
+    DeviceRecord,
+    decode_value,
+    get_device_id_key,
+    get_device_key,
+)
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import MetadataStore
 
 DEVICE_PAGE_SIZE = 4096
-
-_DEVICE_ID_PREFIX = "device_id/"
-
-
-class DeviceNumber(Record, frozen=True):
-    """The current number of a device ID. A replacement for a revoked device gets a new one."""
-
-    number: int
 
 
 class StoredDevice(msgspec.Struct, frozen=True, gc=False):
     number: int
     record: DeviceRecord
     revision: int
-
-
-def get_device_id_key(device_id: str) -> str:
-    return _DEVICE_ID_PREFIX + device_id
 
 
 async def read_device_range(metadata: MetadataStore, numbers: range) -> list[StoredDevice]:

@@ -1,14 +1,19 @@
 """A compact binary encoding of dataclasses, derived from their type annotations.
 
-Fields follow each other in declaration order, without names:
+A record is its fields without defaults, in declaration order. If other fields differ from their
+defaults, a bit mask of them follows (the first is bit 0), and then their values.
 
-| Type            | Encoding                                    |
-|-----------------|---------------------------------------------|
-| int, bool, enum | unsigned LEB128, below 2**63                |
-| float           | finite little-endian IEEE 754 binary64      |
-| bytes           | length, then the bytes                      |
-| tuple[T, ...]   | count, then the items                       |
-| T or None       | 0, or 1 followed by the value               |
+| Type            | Encoding                                                     |
+|-----------------|--------------------------------------------------------------|
+| int, bool, enum | unsigned LEB128, below 2**63                                 |
+| float           | finite little-endian IEEE 754 binary64                       |
+| bytes, str      | length, then the bytes or their UTF-8                        |
+| a nested record | length, then the record                                      |
+| tuple[T, ...]   | count, then the items                                        |
+| T or None       | T if the default is None; otherwise 0, or 1 followed by a T  |
+
+A record gains a field by declaring it last, with a default that never changes. The field costs no
+bytes while it has its default, and an earlier release skips it.
 """
 
 import dataclasses
@@ -36,23 +41,100 @@ class _Codec(NamedTuple):
     read: Callable[[ByteReader], Any]
 
 
+class _Field(NamedTuple):
+    name: str
+    annotation: Any
+    default: Any
+    codec: _Codec
+
+
 def encode_record(record: object) -> bytes:
     """Return the encoding of a dataclass instance."""
-    output = bytearray()
-    _create_codec(record.__class__).append(output, record)  # type: ignore[arg-type]
-    return bytes(output)
+    required_fields, optional_fields = _list_fields(record.__class__)  # type: ignore[arg-type]
+    output, optional_output, mask = bytearray(), bytearray(), 0
+    for name, _, _, codec in required_fields:
+        codec.append(output, getattr(record, name))
+    for index, (name, _, default, codec) in enumerate(optional_fields):
+        if (value := getattr(record, name)) != default:
+            mask |= 1 << index
+            codec.append(optional_output, value)
+    if mask:
+        append_varint(output, mask)
+    return bytes(output + optional_output)
 
 
 def decode_record(record_type: type[RecordT], data: bytes) -> RecordT:
     """Decode all of `data` as `record_type`, or raise DecodeError."""
+    return _decode_with(_read_record, record_type, data)
+
+
+def decode_version_1_record(record_type: type[RecordT], data: bytes) -> RecordT:
+    """Decode a record of a state file in format 1, which had neither masks nor record lengths."""
+    return _decode_with(_read_version_1_record, record_type, data)
+
+
+def _decode_with(
+    read: Callable[[Any, ByteReader], Any], record_type: type[RecordT], data: bytes
+) -> RecordT:
     reader = ByteReader(data)
     try:
-        record: RecordT = _create_codec(record_type).read(reader)  # type: ignore[arg-type]
+        record: RecordT = read(record_type, reader)
     except ValueError as error:
         raise DecodeError(f"invalid {record_type.__name__}: {error}") from error
     if reader.offset != len(data):
         raise DecodeError(f"{len(data) - reader.offset} bytes follow the {record_type.__name__}")
     return record
+
+
+def _read_record(record_type: Any, reader: ByteReader) -> Any:
+    required_fields, optional_fields = _list_fields(record_type)
+    values = [field.codec.read(reader) for field in required_fields]
+    mask = reader.read_varint() if reader.offset < len(reader.data) else 0
+    for _, _, default, codec in optional_fields:
+        values.append(codec.read(reader) if mask & 1 else default)
+        mask >>= 1
+    if mask:  # The rest is the fields of a later release.
+        reader.offset = len(reader.data)
+    return record_type(*values)
+
+
+def _read_version_1_record(record_type: Any, reader: ByteReader) -> Any:
+    required_fields, optional_fields = _list_fields(record_type)
+    values = [_read_version_1_value(field.annotation, reader) for field in required_fields]
+    for field in optional_fields:
+        if reader.offset < len(reader.data):
+            values.append(_read_version_1_value(field.annotation, reader))
+    return record_type(*values)
+
+
+def _read_version_1_value(annotation: Any, reader: ByteReader) -> Any:
+    if typing.get_origin(annotation) is tuple:
+        item_type = typing.get_args(annotation)[0]
+        return tuple(_read_version_1_value(item_type, reader) for _ in range(reader.read_varint()))
+    if _is_record_type(annotation):
+        # No nested record of that format had a field with a default.
+        fields, _ = _list_fields(annotation)
+        return annotation(*[_read_version_1_value(field.annotation, reader) for field in fields])
+    return _create_codec(annotation).read(reader)
+
+
+def _is_record_type(annotation: Any) -> bool:
+    return dataclasses.is_dataclass(annotation)
+
+
+@functools.cache
+def _list_fields(record_type: Any) -> tuple[list[_Field], list[_Field]]:
+    """Return the fields without a default, and those with one."""
+    annotations = typing.get_type_hints(record_type)
+    required_fields: list[_Field] = []
+    optional_fields: list[_Field] = []
+    for field in dataclasses.fields(record_type):
+        annotation = annotations[field.name]
+        # The mask already says that the value is not None.
+        value_type = typing.get_args(annotation)[0] if field.default is None else annotation
+        fields = required_fields if field.default is dataclasses.MISSING else optional_fields
+        fields.append(_Field(field.name, annotation, field.default, _create_codec(value_type)))
+    return required_fields, optional_fields
 
 
 @functools.cache
@@ -63,12 +145,14 @@ def _create_codec(annotation: Any) -> _Codec:
         return _Codec(_append_float, _read_float)
     if annotation is bytes:
         return _Codec(_append_bytes, _read_bytes)
+    if annotation is str:
+        return _create_delimited_codec(str.encode, bytes.decode)
     if typing.get_origin(annotation) is tuple:
         return _create_tuple_codec(_create_codec(typing.get_args(annotation)[0]))
     if isinstance(annotation, types.UnionType):
         return _create_optional_codec(_create_codec(typing.get_args(annotation)[0]))
-    if dataclasses.is_dataclass(annotation):
-        return _create_dataclass_codec(annotation)
+    if _is_record_type(annotation):
+        return _create_delimited_codec(encode_record, functools.partial(decode_record, annotation))
     # A bool or an enumeration.
     return _Codec(append_varint, lambda reader: annotation(reader.read_varint()))
 
@@ -95,19 +179,13 @@ def _create_optional_codec(item: _Codec) -> _Codec:
     )
 
 
-def _create_dataclass_codec(record_type: Any) -> _Codec:
-    hints = typing.get_type_hints(record_type)
-    codecs = {
-        field.name: _create_codec(hints[field.name]) for field in dataclasses.fields(record_type)
-    }
-    appenders = [(name, codec.append) for name, codec in codecs.items()]
-    readers = [codec.read for codec in codecs.values()]
-
-    def append_fields(output: bytearray, record: Any) -> None:
-        for name, append in appenders:
-            append(output, getattr(record, name))
-
-    return _Codec(append_fields, lambda reader: record_type(*[read(reader) for read in readers]))
+def _create_delimited_codec(
+    encode: Callable[[Any], bytes], decode: Callable[[bytes], Any]
+) -> _Codec:
+    return _Codec(
+        lambda output, value: _append_bytes(output, encode(value)),
+        lambda reader: decode(_read_bytes(reader)),
+    )
 
 
 def _append_float(output: bytearray, value: float) -> None:

@@ -18,8 +18,10 @@ CREDENTIAL_FILE_NAME = "credential.json"
 MANIFEST_FILE_NAME = "manifest.json"
 INITIAL_WEIGHTS_FILE_NAME = "initial_weights.npy"
 STATE_DIRECTORY_NAME = "state"
+MAXIMUM_ENROLLMENT_ID = 2**32 - 1
 
 _FORMAT_VERSION = 1
+_KEY_BYTES = 32
 
 
 @dataclass(frozen=True)
@@ -71,6 +73,18 @@ def load_credential(enrollment_directory: Path) -> Credential:
     return Credential.from_json((enrollment_directory / CREDENTIAL_FILE_NAME).read_bytes())
 
 
-def derive_device_secret(cluster_secret: bytes, device_number: int) -> bytes:
-    """Return a device's secret. Gateways derive it, so authentication reads no record."""
-    return hmac.digest(cluster_secret, b"device" + device_number.to_bytes(4, "little"), "sha256")
+def derive_device_secret(
+    cluster_secret: bytes, device_number: int, enrollment_id: int = 0
+) -> bytes:
+    """Return a device's secret. Gateways derive it, so checking a signature reads no record.
+
+    A nonzero `enrollment_id` is also the end of the secret. The first release had none.
+    """
+    suffix = enrollment_id.to_bytes(4, "little") if enrollment_id else b""
+    message = b"device" + device_number.to_bytes(4, "little") + suffix
+    return hmac.digest(cluster_secret, message, "sha256") + suffix
+
+
+def get_enrollment_id(secret: bytes) -> int:
+    """Return the `enrollment_id` from which a device's secret was derived."""
+    return int.from_bytes(secret[_KEY_BYTES : _KEY_BYTES + 4], "little")

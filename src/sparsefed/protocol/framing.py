@@ -1,8 +1,8 @@
 """The bodies of `POST /`, the only request that a device makes. Integers are little-endian.
 
-Request: protocol version (u8), kind (u8), device number (u32), message size (u16), signature
-(16 bytes), message, and for an upload the payload. The signature covers all but the payload, whose
-digest is in the message, so a gateway authenticates a request before it reads the payload.
+Request: protocol version (u8), kind (u8), device number (u32), enrollment ID (u32), message size
+(u16), signature (12 bytes), message, and for an upload the payload. The signature covers all but
+the payload, whose digest is in the message, so a gateway checks it before it reads the payload.
 
 Response with status 200: message size (u16), `Reply`, and the bytes of its parts. No other status
 carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 413 too large,
@@ -14,15 +14,16 @@ import struct
 from typing import NamedTuple
 
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
+from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAXIMUM_REQUEST_MESSAGE_BYTES = 512
 SIMULATED_TIME_HEADER = "T"
 """Seconds since the start of the simulated window. Clusters on the real clock ignore it."""
 
-_SIGNED_PREFIX = struct.Struct("<BBIH")
-_SIGNATURE_BYTES = 16
+_SIGNED_PREFIX = struct.Struct("<BBIIH")
+_SIGNATURE_BYTES = 12
 _REPLY_PREFIX = struct.Struct("<H")
 _MESSAGE_TYPES: tuple[type[CheckIn], type[UpdateHeader]] = (CheckIn, UpdateHeader)
 
@@ -41,6 +42,7 @@ class UnsupportedVersionError(Exception):
 class RequestPrefix(NamedTuple):
     kind: int
     device_number: int
+    enrollment_id: int
     message_size: int
     signature: bytes
 
@@ -49,7 +51,8 @@ def encode_request(device_number: int, secret: bytes, message: CheckIn | UpdateH
     """Return a signed request body. The caller appends the payload of an upload."""
     encoded = encode_record(message)
     kind = _MESSAGE_TYPES.index(type(message))
-    prefix = _SIGNED_PREFIX.pack(PROTOCOL_VERSION, kind, device_number, len(encoded))
+    enrollment_id = get_enrollment_id(secret)
+    prefix = _SIGNED_PREFIX.pack(PROTOCOL_VERSION, kind, device_number, enrollment_id, len(encoded))
     return prefix + _compute_signature(secret, prefix + encoded) + encoded
 
 
@@ -59,19 +62,21 @@ def decode_request_prefix(data: bytes) -> RequestPrefix:
         raise UnsupportedVersionError(f"protocol version {data[0]} is not {PROTOCOL_VERSION}")
     if len(data) != REQUEST_PREFIX_BYTES:
         raise DecodeError(f"the request prefix has {len(data)} bytes, not {REQUEST_PREFIX_BYTES}")
-    _, kind, device_number, message_size = _SIGNED_PREFIX.unpack_from(data)
+    _, kind, device_number, enrollment_id, message_size = _SIGNED_PREFIX.unpack_from(data)
     if kind >= len(_MESSAGE_TYPES):
         raise DecodeError(f"the request kind {kind} is unknown")
     if message_size > MAXIMUM_REQUEST_MESSAGE_BYTES:
         raise DecodeError(f"message size {message_size} exceeds {MAXIMUM_REQUEST_MESSAGE_BYTES}")
-    return RequestPrefix(kind, device_number, message_size, data[_SIGNED_PREFIX.size :])
+    return RequestPrefix(
+        kind, device_number, enrollment_id, message_size, data[_SIGNED_PREFIX.size :]
+    )
 
 
 def decode_request_message(
     prefix: RequestPrefix, secret: bytes, data: bytes
 ) -> CheckIn | UpdateHeader:
     """Authenticate and decode the `prefix.message_size` bytes that follow the prefix."""
-    signed = _SIGNED_PREFIX.pack(PROTOCOL_VERSION, *prefix[:3]) + data
+    signed = _SIGNED_PREFIX.pack(PROTOCOL_VERSION, *prefix[:-1]) + data
     if not hmac.compare_digest(prefix.signature, _compute_signature(secret, signed)):
         raise AuthenticationError(f"the signature is not that of device {prefix.device_number}")
     message: CheckIn | UpdateHeader = decode_record(_MESSAGE_TYPES[prefix.kind], data)

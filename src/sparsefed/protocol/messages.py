@@ -20,10 +20,13 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from sparsefed.compression.update import Compression
+from sparsefed.protocol.binary import encode_record
 
 DIGEST_BYTES = 16
 ERROR_PERCENT_STEP = 5
 MAXIMUM_ERROR_PERCENT = 200
+
+_FINGERPRINT_BITS = 28
 
 
 class Verdict(IntEnum):
@@ -53,6 +56,16 @@ class Reason(IntEnum):
     STALE_TRANSFER = 11
     ROUND_CLOSING = 12
     CANNOT_TRAIN = 13
+    IDENTITY_MISMATCH = 14
+
+    @classmethod
+    def _missing_(cls, value: object) -> "Reason | None":
+        """Keep the reason of a later release, which this one can only report."""
+        if not isinstance(value, int):
+            return None
+        reason = int.__new__(cls, value)
+        reason._name_, reason._value_ = f"UNKNOWN_{value}", value
+        return reason
 
 
 class Action(IntEnum):
@@ -77,6 +90,8 @@ class UpdateHeader:
     shell_count: int
     size: int
     digest: bytes
+    fingerprint: int | None = None
+    """In an upload: `compute_fingerprint` of the device's model and epoch, without checksums."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,6 +130,10 @@ class CheckIn:
     """False without enough local data. The device then gets its download, but no assignment."""
     error_percent: int | None = None
     """The active model's recent error in percent of persistence's, from `round_error_percent`."""
+    fingerprint: int | None = None
+    """`compute_fingerprint` of what the device holds. None for a client that holds no weights."""
+    faults: int = 0
+    """The bits of `faults.DeviceFault`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -152,6 +171,16 @@ class Assignment:
 
 
 @dataclass(frozen=True, slots=True)
+class Identity:
+    """What a device and the coordinator must agree on for a version number to mean the same."""
+
+    model_digest: bytes
+    epoch_id: int
+    checksums: tuple[int | None, ...] = ()
+    """Of each of `CheckIn.shells`: 0 at version 0, and None at a version that is not published."""
+
+
+@dataclass(frozen=True, slots=True)
 class Reply:
     """The answer to a check-in or an upload."""
 
@@ -175,6 +204,14 @@ class Reply:
     verdict_reason: Reason = Reason.NONE
     parts: tuple[Part, ...] = ()
     assignment: Assignment | None = None
+    identity: Identity | None = None
+    """The coordinator's, if the request had the fingerprint of another. Nothing was decided."""
+
+
+def compute_fingerprint(identity: Identity) -> int:
+    """Return a hash of `identity` that takes 4 bytes in a message."""
+    digest = hashlib.sha256(encode_record(identity)).digest()
+    return int.from_bytes(digest, "little") % (1 << _FINGERPRINT_BITS)
 
 
 def round_error_percent(error_ratio: float) -> int:

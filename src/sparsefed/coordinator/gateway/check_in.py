@@ -54,7 +54,10 @@ async def decide_check_in(
     error_report = record.error_report
     if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
         error_report = ErrorReport(contact.version, check_in.error_percent)
-    return Decision(reply, replace(changed_record, contact=contact, error_report=error_report))
+    changed_record = replace(
+        changed_record, contact=contact, error_report=error_report, faults=check_in.faults
+    )
+    return Decision(reply, changed_record)
 
 
 async def _decide_transfer(

@@ -1,7 +1,8 @@
-"""The coordinator's keys and values in the metadata store.
+"""The schema of the metadata store: every key, and the record that it holds.
 
 A value is the format version (one byte) and a MessagePack array of the record's fields. New fields
-go last and have defaults, so stored records stay readable.
+go last and have defaults, so stored records stay readable. An earlier release keeps them as long as
+it changes a record with `replace`, and does not build another from the fields that it knows.
 """
 
 from typing import TypeVar
@@ -11,18 +12,27 @@ import msgspec
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.state.unknown_fields import decode_struct
 from sparsefed.protocol.messages import Part, Reason, Verdict
-from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.blobs import BlobPointer, get_incarnation_key
 
+EPOCH_KEY = "epoch"
 HEAD_KEY = "head"
 CONTROL_KEY = "control"
 CLOCK_KEY = "clock"
 LEASE_KEY = "leader"
 CHECKPOINT_KEY = "checkpoint"
 DEVICE_PREFIX = "device/"
+DEVICE_ID_PREFIX = "device_id/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
 SNAPSHOT_PREFIX = "snapshot/"
+QUALITY_PREFIX = "quality/"
+# These two describe the nodes, not the training.
+MEMBERSHIP_KEY = "cluster/membership"
+"""Holds the JSON of `cluster.node.membership.Membership`."""
+INCARNATION_PREFIX = get_incarnation_key("")
+"""The values are empty: a node's incarnation is the revision of its key."""
 
 _FORMAT_VERSION = b"\x01"
 
@@ -32,6 +42,16 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
 
 
 RecordT = TypeVar("RecordT", bound=Record)
+
+
+class Epoch(Record, frozen=True):
+    """One history of versions of one model. A restore starts another."""
+
+    epoch_id: int
+    """0 for a cluster's first epoch, and random for each later one."""
+    model_digest: bytes
+    first_version: int = 0
+    """The head at the start of the epoch."""
 
 
 class Rollback(Record, frozen=True):
@@ -149,6 +169,16 @@ class DeviceRecord(Record, frozen=True):
     contact: Contact | None = None
     error_report: ErrorReport | None = None
     """The latest one. Most check-ins carry none."""
+    enrollment_id: int = 0
+    """Random, and part of the device's secret: after a restore, the number can be issued again."""
+    faults: int = 0
+    """`CheckIn.faults` of the last check-in."""
+
+
+class DeviceNumber(Record, frozen=True):
+    """The current number of a device ID. A replacement for a revoked device gets a new one."""
+
+    number: int
 
 
 class StagedUpdate(Record, frozen=True):
@@ -211,8 +241,32 @@ class Checkpoint(Record, frozen=True):
     blob: BlobPointer
 
 
+class ErrorReports(msgspec.Struct):
+    """Reports of model error in percent of persistence's error."""
+
+    report_count: int = 0
+    percent_sum: int = 0
+
+    def add(self, percent_sum: int, report_count: int = 1) -> None:
+        self.percent_sum += percent_sum
+        self.report_count += report_count
+
+    @property
+    def mean_ratio(self) -> float | None:
+        return self.percent_sum / self.report_count / 100 if self.report_count else None
+
+
+class VersionQuality(Record, frozen=True):
+    version: int
+    tiers: dict[int, ErrorReports]
+
+
 def get_device_key(device_number: int) -> str:
     return f"{DEVICE_PREFIX}{device_number:010}"
+
+
+def get_device_id_key(device_id: str) -> str:
+    return DEVICE_ID_PREFIX + device_id
 
 
 def get_segment_prefix(base_version: int) -> str:
@@ -227,6 +281,10 @@ def get_snapshot_key(version: int) -> str:
     return f"{SNAPSHOT_PREFIX}{version:010}"
 
 
+def get_quality_key(version: int) -> str:
+    return f"{QUALITY_PREFIX}{version:010}"
+
+
 def encode_value(record: Record) -> bytes:
     return _FORMAT_VERSION + msgspec.msgpack.encode(record)
 
@@ -234,4 +292,4 @@ def encode_value(record: Record) -> bytes:
 def decode_value(record_type: type[RecordT], value: bytes) -> RecordT:
     if value[:1] != _FORMAT_VERSION:
         raise ValueError(f"{record_type.__name__} has the unsupported format {value[:1].hex()}")
-    return msgspec.msgpack.decode(value[1:], type=record_type)
+    return decode_struct(record_type, value[1:])

@@ -1,0 +1,32 @@
+"""What a device reports about its own faults: their kinds, never a value or a column."""
+
+from enum import IntFlag
+
+
+class DeviceFault(IntFlag):
+    """The bits of `CheckIn.faults`. A device reports each until a day after it has ended."""
+
+    SPIKE = 1 << 0
+    """A few values were far outside their column's range."""
+    UNIT_CHANGE = 1 << 1
+    """A column's level changed abruptly by a large factor."""
+    COUNTER = 1 << 2
+    """A column was cumulative."""
+    ZEROS = 1 << 3
+    """A column was zero for unusually long."""
+    STUCK = 1 << 4
+    """A column repeated one nonzero value for unusually long."""
+    GAP = 1 << 5
+    """Hours of rows are missing."""
+    WRONG_DATES = 1 << 6
+    STALE = 1 << 7
+    """The telemetry file is absent, or gets no new rows with a target."""
+    INVALID_FILE = 1 << 8
+    """The telemetry file is unreadable or ambiguous, lacks a column, or has invalid rows."""
+    OUTPUT = 1 << 9
+    """Forecasts could not be computed or written."""
+
+
+def list_fault_names(faults: int) -> list[str]:
+    """Return the names of the known bits of `faults`, in lower case."""
+    return [name.lower() for name, fault in DeviceFault.__members__.items() if faults & fault]
