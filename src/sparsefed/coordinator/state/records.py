@@ -82,6 +82,8 @@ class Control(Record, frozen=True):
     plan: Plan
     schedule_origin: float
     """The start of slot 0."""
+    participant_counts: dict[int, int] | None = None
+    """By tier, the devices that `plan` expects updates from. None: all enrolled devices."""
 
 
 class Window(Record, frozen=True):
@@ -92,12 +94,32 @@ class Window(Record, frozen=True):
     end: float
 
 
+class Boot(Record, frozen=True):
+    """One boot of a node's machine."""
+
+    boot_id: str
+    time: float
+    """The cluster time at which its uptime was 0."""
+
+
 class Clock(Record, frozen=True):
+    """Every stored time is a cluster time: it follows the nodes' uptimes, and never jumps."""
+
     day: int
     offsets: dict[str, float] = {}
-    """Seconds to add to each node's wall clock to get the time that a majority has reached."""
+    """Unused. It keeps the positions of the later fields."""
     window: Window | None = None
     """Set if, and only if, the cluster was created with a simulated clock."""
+    boots: dict[str, Boot] = {}
+    """By node name."""
+    utc_offset: float = 0.0
+    """The time of a majority of the wall clocks, minus the cluster time."""
+    day_offset: float = 0.0
+    """The cluster time at which `day` started, minus 86,400 times `day`."""
+    day_seconds: float = 86_400.0
+    """The length of `day`. It differs from 24 hours only after the wall clocks have jumped."""
+    reached_time: float = 0.0
+    """A recent cluster time, and so a lower bound after all machines have rebooted."""
 
 
 class Lease(Record, frozen=True):
@@ -120,6 +142,10 @@ class Ledger(Record, frozen=True):
     upload_repeat_count: int = 0
     transfer_day: int = -1
     transfer: Transfer = Transfer()
+    metered_bytes: int = 0
+    """The count that the device's wire meter last reported. No decision depends on it."""
+    unmetered_bytes: int = 0
+    """An estimate of the wire bytes that a lost or restored meter no longer counts."""
 
 
 class Receipt(Record, frozen=True):
