@@ -251,7 +251,9 @@ def test_corrupt_state_file_is_never_used_and_never_stops_the_agent(data):
     agent.storage.files[name] = bytes(content[: data.draw(st.sampled_from([offset, len(content)]))])
     agent = reboot(agent)
 
-    assert name in agent.observer.lost_names or name == "download-1"
+    if offset == 0 and agent.storage.files.get(name):
+        name = None  # The first checksum identifies the format version, so nothing is lost.
+    assert name in agent.observer.lost_names or name in ("download-1", None)
     np.testing.assert_array_equal(agent.model.get_lattice(), 0 if name == "shell-0" else lattice)
     np.testing.assert_array_equal(
         agent.updates.read_residual(), [] if name == "update" else residual
