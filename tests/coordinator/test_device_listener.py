@@ -11,7 +11,7 @@ import pytest
 
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.compression.codec import encode_dense
-from sparsefed.coordinator.gateway import device_listener
+from sparsefed.coordinator.gateway import device_listener, handler, http_connection
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import MAXIMUM_HEAD_BYTES
@@ -236,11 +236,13 @@ async def test_saturated_gateway_queues_connections_without_a_handshake(
         return streams[-1]
 
     monkeypatch.setattr(device_listener, "TlsStream", record_stream)
-    server.gateway.count_waiting_requests = lambda: 10_000
+    polls = asyncio.Queue()
+    server.gateway.count_waiting_requests = lambda: polls.put_nowait(None) or 10_000
     await server.start()
     socket.create_connection(server.address).close()
     queued = asyncio.create_task(server.connect(server.request))
-    await asyncio.sleep(0.1)
+    for _ in range(5):  # The first connection is accepted before the second poll.
+        await polls.get()
     assert streams == []
 
     del server.gateway.count_waiting_requests
@@ -258,6 +260,42 @@ async def test_silent_connections_do_not_block_the_queue(unstarted_server, monke
     with socket.create_connection(unstarted_server.address):
         reader, _ = await unstarted_server.connect(unstarted_server.request)
         assert await read_action(reader) is Action.TRAIN
+
+
+async def test_one_device_cannot_hold_many_requests(server):
+    count = device_listener.MAXIMUM_DEVICE_REQUEST_COUNT
+    connections = [await start_upload(server) for _ in range(count + 2)]
+
+    assert [await reader.read() for reader, _ in connections[:2]] == [b"", b""]
+    for reader, writer in connections[2:]:
+        writer.write(PAYLOAD)
+        assert (await read_reply(reader)).verdict is not None
+
+
+async def test_unfinished_uploads_do_not_block_check_ins(server, monkeypatch):
+    monkeypatch.setattr(handler, "MAXIMUM_REQUEST_COUNT", 2)
+    monkeypatch.setattr(handler, "MAXIMUM_BUFFERED_UPLOAD_BYTES", 1)
+    upload = await start_upload(server)
+
+    reader, _ = await server.connect(server.request)
+
+    assert await read_action(reader) is Action.TRAIN
+    await finish_upload(*upload)
+
+
+async def test_request_below_the_minimum_rate_times_out(server, monkeypatch):
+    reader, writer = await server.connect(server.request)
+    await read_action(reader)
+    monkeypatch.setattr(http_connection, "REQUEST_TIMEOUT_SECONDS", 0.5)
+    writer.write(b"POST / HTTP/1.1\r\nSlow: ")
+
+    response = asyncio.create_task(read_response(reader))
+    for _ in range(400):
+        if (await asyncio.wait([response], timeout=0.05))[0]:
+            break
+        writer.write(b"x")
+
+    assert response.result()[0] == 400
 
 
 async def test_stop_closes_idle_connections_and_finishes_requests(server, monkeypatch):

@@ -1,5 +1,8 @@
 """What an operator chooses. The planner derives everything that is left out."""
 
+from collections.abc import Mapping
+from typing import Any
+
 import msgspec
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
@@ -7,6 +10,9 @@ from sparsefed.errors import InputError
 from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_DAILY_BYTES = 2**40
+
+# The lattice's steps and the stored optimizer state depend on these.
+_FIXED_RECIPE_FIELDS = ("downlink", "server_optimizer")
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -31,10 +37,30 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             "cohort_size": (self.cohort_size, 10**9),
             "quorum": (self.quorum, 10**9),
             "round_seconds": (self.round_seconds, SECONDS_PER_DAY),
+            "shortest_round_seconds": (self.get_recipe().shortest_round_seconds, SECONDS_PER_DAY),
+            "maximum_daily_contacts": (self.get_recipe().maximum_daily_contacts, 10**9),
         }
         for name, (value, maximum) in limits.items():
             if value is not None and not 1 <= value <= maximum:
                 raise InputError(f"{name} must be between 1 and {maximum:,}, not {value}")
+
+
+def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:
+    """Return the settings of a running cluster after `changes`. A recipe changes single values."""
+    fields = msgspec.to_builtins(settings) | changes
+    if isinstance(changes.get("recipe"), dict):
+        fields["recipe"] = msgspec.to_builtins(settings.get_recipe()) | changes["recipe"]
+    changed = msgspec.convert(fields, Settings)
+    fixed_values = {"preset": (settings.preset, changed.preset)} | {
+        name: (getattr(settings.get_recipe(), name), getattr(changed.get_recipe(), name))
+        for name in _FIXED_RECIPE_FIELDS
+    }
+    for name, (current, requested) in fixed_values.items():
+        if current != requested:
+            raise InputError(
+                f"{name} is {current}; only a new cluster can change it to {requested}"
+            )
+    return changed
 
 
 def get_default_daily_bytes(parameter_count: int) -> int:

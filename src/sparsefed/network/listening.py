@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+
+from sparsefed.network.connection_limit import PeerAddress
 
 _ACCEPTS_PER_LOOP_ITERATION = 256
 _RETRY_SECONDS = 0.1
@@ -46,3 +48,26 @@ def accept_connections(
             yield
         finally:
             loop.remove_reader(descriptor)
+
+
+@contextlib.contextmanager
+def serve_connections(
+    server_socket: socket.socket, serve: Callable[[socket.socket, PeerAddress], Awaitable[None]]
+) -> Iterator[None]:
+    """Run `serve` in a task for each connection. On exit, cancel the tasks."""
+    tasks: set[asyncio.Task[None]] = set()
+
+    async def serve_connection(connected_socket: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await serve(connected_socket, connected_socket.getpeername())
+
+    def start_task(connected_socket: socket.socket) -> None:
+        tasks.add(task := asyncio.create_task(serve_connection(connected_socket)))
+        task.add_done_callback(tasks.remove)
+
+    try:
+        with accept_connections(server_socket, start_task):
+            yield
+    finally:
+        for task in tasks:
+            task.cancel()

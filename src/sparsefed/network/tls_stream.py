@@ -21,6 +21,7 @@ from sparsefed.errors import InputError
 
 # A slow transfer may take any time, but a stalled one is dropped.
 PROGRESS_TIMEOUT_SECONDS = 60.0
+HANDSHAKE_TIMEOUT_SECONDS = 30.0
 
 _MINIMUM_OPENSSL_VERSION = 0x4010_0000
 _RECORD_BYTES = 16_384
@@ -92,11 +93,13 @@ class TlsStream:
         return stream
 
     async def perform_handshake(self) -> None:
-        await self._retry(SSL.Connection.do_handshake, self._tls)
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            await self._retry(SSL.Connection.do_handshake, self._tls)
 
     async def receive(self, timeout_seconds: float | None = None) -> bytes:
-        """Return the content of the next record."""
-        return await self._retry(self._tls.recv, _RECORD_BYTES, timeout_seconds)
+        """Return the content of the next record, all of which must arrive in the timeout."""
+        deadline = None if timeout_seconds is None else self._loop.time() + timeout_seconds
+        return await self._retry(self._tls.recv, _RECORD_BYTES, deadline)
 
     async def send(self, chunks: Sequence[bytes | memoryview]) -> None:
         """Send `chunks` in as few records and packets as is cheap."""
@@ -119,7 +122,7 @@ class TlsStream:
         self,
         operation: Callable[..., ResultT],
         argument: object,
-        timeout_seconds: float | None = None,
+        deadline: float | None = None,
     ) -> ResultT:
         while True:
             try:
@@ -130,7 +133,10 @@ class TlsStream:
                 wait = self._wait_until_writable
             except SSL.Error as error:
                 raise ConnectionError(f"the TLS connection ended: {error!r}") from None
-            await wait(timeout_seconds or PROGRESS_TIMEOUT_SECONDS)
+            seconds = PROGRESS_TIMEOUT_SECONDS if deadline is None else deadline - self._loop.time()
+            if seconds <= 0:
+                raise TimeoutError("the connection is too slow")
+            await wait(seconds)
 
     async def _wait_until_readable(self, timeout_seconds: float) -> None:
         # The registration outlasts the wait, because changing it takes several system calls.

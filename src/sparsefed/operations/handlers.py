@@ -8,7 +8,7 @@ import numpy as np
 import structlog
 from aiohttp import web
 
-from sparsefed.budget.settings import Settings
+from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -87,7 +87,7 @@ class OperatorHandlers:
         changes = await read_json_body(request, dict[str, Any])
         control = await change_settings(
             self._context,
-            lambda settings: msgspec.convert(msgspec.to_builtins(settings) | changes, Settings),
+            lambda settings: apply_changes(settings, changes),
             msgspec.convert(request.query.get("revision"), int | None, strict=False),
         )
         if control is not None:

@@ -7,19 +7,20 @@ import msgspec
 from sparsefed.operations.enrollment import BATCH_SIZE
 
 DeviceIds = Annotated[list[str], msgspec.Meta(min_length=1, max_length=BATCH_SIZE)]
+Index = Annotated[int, msgspec.Meta(ge=0, lt=10**10)]
 DeviceNumbers = Annotated[list[int], msgspec.Meta(max_length=BATCH_SIZE)]
 
 
 class RollbackRequest(msgspec.Struct, frozen=True):
     target_version: int
-    observed_version: int
+    observed_version: Index
     """The newest version before the first attempt, so that a retry finds that attempt's result."""
     allow_below_quorum: bool = False
 
 
 class WindowRequest(msgspec.Struct, frozen=True):
-    shard_index: int
-    shard_count: int
+    shard_index: Index
+    shard_count: Annotated[int, msgspec.Meta(ge=1, le=10**6)]
     finished_window_index: int
 
 

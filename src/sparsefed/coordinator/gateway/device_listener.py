@@ -21,6 +21,8 @@ from sparsefed.network.listening import accept_connections
 from sparsefed.network.tls_stream import TlsStream
 
 MAXIMUM_CONNECTION_COUNT = 16_384
+# An agent has one request at a time. The older ones are those of connections that it has lost.
+MAXIMUM_DEVICE_REQUEST_COUNT = 4
 
 # The remaining descriptors are for blobs, cached differences and the other nodes.
 _DESCRIPTOR_SHARE = 0.75
@@ -56,6 +58,9 @@ class _Listener:
         self._tasks: dict[TlsStream, asyncio.Task[None]] = {}
         # The connections without an authenticated request, from the longest idle one on.
         self._idle_streams: OrderedDict[TlsStream, None] = OrderedDict()
+        # The other connections, by device number, from the oldest request on.
+        self._active_streams: dict[int, list[TlsStream]] = {}
+        self._device_numbers: dict[TlsStream, int] = {}
         self._handshake_start_times: OrderedDict[TlsStream, float] = OrderedDict()
         self._is_stopping = False
         self._starter = asyncio.create_task(self._start_connections())
@@ -94,7 +99,9 @@ class _Listener:
                 connected_socket.close()
                 continue
             stream = TlsStream(self._tls_context, connected_socket)
-            self._handshake_start_times[stream] = time.monotonic()
+            with contextlib.suppress(OSError):  # A silent connection does not hold up the queue.
+                connected_socket.recv(1, socket.MSG_PEEK)
+                self._handshake_start_times[stream] = time.monotonic()
             self._tasks[stream] = asyncio.create_task(self._serve_connection(stream))
             # With one handshake per iteration, a busy process first finishes what it has started.
             await asyncio.sleep(0)
@@ -107,18 +114,37 @@ class _Listener:
             start_times.popitem(last=False)
         return len(start_times) + self._gateway.count_waiting_requests()
 
+    def _start_request(self, stream: TlsStream, device_number: int | None = None) -> None:
+        del self._idle_streams[stream]
+        if device_number is None:
+            return
+        self._device_numbers[stream] = device_number
+        streams = self._active_streams.setdefault(device_number, [])
+        streams.append(stream)
+        if len(streams) > MAXIMUM_DEVICE_REQUEST_COUNT:
+            self._tasks[streams[0]].cancel()
+            self._end_request(streams[0])
+
+    def _end_request(self, stream: TlsStream) -> None:
+        if (device_number := self._device_numbers.pop(stream, None)) is not None:
+            self._active_streams[device_number].remove(stream)
+            if not self._active_streams[device_number]:
+                del self._active_streams[device_number]
+
     async def _serve_connection(self, stream: TlsStream) -> None:
         connection = HttpConnection(stream)
-        mark_active = functools.partial(self._idle_streams.pop, stream)
+        start_request = functools.partial(self._start_request, stream)
         try:
             with contextlib.suppress(ConnectionError, TimeoutError):
                 while not self._is_stopping:
                     self._idle_streams[stream] = None
                     await connection.wait_for_request()
                     self._handshake_start_times.pop(stream, None)
-                    if not await self._gateway.handle_request(connection, mark_active):
+                    if not await self._gateway.handle_request(connection, start_request):
                         break
+                    self._end_request(stream)
         finally:
+            self._end_request(stream)
             self._idle_streams.pop(stream, None)
             self._handshake_start_times.pop(stream, None)
             del self._tasks[stream]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from http import HTTPStatus
 
@@ -11,7 +12,11 @@ from sparsefed.network.tls_stream import TlsStream
 from sparsefed.protocol.binary import DecodeError
 
 MAXIMUM_HEAD_BYTES = 8_192
+# A request must arrive within this time, plus the time of its received bytes at the minimum rate.
+REQUEST_TIMEOUT_SECONDS = 60.0
+MINIMUM_BYTES_PER_SECOND = 250
 
+_MAXIMUM_BODY_BYTES = 2**30
 _HEAD_END = b"\r\n\r\n"
 # A device keeps its connection while it trains, to save the bytes of a second handshake.
 _KEEPALIVE_SECONDS = 900
@@ -34,6 +39,8 @@ class RequestHead:
         self.is_persistent = parser.should_keep_alive()
         # The parser has rejected a length that is repeated, not decimal or beside an encoding.
         self.content_length = int(self.headers.get(b"content-length", b"").lstrip(b"0") or 0)
+        if self.content_length > _MAXIMUM_BODY_BYTES:
+            raise DecodeError(f"Content-Length exceeds {_MAXIMUM_BODY_BYTES} bytes")
 
     def on_url(self, target: bytes) -> None:
         self.target += target
@@ -50,19 +57,21 @@ class HttpConnection:
         self._buffer = b""
         self._unread_body_bytes = 0
         self._has_responded = False
+        self._deadline = 0.0
 
     async def wait_for_request(self) -> None:
         """Return once the first bytes of the next request have arrived."""
         if not self._buffer:
-            timeout_seconds = _KEEPALIVE_SECONDS if self._has_responded else None
+            timeout_seconds = _KEEPALIVE_SECONDS if self._has_responded else REQUEST_TIMEOUT_SECONDS
             self._buffer = await self._stream.receive(timeout_seconds)
 
     async def read_head(self) -> RequestHead:
         """Start the next request. The body of the previous one must have been read."""
+        self._deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
         while (index := self._buffer.find(_HEAD_END, 0, MAXIMUM_HEAD_BYTES)) < 0:
             if len(self._buffer) >= MAXIMUM_HEAD_BYTES:
                 raise DecodeError(f"the request head exceeds {MAXIMUM_HEAD_BYTES} bytes")
-            self._buffer += await self._stream.receive()
+            self._buffer += await self._receive_record()
         size = index + len(_HEAD_END)
         head, self._buffer = RequestHead(self._buffer[:size]), self._buffer[size:]
         self._unread_body_bytes = head.content_length
@@ -76,7 +85,7 @@ class HttpConnection:
         while len(self._buffer) < missing_bytes:
             chunks.append(self._buffer)
             missing_bytes -= len(self._buffer)
-            self._buffer = await self._stream.receive()
+            self._buffer = await self._receive_record()
         chunks.append(self._buffer[:missing_bytes])
         self._buffer = self._buffer[missing_bytes:]
         return b"".join(chunks)
@@ -109,3 +118,11 @@ class HttpConnection:
                     self._unread_body_bytes -= len(self._buffer)
                     self._buffer = await self._stream.receive()
                     await asyncio.sleep(0)  # A fast sender must not hold up the event loop.
+
+    async def _receive_record(self) -> bytes:
+        data = await self._stream.receive(self._deadline - time.monotonic())
+        self._deadline = min(
+            self._deadline + len(data) / MINIMUM_BYTES_PER_SECOND,
+            time.monotonic() + 2 * REQUEST_TIMEOUT_SECONDS,
+        )
+        return data
