@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
 from sparsefed.errors import InputError
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.tables import normalize_name
 
@@ -21,9 +22,7 @@ MINIMUM_EVALUATED_DEVICE_COUNT = 256
 _MAXIMUM_DAYS = 400
 _ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order"}
 
-FaultKind = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk"]
 RoundPhase = Literal["collect", "merge", "publish"]
-DISK_FAULT_KINDS = ("wipe_disk", "restore_old_disk")
 
 _Share = Annotated[float, Meta(ge=0, le=1)]
 _Loss = Annotated[float, Meta(ge=0, lt=1)]
@@ -187,13 +186,8 @@ class ClusterSection(_Section, frozen=True):
 
     def __post_init__(self) -> None:
         for index, fault in enumerate(self.faults):
-            if fault.target == "follower" and self.node_count == 1:
-                raise InputError(f"faults[{index}].target 'follower' needs a node_count above 1")
-            if fault.kind in DISK_FAULT_KINDS and (fault.target == "all" or self.node_count < 3):
-                raise InputError(
-                    f"faults[{index}].kind {fault.kind!r} would destroy the only copy of the data; "
-                    "it needs a node_count of at least 3 and a target other than 'all'"
-                )
+            if problem := find_target_problem(fault.kind, fault.target, self.node_count):
+                raise InputError(f"faults[{index}].{problem}")
 
 
 class Scenario(_Section, frozen=True):
