@@ -1,6 +1,5 @@
 """The choice of members for a cold start, and the exchange of the reports that it is based on."""
 
-from contextlib import AsyncExitStack
 from itertools import combinations
 
 import pytest
@@ -9,10 +8,7 @@ from hypothesis import strategies as st
 
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.node.peers import create_peer_session
-from sparsefed.cluster.node.runtime import Node
-from tests.support.etcd import create_local_cluster
+from tests.support.etcd import serve_exchanges
 
 
 def create_log(member_id, index, voter_ids=(1, 2, 3), latest_voter_ids=None, term=2):
@@ -112,17 +108,8 @@ def test_cluster_is_new_only_if_no_log_has_had_a_leader():
 
 @pytest.fixture
 async def exchanges(tmp_path):
-    config = create_local_cluster(tmp_path).config
-    exchanges = []
-    async with AsyncExitStack() as stack:
-        for index, name in enumerate(["node0", "node1", "node2"]):
-            node = Node(config, name, tmp_path)
-            session = await stack.enter_async_context(create_peer_session(config, name))
-            exchange = ReportExchange(name, node.membership, session)
-            routes = exchange.list_routes()
-            await stack.enter_async_context(node.serve_reports(routes))
-            exchange.publish_log(create_log(index + 1, 9))
-            exchanges.append(exchange)
+    logs = [create_log(member_id, 9) for member_id in (1, 2, 3)]
+    async with serve_exchanges(tmp_path, logs) as exchanges:
         yield exchanges
 
 

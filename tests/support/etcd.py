@@ -1,8 +1,10 @@
 """Clusters with a tiny model, and direct access to their etcd."""
 
 import asyncio
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
@@ -35,6 +37,22 @@ async def connect_etcd(cluster, name="node0"):
         yield client
     finally:
         await client.aclose()
+
+
+@asynccontextmanager
+async def serve_exchanges(directory, logs):
+    """Yield the report exchange of each voter, which has published its item of `logs`."""
+    config = create_local_cluster(directory, len(logs)).config
+    exchanges = []
+    async with AsyncExitStack() as stack:
+        for node_config, log in zip(config.nodes, logs, strict=True):
+            node = Node(config, node_config.name, directory)
+            session = await stack.enter_async_context(create_peer_session(config, node.name))
+            exchange = ReportExchange(node.name, node.membership, session)
+            await stack.enter_async_context(node.serve_reports(exchange.list_routes()))
+            exchange.publish_log(log)
+            exchanges.append(exchange)
+        yield exchanges
 
 
 async def retry_until_available(operation):

@@ -38,12 +38,15 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The voters as of the last entry that this member knows to be committed."""
     latest_voter_ids: frozenset[int]
     """The voters as of the last entry."""
+    vote: tuple[int, int] = (0, 0)
+    """The member's current term, and the member that it voted for in that term."""
 
 
 @dataclass
 class _Log:
     member_id: int = 0
     commit_index: int = 0
+    vote: tuple[int, int] = (0, 0)
     position: tuple[int, int] = (0, 0)
     snapshot_positions: list[tuple[int, int]] = field(default_factory=list)
     changes: dict[int, tuple[int, int, int]] = field(default_factory=dict)
@@ -76,6 +79,7 @@ def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
         position=max(log.position, snapshot_position),
         committed_voter_ids=_apply_changes(set(voter_ids), set(learner_ids), committed),
         latest_voter_ids=_apply_changes(set(voter_ids), set(learner_ids), [*changes.values()]),
+        vote=log.vote,
     )
 
 
@@ -114,13 +118,13 @@ def _has_zero_sector(frame: bytes, offset: int) -> bool:
 
 
 def _apply_record(log: _Log, record_type: int, data: bytes) -> None:
-    # Metadata: 1 member. HardState: 3 commit. Snapshot: 1 index, 2 term.
+    # Metadata: 1 member. HardState: 1 term, 2 vote, 3 commit. Snapshot: 1 index, 2 term.
     # Entry: 1 type, 2 term, 3 index, 4 data. ConfChange: 2 type, 3 member.
     fields = _decode_fields(data)
     if record_type == METADATA_RECORD:
         log.member_id = fields[1]
     elif record_type == STATE_RECORD:
-        log.commit_index = fields[3]
+        log.vote, log.commit_index = (fields[1], fields[2]), fields[3]
     elif record_type == SNAPSHOT_RECORD:
         log.snapshot_positions.append((fields[2], fields[1]))
     elif record_type == ENTRY_RECORD:

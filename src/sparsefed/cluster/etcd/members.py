@@ -17,6 +17,15 @@ class EtcdMember(NamedTuple):
     is_learner: bool
 
 
+class MemberStatus(NamedTuple):
+    commit_index: int
+    revision: int
+    file_bytes: int
+    used_bytes: int
+    has_errors: bool
+    """Whether the cluster has an alarm, or the member has no leader."""
+
+
 class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs"}):
     id: int
     peer_urls: list[str]
@@ -31,6 +40,19 @@ async def list_members(client: EtcdClient) -> list[EtcdMember]:
     endpoint = await client.probe_quorum()
     response = await endpoint.call("MemberList", rpc_pb2.MemberListRequest(), READ_TIMEOUT_SECONDS)
     return [EtcdMember(item.ID, item.peerURLs[0], item.isLearner) for item in response.members]
+
+
+async def fetch_member_status(client: EtcdClient) -> MemberStatus:
+    """Return the status of a member that is connected to a quorum."""
+    endpoint = await client.probe_quorum()
+    status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
+    return MemberStatus(
+        commit_index=status.raftIndex,
+        revision=status.header.revision,
+        file_bytes=status.dbSize,
+        used_bytes=status.dbSizeInUse,
+        has_errors=bool(status.errors),
+    )
 
 
 async def fetch_peer_urls(session: aiohttp.ClientSession, node: NodeConfig) -> dict[int, str]:

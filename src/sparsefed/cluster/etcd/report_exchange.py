@@ -3,10 +3,13 @@
 A node with a stopped etcd publishes a report with a new random id. It polls the other voters and
 publishes the ids that it saw. It acts only once every voter has published exactly the same ids. A
 node that restarts has a new id, and so cancels every decision that was based on its old report.
+
+The same port moves stop records, with which a voter starts without such an agreement.
 """
 
 import asyncio
 import secrets
+from collections.abc import Mapping
 from typing import Literal
 
 import aiohttp
@@ -15,12 +18,15 @@ from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
 from sparsefed.cluster.node.membership import Membership, MembershipCache
-from sparsefed.cluster.node.peers import call_peer
+from sparsefed.cluster.node.peers import Response, call_peer
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
 REPORT_PATH = "/v1/report"
 EXCLUSIONS_PATH = "/v1/exclusions"
+TRANSFER_PATH = "/v1/stop-records/transfer"
+CLAIM_PATH = "/v1/stop-records/claim"
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -31,6 +37,9 @@ class Report(msgspec.Struct, kw_only=True):
     log: LogSummary | None = None
     seen_report_ids: frozenset[str] = frozenset()
     is_etcd_running: bool = False
+    stop_record_names: frozenset[str] = frozenset()
+    """The nodes whose stop records this node holds."""
+    transfer_token: str | None = None
 
 
 class ReportExchange:
@@ -41,6 +50,9 @@ class ReportExchange:
         self.excluded_names: frozenset[str] = frozenset()
         """Missing voters that the operator has chosen to start without."""
         self.missing_names: list[str] = []
+        self.voter_reports: dict[str, Report] = {}
+        """The answers to the last poll, by node name."""
+        self.stop_records = StopRecords()
         self._node_name = node_name
         self._membership = membership
         self._session = session
@@ -49,7 +61,15 @@ class ReportExchange:
         return [
             web.get(REPORT_PATH, self._handle_report),
             web.put(EXCLUSIONS_PATH, self._handle_exclusions),
+            web.put(TRANSFER_PATH, self._handle_transfer),
+            web.put(CLAIM_PATH, self._handle_claim),
         ]
+
+    @property
+    def is_disk_current(self) -> bool:
+        """Whether this node holds its own stop record, and the published log matches it."""
+        record = self.stop_records.get_record(self._node_name)
+        return record is not None and record == self.report.log
 
     def publish_log(self, log: LogSummary | None) -> None:
         """Publish a new report. The log must not change until this node acts or withdraws."""
@@ -60,11 +80,18 @@ class ReportExchange:
         self.report = Report(membership=self._membership.load())
 
     async def poll_agreement(self) -> dict[str, LogSummary] | None:
-        """Return the voters' logs, by name, if all voters have seen the same reports."""
+        """Return the voters' logs, by name, if all voters have seen the same reports.
+
+        Return None if `is_disk_current`, which a stop record from another voter can make true.
+        """
         reports = await self._collect_reports()
+        await self._claim_stop_record(reports)
         report_ids = frozenset(report.report_id for report in reports.values() if report.report_id)
-        if self.missing_names or len(report_ids) < len(reports):
+        if self.is_disk_current or self.missing_names or len(report_ids) < len(reports):
             return None
+        # Any member may start from now on. And one that the plan leaves out must not start from
+        # its record, because it could elect a member with an old disk.
+        self.stop_records.clear()
         self.report.seen_report_ids = report_ids
         if any(report.seen_report_ids != report_ids for report in reports.values()):
             return None
@@ -80,6 +107,32 @@ class ReportExchange:
             for report in reports.values()
         )
 
+    async def transfer_stop_records(self) -> str | None:
+        """Move this node's stop records to one other voter. Return its name, if it confirms."""
+        records = self.stop_records.close()
+        while records:
+            reports = await self._collect_reports()
+            for node in self._membership.load().voters:
+                if node.name in reports and (token := reports[node.name].transfer_token):
+                    break
+            else:
+                return None
+            transfer = RecordTransfer(token, records)
+            is_accepted = await self._call_voter(node, TRANSFER_PATH, bool, transfer)
+            # Without an answer the receiver may hold the records, so no other voter may get them.
+            if is_accepted is not False:
+                return node.name if is_accepted else None
+        return None
+
+    async def _claim_stop_record(self, reports: Mapping[str, Report]) -> None:
+        name = self._node_name
+        holder_names = {key for key, report in reports.items() if name in report.stop_record_names}
+        for node in self._membership.load().voters:
+            if node.name in holder_names - {name} and (
+                record := await self._call_voter(node, CLAIM_PATH, LogSummary, name)
+            ):
+                self.stop_records.add_record(name, record)
+
     async def _collect_reports(self) -> dict[str, Report]:
         voters = self._membership.load().voters
         answers = await asyncio.gather(*map(self.fetch_report, voters))
@@ -88,16 +141,34 @@ class ReportExchange:
             self._membership.update(report.membership)
         voter_names = {node.name for node in self._membership.load().voters}
         self.missing_names = sorted(voter_names - reports.keys() - self.excluded_names)
-        return {name: report for name, report in reports.items() if name in voter_names}
+        self.voter_reports = {name: item for name, item in reports.items() if name in voter_names}
+        return self.voter_reports
 
     async def fetch_report(self, node: NodeConfig) -> Report | None:
         if node.name == self._node_name:
             return self.report
-        return await call_peer(self._session, node, PeerService.COLD_START, REPORT_PATH, Report)
+        return await self._call_voter(node, REPORT_PATH, Report)
+
+    async def _call_voter(
+        self, node: NodeConfig, path: str, response_type: type[Response], body: object = None
+    ) -> Response | None:
+        service = PeerService.COLD_START
+        return await call_peer(self._session, node, service, path, response_type, body)
 
     async def _handle_report(self, _request: web.Request) -> web.Response:
         self.report.membership = self._membership.load()
+        self.report.stop_record_names = self.stop_records.node_names
+        self.report.transfer_token = self.stop_records.token
         return create_json_response(self.report)
+
+    async def _handle_transfer(self, request: web.Request) -> web.Response:
+        transfer = await read_json_body(request, RecordTransfer)
+        return create_json_response(self.stop_records.accept_transfer(transfer))
+
+    async def _handle_claim(self, request: web.Request) -> web.Response:
+        if record := self.stop_records.pop_record(await read_json_body(request, str)):
+            return create_json_response(record)
+        raise web.HTTPNotFound
 
     async def _handle_exclusions(self, request: web.Request) -> web.Response:
         self.excluded_names = await read_json_body(request, frozenset[str])

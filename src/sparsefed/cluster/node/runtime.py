@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 import grpc
+import structlog
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, PeerService
@@ -19,6 +20,8 @@ PEER_SHUTDOWN_SECONDS = 1.0
 REASON_BYTES = 500
 # All shards of a simulation may connect to the operator port at once.
 BACKLOG = 1024
+
+logger = structlog.get_logger()
 
 
 class NodeState(ctypes.Structure):
@@ -34,6 +37,9 @@ class NodeState(ctypes.Structure):
         ("is_serving", ctypes.c_bool),
         ("is_draining", ctypes.c_bool),
         ("is_removed", ctypes.c_bool),
+        # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
+        ("etcd_marker_time_ns", ctypes.c_int64),
+        ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
     )
 
@@ -72,6 +78,13 @@ class Node:
         if self.state.missing_blob_count:
             return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
         return None if self.state.is_serving else "the gateways are starting"
+
+    def set_etcd_unready_reason(self, reason: str) -> None:
+        """An empty `reason` means that the node's member votes."""
+        encoded = reason.encode("ascii", "replace")[:REASON_BYTES]
+        if encoded != self.state.etcd_unready_reason:
+            self.state.etcd_unready_reason = encoded
+            logger.info("etcd_state", state=reason or "voting")
 
     def create_etcd_client(self, addresses: Sequence[str] | None = None) -> EtcdClient:
         """Return a client of `addresses`, or by default of the current voters."""

@@ -1,42 +1,46 @@
-"""The process that keeps a voter's etcd member running, without ever trusting its disk.
+"""The process that keeps a voter's etcd member running, and never from an old disk.
 
 A member that restarts from an old or empty disk can vote away an acknowledged write. So etcd
-starts in one of two ways only: as a new, empty learner if the other members have a quorum, or
-in a cold start on which all voters have agreed.
+starts in one of three ways only: from a disk that matches its stop record; as a new, empty learner
+if the other members have a quorum; or in a cold start on which all voters have agreed.
 """
 
 import asyncio
 import shutil
 import time
 from collections.abc import Mapping
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import AsyncExitStack, suppress
 
 import aiohttp
 import structlog
 
-from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
+from sparsefed.cluster.etcd.monitor import MemberMonitor, describe_missing_quorum
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.run_marker import (
+    clear_run_marker,
+    create_run_marker,
+    is_log_of_last_run,
+)
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.peers import create_peer_session
-from sparsefed.cluster.node.runtime import REASON_BYTES, Node
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
-HEALTHY_POLL_SECONDS = 0.5
+EXIT_POLL_SECONDS = 0.25
 RESTART_DELAY_SECONDS = 0.5
-# Longer than an election, so that running members stop only if they cannot recover by themselves.
-COLD_START_DELAY_ELECTION_TIMEOUTS = 4
 # etcd admits one learner at a time.
 LEARNER_WAIT_SECONDS = 3.0
 # Only etcd can tell that its database file is corrupt, and it does so by exiting with an error.
 MAXIMUM_FAILED_START_COUNT = 2
 FAILED_START_RETRY_SECONDS = 20.0
+REMOVED_MEMBER_EXIT_STATUS = 0
 
 logger = structlog.get_logger()
 
@@ -70,16 +74,32 @@ class MemberService:
         """Consecutive starts from the node's own data that ended with an error status."""
 
     async def run(self) -> None:
+        try:
+            await self._keep_etcd_running()
+        finally:
+            await self._publish_log()
+            holder_name = await self._exchange.transfer_stop_records()
+            logger.info("etcd_stopped", stop_record_holder=holder_name)
+
+    async def _keep_etcd_running(self) -> None:
         while True:
-            self._set_unready_reason("etcd is starting")
-            self._exchange.withdraw_report()
-            self._exchange.publish_log(await asyncio.to_thread(self._summarize_log))
+            self._node.set_etcd_unready_reason("etcd is starting")
+            await self._publish_log()
             try:
                 if start := await self._wait_for_start():
                     await self._run_etcd(start)
             except MetadataUnavailableError as error:
                 logger.warning("etcd_rejoin_failed", error=str(error))
                 await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    async def _publish_log(self) -> None:
+        """Report the stopped member's log. Keep it as a stop record if etcd has just written it."""
+        self._exchange.withdraw_report()
+        log = await asyncio.to_thread(self._summarize_log)
+        if log and is_log_of_last_run(self._node, log):
+            self._exchange.stop_records.add_record(self._node.name, log)
+        clear_run_marker(self._node)
+        self._exchange.publish_log(log)
 
     @property
     def _is_data_unusable(self) -> bool:
@@ -97,7 +117,7 @@ class MemberService:
             return None
 
     async def _wait_for_start(self) -> EtcdStart | None:
-        """Return as soon as one of the two ways to start is possible.
+        """Return as soon as one of the three ways to start is possible.
 
         Return None to report the log again, because etcd may have failed for a temporary reason.
         """
@@ -106,30 +126,29 @@ class MemberService:
         try:
             while True:
                 logs = await self._exchange.poll_agreement()
+                if self._exchange.is_disk_current:
+                    logger.info("etcd_restart")
+                    return EtcdStart({self._node.name: self._peer_url}, "existing")
                 if logs is not None and (start := await self._prepare_cold_start(logs)):
                     positions = {name: log.position for name, log in logs.items()}
                     logger.info("etcd_cold_start", positions=positions)
                     return start
                 if quorum.done():
                     return await self._prepare_rejoin(quorum.result())
+                has_record = self._node.name in self._exchange.stop_records.node_names
                 if (
                     self._is_data_unusable
-                    and _is_start_impossible(logs)
+                    and (has_record or _is_start_impossible(logs))
                     and time.monotonic() > retry_time
                 ):
                     self._failed_start_count = 0
                     return None
-                self._set_unready_reason(self._describe_wait(logs))
+                self._node.set_etcd_unready_reason(self._describe_wait(logs))
                 await asyncio.wait([quorum], timeout=POLL_SECONDS)
         finally:
             quorum.cancel()
 
     def _describe_wait(self, logs: Logs | None) -> str:
-        if names := ", ".join(self._exchange.missing_names):
-            return (
-                f"etcd has no quorum, and a cold start needs every voter: waiting for {names}. "
-                "If a voter is lost for good, see 'sparsefed cluster recover --help'"
-            )
         has_run = self._node.membership.load().revision > 0
         if has_run and _is_start_impossible(logs):
             names = ", ".join(sorted(logs or ())) or "no node"
@@ -137,7 +156,7 @@ class MemberService:
                 "too many disks are lost, old or corrupt to start etcd safely; "
                 f"there is a usable log on {names}"
             )
-        return "etcd has no quorum"
+        return describe_missing_quorum(self._exchange)
 
     async def _wait_for_quorum(self) -> Membership:
         """Return a membership from a running quorum in which this node is a voter."""
@@ -170,7 +189,7 @@ class MemberService:
 
     async def _prepare_rejoin(self, membership: Membership) -> EtcdStart:
         self._exchange.withdraw_report()
-        self._set_unready_reason("rejoining etcd as a learner")
+        self._node.set_etcd_unready_reason("rejoining etcd as a learner")
         await self._wait_for_other_learner(membership)
         await etcd_members.remove_member(self._client, self._peer_url)
         peer_urls = await etcd_members.add_learner(self._client, self._peer_url)
@@ -205,61 +224,30 @@ class MemberService:
     async def _run_etcd(self, start: EtcdStart) -> None:
         node = self._node
         has_own_data = node.etcd_directory.exists()
+        self._exchange.stop_records.pop_record(node.name)
         self._exchange.report.is_etcd_running = True
+        create_run_marker(node)
+        monitor = MemberMonitor(node, self._client, self._exchange)
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
         ) as process:
-            monitor = asyncio.create_task(self._monitor_member())
+            task = asyncio.create_task(monitor.run())
             try:
-                while process.poll() is None and not monitor.done():
-                    await asyncio.wait([monitor], timeout=HEALTHY_POLL_SECONDS)
+                while process.poll() is None and not task.done():
+                    await asyncio.wait([task], timeout=EXIT_POLL_SECONDS)
             finally:
-                monitor.cancel()
-            if monitor.done():
-                monitor.result()
+                task.cancel()
+            if task.done():
+                task.result()
+                clear_run_marker(node)
                 logger.warning("etcd_stopped_for_cold_start")
-            else:
+            elif process.returncode is not None:
                 logger.error("etcd_exited", exit_status=process.returncode)
+                if process.returncode == REMOVED_MEMBER_EXIT_STATUS:
+                    clear_run_marker(node)
         # A negative status is a signal, which says nothing about the data.
-        has_failed = has_own_data and process.returncode > 0
+        has_failed = has_own_data and process.returncode > 0 and not monitor.has_voted
         self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
-
-    async def _monitor_member(self) -> None:
-        """Have the member promoted. Return when it must stop for a cold start."""
-        election_seconds = self._node.cluster_config.election_timeout_seconds
-        address = self._node.config.get_peer_address(PeerService.ETCD_CLIENT)
-        stop_time = None
-        async with aclosing(self._node.create_etcd_client([address])) as local_client:
-            while True:
-                check_time = time.monotonic()
-                if await self._check_quorum(local_client) or (
-                    not await self._exchange.is_cold_start_requested()
-                ):
-                    stop_time = None
-                elif stop_time is None:
-                    delay_seconds = COLD_START_DELAY_ELECTION_TIMEOUTS * election_seconds
-                    stop_time = check_time + delay_seconds
-                elif time.monotonic() > stop_time:
-                    return
-                is_ready = not self._node.state.etcd_unready_reason
-                await asyncio.sleep(HEALTHY_POLL_SECONDS if is_ready else POLL_SECONDS)
-
-    async def _check_quorum(self, local_client: EtcdClient) -> bool:
-        try:
-            members = await etcd_members.list_members(self._client)
-        except MetadataUnavailableError:
-            self._set_unready_reason(self._describe_wait(None))
-            return False
-        self._exchange.excluded_names = frozenset()
-        try:
-            for member in members:
-                if member.peer_url == self._peer_url and member.is_learner:
-                    await etcd_members.promote_learner(self._client, member.member_id)
-            await local_client.probe_quorum()
-            self._set_unready_reason("")
-        except MetadataUnavailableError:
-            self._set_unready_reason("the etcd member is catching up")
-        return True
 
     async def _delete_data(self) -> None:
         # The rename is atomic, so a crash never leaves a part of a log to be reported.
@@ -269,12 +257,6 @@ class MemberService:
         with suppress(FileNotFoundError):
             directory.rename(discarded_directory)
             await asyncio.to_thread(shutil.rmtree, discarded_directory)
-
-    def _set_unready_reason(self, reason: str) -> None:
-        encoded = reason.encode("ascii")[:REASON_BYTES]
-        if encoded != self._node.state.etcd_unready_reason:
-            self._node.state.etcd_unready_reason = encoded
-            logger.info("etcd_state", state=reason or "voting")
 
 
 def _is_start_impossible(logs: Logs | None) -> bool:
