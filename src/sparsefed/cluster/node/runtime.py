@@ -18,10 +18,15 @@ from sparsefed.storage.etcd_client import EtcdClient
 
 PEER_SHUTDOWN_SECONDS = 1.0
 REASON_BYTES = 500
+FATAL_ERROR_BYTES = 2000
 # All shards of a simulation may connect to the operator port at once.
 BACKLOG = 1024
 
 logger = structlog.get_logger()
+
+
+class FatalNodeError(Exception):
+    """A fault that a restart of the service cannot repair. It stops the whole node."""
 
 
 class NodeState(ctypes.Structure):
@@ -41,6 +46,7 @@ class NodeState(ctypes.Structure):
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
+        ("fatal_error", ctypes.c_char * FATAL_ERROR_BYTES),  # Any process may write this one.
     )
 
 
@@ -65,8 +71,20 @@ class Node:
     def runs_etcd(self) -> bool:
         return self.cluster_config.uses_etcd and self.config.voter
 
+    @property
+    def fatal_error(self) -> str:
+        """The message of `stop_with_error`, or an empty string."""
+        return str(self.state.fatal_error, errors="replace")
+
+    def stop_with_error(self, message: str) -> None:
+        """Make the supervisor stop all processes and raise InputError with the first `message`."""
+        if not self.fatal_error:
+            self.state.fatal_error = message.encode(errors="replace")[:FATAL_ERROR_BYTES]
+
     def get_unready_reason(self) -> str | None:
         """Return None if the node has recovered and is not draining."""
+        if self.fatal_error:
+            return self.fatal_error
         if self.state.is_draining:
             return "the node is draining"
         if reason := self.state.etcd_unready_reason:

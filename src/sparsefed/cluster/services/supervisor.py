@@ -22,10 +22,11 @@ from typing import Any
 import structlog
 import uvloop
 
-from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
+from sparsefed.errors import InputError
 from sparsefed.process.logs import configure_logging
 from sparsefed.process.parent_death import exit_with_parent
 from sparsefed.process.processes import set_process_name
@@ -54,7 +55,7 @@ class Service:
 
 
 def supervise_node(node: Node) -> None:
-    """Run the node until SIGTERM or SIGINT, or until it is no longer a member of the cluster."""
+    """Run the node until SIGTERM or SIGINT, its removal from the cluster, or a fatal error."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
@@ -62,7 +63,7 @@ def supervise_node(node: Node) -> None:
     stages = _list_stages(node)
     logger.info("node_started", device_address=node.config.device_address)
     try:
-        while not (node.state.is_removed or signal.sigpending() & STOP_SIGNALS):
+        while not (node.state.is_removed or node.fatal_error or signal.sigpending() & STOP_SIGNALS):
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
@@ -74,6 +75,8 @@ def supervise_node(node: Node) -> None:
         for stage in reversed(stages):
             _stop_processes([service.process for service in stage if service.process])
     logger.info("node_stopped")
+    if node.fatal_error:
+        raise InputError(node.fatal_error)
 
 
 def _list_stages(node: Node) -> list[list[Service]]:
@@ -124,6 +127,8 @@ def _run_service(service: Service, node: Node, supervisor_id: int) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:
         uvloop.run(_run_until_terminated(service, node))
+    except FatalNodeError as error:
+        node.stop_with_error(str(error))
     except Exception:
         logger.exception("process_failed")
         sys.exit(1)
