@@ -2,8 +2,8 @@
 
 import ctypes
 import mmap
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
 import grpc
@@ -13,14 +13,13 @@ from aiohttp import web
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, PeerService
 from sparsefed.cluster.config.tls import create_server_context
 from sparsefed.cluster.node.membership import MembershipCache
+from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
+from sparsefed.operations.authentication import PUBLIC_PATHS
 from sparsefed.storage.etcd_client import EtcdClient
 
-PEER_SHUTDOWN_SECONDS = 1.0
 REASON_BYTES = 500
 FATAL_ERROR_BYTES = 2000
-# All shards of a simulation may connect to the operator port at once.
-BACKLOG = 1024
 
 logger = structlog.get_logger()
 
@@ -111,29 +110,19 @@ class Node:
         credentials = grpc.ssl_channel_credentials(authority, identity, identity)
         return EtcdClient(lambda: addresses or self._list_etcd_addresses(), credentials)
 
-    @asynccontextmanager
-    async def serve(
-        self, runner: web.BaseRunner, listener: Listener, port: int
-    ) -> AsyncIterator[None]:
+    def serve(
+        self, application: web.Application, listener: Listener, port: int
+    ) -> AbstractAsyncContextManager[None]:
         """Listen on `port`. On exit, stop accepting and finish the requests in progress."""
-        await runner.setup()
-        try:
-            context = create_server_context(self.cluster_config, self.name, listener)
-            server_socket = create_server_socket(self.config.get_listen_host(), port)
-            await web.SockSite(runner, server_socket, ssl_context=context, backlog=BACKLOG).start()
-            yield
-        finally:
-            await runner.cleanup()
+        context = create_server_context(self.cluster_config, self.name, listener)
+        server_socket = create_server_socket(self.config.get_listen_host(), port)
+        return serve_http(application, server_socket, context, PUBLIC_PATHS)
 
-    @asynccontextmanager
-    async def serve_reports(self, routes: Sequence[web.RouteDef]) -> AsyncIterator[None]:
+    def serve_reports(self, routes: Sequence[web.RouteDef]) -> AbstractAsyncContextManager[None]:
         application = web.Application()
         application.add_routes(routes)
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=PEER_SHUTDOWN_SECONDS)
-        async with self.serve(
-            runner, "peer", self.config.get_peer_listen_port(PeerService.COLD_START)
-        ):
-            yield
+        port = self.config.get_peer_listen_port(PeerService.COLD_START)
+        return self.serve(application, "peer", port)
 
     def _list_etcd_addresses(self) -> list[str]:
         """Start with this node's own member, and spread the non-voting nodes over the voters."""

@@ -3,8 +3,6 @@
 import asyncio
 from functools import partial
 
-from aiohttp import web
-
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import list_nodes, read_node_times
@@ -23,7 +21,6 @@ from sparsefed.process.processes import wait_until
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _RETRY_SECONDS = 0.05
-_OPERATOR_SHUTDOWN_SECONDS = 2.0
 
 
 async def run_gateway(node: Node) -> None:
@@ -47,10 +44,7 @@ async def run_controller(node: Node) -> None:
         application = create_operator_application(context, leader, _create_interface(node, stores))
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
-        runner = web.AppRunner(
-            application, access_log=None, shutdown_timeout=_OPERATOR_SHUTDOWN_SECONDS
-        )
-        async with node.serve(runner, "operator", node.config.operator_port):
+        async with node.serve(application, "operator", node.config.operator_port):
             await _initialize_cluster(node, context)
             await wait_until(lambda: node.state.has_checked_blobs)
             await leader.run()
