@@ -22,10 +22,13 @@ CONTROL_KEY = "control"
 CLOCK_KEY = "clock"
 LEASE_KEY = "leader"
 CHECKPOINT_KEY = "checkpoint"
+RESTORE_KEY = "restore"
+BLOB_HOLD_PREFIX = "blob_hold/"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
+"""Every other key must sort before it, because a backup reads those in one range."""
 SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 # These two describe the nodes, not the training.
@@ -52,6 +55,21 @@ class Epoch(Record, frozen=True):
     model_digest: bytes
     first_version: int = 0
     """The head at the start of the epoch."""
+
+
+class Restore(Record, frozen=True):
+    """The cluster's last restore. It is in progress while the control record is absent."""
+
+    backup_id: str
+    restore_id: str
+
+
+class BlobHold(Record, frozen=True):
+    """Keeps the blobs of a running backup."""
+
+    version: int
+    """The head at the last renewal."""
+    watermarks: dict[str, int]
 
 
 class Rollback(Record, frozen=True):
