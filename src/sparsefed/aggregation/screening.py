@@ -1,0 +1,158 @@
+"""Compares an update with the fleet's recent ones, and with the same device's previous one.
+
+Neither a large norm nor a direction that opposes the fleet's marks a fault: a busy device with
+unusual data has both. journal/quarantine.md has the measurements behind the thresholds.
+"""
+
+import math
+import statistics
+from collections import deque
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.compression.blocks import parse_blocks
+
+# Only this prefix of the narrowest slice is decoded, which bounds the cost for any model.
+_MAXIMUM_INDEX_COUNT = 1 << 17
+_MINIMUM_VALUE_COUNT = 8
+# Sketches are stored in device records, so these two are part of the metadata format.
+_SKETCH_INDEX_BITS = 7
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+
+_HISTORY_LENGTH = 64
+_MINIMUM_HISTORY_LENGTH = 12
+_REFERENCE_DECAY = 0.985
+_CLIPPED_NORM_SHARE = 0.99
+_LARGE_NORM_FACTOR = 2.0
+# Small enough that faulty devices cannot shape the reference, unless all updates are large.
+_LARGE_UPDATE_WEIGHT = 0.02
+
+_OVERLAP_LIMIT = 0.3
+_SIMILARITY_LIMIT = 0.65
+_SIMILARITY_MARGIN = 0.2
+_AGREEMENT_LIMIT = 0.35
+_OPPOSITION_LIMIT = -0.5
+_OPPOSED_SIMILARITY_LIMIT = 0.45
+
+Anomaly = Literal["unrelated", "opposed", "repeated"]
+
+
+class Assessment(NamedTuple):
+    anomaly: Anomaly | None
+    sketch: bytes
+    """For the assessment of the device's next update. Empty unless this one is large."""
+
+
+class _Measurement(NamedTuple):
+    norm_share: float
+    overlap: float
+    """The mean frequency of the update's indices in the fleet's recent updates."""
+    agreement: float
+    """The cosine with the fleet's recent direction."""
+    similarity: float
+    """The cosine with the signs of the device's previous update, or 0 unless both are large."""
+
+
+class UpdateScreen:
+    """Holds statistics of the updates that it has assessed. Most of them must be healthy."""
+
+    def __init__(self, narrowest_slice_size: int) -> None:
+        size = min(narrowest_slice_size, _MAXIMUM_INDEX_COUNT)
+        self._direction = np.zeros(size, np.float32)
+        self._index_weights = np.zeros(size, np.float32)
+        self._total_weight = 0.0
+        self._next_weight = 1.0
+        self._history: deque[_Measurement] = deque(maxlen=_HISTORY_LENGTH)
+
+    def assess_update(
+        self, payload: bytes, norm_share: float, previous_sketch: bytes
+    ) -> Assessment | None:
+        """Assess a valid `payload` whose norm is `norm_share` of the bound.
+
+        Return None until enough updates are known for a comparison.
+        """
+        indices, values = _decode_prefix(payload, len(self._direction))
+        if len(indices) < _MINIMUM_VALUE_COUNT:
+            return Assessment(None, b"")
+        values /= np.linalg.norm(values)
+        typical = _Measurement(0, 0, 0, 0)
+        if self._history:
+            typical = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
+        is_large = norm_share >= min(_LARGE_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
+        sketch = _create_sketch(indices, values) if is_large else b""
+        measurement = _Measurement(
+            norm_share,
+            float(self._index_weights[indices].mean()) / (self._total_weight or 1),
+            float(values @ self._direction[indices] / (np.linalg.norm(self._direction) or 1)),
+            _compare_sketches(sketch, previous_sketch),
+        )
+        self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
+        self._history.append(measurement)
+        if len(self._history) <= _MINIMUM_HISTORY_LENGTH:
+            return None
+        return Assessment(_find_anomaly(measurement, typical), sketch)
+
+    def _add_to_reference(
+        self, indices: NDArray[np.int64], values: NDArray[np.float32], weight: float
+    ) -> None:
+        weight *= self._next_weight
+        self._direction[indices] += weight * values
+        self._index_weights[indices] += weight
+        self._total_weight += weight
+        # Later updates weigh more, which saves a pass over the arrays for each update.
+        self._next_weight /= _REFERENCE_DECAY
+        if self._next_weight > _HISTORY_LENGTH:
+            for array in (self._direction, self._index_weights):
+                array /= self._next_weight
+                array[np.abs(array) < 1e-12] = 0  # Subnormal numbers are slow.
+            self._total_weight /= self._next_weight
+            self._next_weight = 1.0
+
+
+def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly | None:
+    if measurement.norm_share < min(typical.norm_share, _CLIPPED_NORM_SHARE):
+        return None
+    if measurement.overlap < _OVERLAP_LIMIT * typical.overlap:
+        return "unrelated"
+    # Error feedback makes a healthy device's next update differ from its last one. They are alike
+    # if its residual keeps growing in one direction, which is normal only if the fleet's does too.
+    if measurement.similarity < typical.similarity + _SIMILARITY_MARGIN:
+        return None
+    if measurement.agreement < _OPPOSITION_LIMIT:
+        return "opposed" if measurement.similarity >= _OPPOSED_SIMILARITY_LIMIT else None
+    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= _SIMILARITY_LIMIT:
+        return "repeated"
+    return None
+
+
+def _decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
+    """Return the indices below `size` and their values."""
+    data = np.frombuffer(payload, np.uint8)
+    index_parts, value_parts = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
+    for block in parse_blocks(payload):
+        if block.start >= size:
+            break
+        indices, values = block.decode(data, np.iinfo(np.int64).max)
+        count = np.searchsorted(indices, size)
+        index_parts.append(indices[:count])
+        value_parts.append(values[:count])
+    return np.concatenate(index_parts), np.concatenate(value_parts, dtype=np.float32)
+
+
+def _create_sketch(indices: NDArray[np.int64], values: NDArray[np.float32]) -> bytes:
+    """Return a count sketch of the signs of `values`, as int8."""
+    hashes = indices.astype(np.uint64) * _HASH_MULTIPLIER
+    hashes = (hashes ^ hashes >> 32) * _HASH_MULTIPLIER
+    codes = (hashes >> (63 - _SKETCH_INDEX_BITS)).astype(np.intp) ^ (values < 0)
+    counts = np.bincount(codes, minlength=2 << _SKETCH_INDEX_BITS)
+    sums = counts[::2] - counts[1::2]
+    return bytes(np.rint(sums * (127 / max(np.abs(sums).max(), 1))).astype(np.int8).data)
+
+
+def _compare_sketches(first: bytes, second: bytes) -> float:
+    if not first or len(first) != len(second):
+        return 0.0
+    left, right = (np.frombuffer(sketch, np.int8).astype(np.float64) for sketch in (first, second))
+    return float(left @ right) / (math.sqrt((left @ left) * (right @ right)) or 1)

@@ -1,0 +1,60 @@
+"""Decides from a device's updates when it enters and leaves quarantine.
+
+The result is part of the device record, and is committed with the update's verdict. It affects only
+later selections, so every acknowledged update is still applied.
+"""
+
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.aggregation.screening import UpdateScreen
+from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
+
+QUARANTINE_SCORE = 4
+"""An anomalous update adds 1 to a device's score, and any other subtracts 1."""
+PROBE_PERIOD_COUNT = 8
+"""After an anomalous update, a quarantined device skips this many of its turns."""
+
+_logger = structlog.get_logger()
+
+
+def is_excluded(record: DeviceRecord, time: float) -> bool:
+    """Return whether the device is in quarantine, and is not due for a probe update."""
+    if (quarantine := record.quarantine) is None:
+        return False
+    return quarantine.probe_time is None or time < quarantine.probe_time
+
+
+def screen_update(
+    screen: UpdateScreen,
+    record: DeviceRecord,
+    payload: bytes,
+    norm_share: float,
+    time: float,
+    period_seconds: float,
+) -> DeviceRecord:
+    """Return `record` after the valid update `payload`, whose norm is `norm_share` of the bound."""
+    screening, quarantine = record.screening or Screening(), record.quarantine
+    assessment = screen.assess_update(payload, norm_share, screening.sketch)
+    if assessment is None or screening.is_exempt:
+        return record
+    if assessment.anomaly is None:
+        score = max(screening.score - 1, 0)
+        quarantine = quarantine if score else None
+    else:
+        score = min(screening.score + 1, QUARANTINE_SCORE)
+        probe_time = time + PROBE_PERIOD_COUNT * period_seconds
+        if quarantine is not None:
+            quarantine = replace(quarantine, probe_time=probe_time)
+        elif score == QUARANTINE_SCORE:
+            quarantine = Quarantine(time, assessment.anomaly, probe_time)
+    screening = replace(screening, score=score, sketch=assessment.sketch)
+    return replace(record, screening=screening, quarantine=quarantine)
+
+
+def log_transition(previous: DeviceRecord, committed: DeviceRecord) -> None:
+    if committed.quarantine and not previous.quarantine:
+        cause = committed.quarantine.cause
+        _logger.warning("device_quarantined", device_id=committed.device_id, cause=cause)
+    elif previous.quarantine and not committed.quarantine:
+        _logger.info("device_recovered", device_id=committed.device_id)
