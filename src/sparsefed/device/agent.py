@@ -83,6 +83,7 @@ class Agent:
         error_percent: int | None = None,
         can_train: bool = True,
         faults: int = 0,
+        regression_percent: int | None = None,
     ) -> CheckIn:
         """Return the next check-in. It is the only message besides an update that is ever sent."""
         return CheckIn(
@@ -96,6 +97,7 @@ class Agent:
             can_train=can_train,
             error_percent=error_percent,
             faults=faults,
+            regression_percent=regression_percent,
         )
 
     def receive_verdict(self, reply: Reply) -> None:

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 import random
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from http import HTTPStatus
 
 from sparsefed.device.agent import Agent
@@ -134,13 +134,15 @@ class Runner:
     def _check_in(self) -> Reply:
         self._transport.settle()
         spent_bytes, carried_bytes = self.meter.get_unavailable_bytes()
+        error_percent = self._measure_error_percent()
         message = self._agent.create_check_in(
             self.meter.day,
             spent_bytes,
             carried_bytes,
-            self._measure_error_percent(),
+            error_percent,
             self._host.has_training_data(),
             self._host.get_faults(),
+            None if error_percent is None else self._measure_regression_percent(),
         )
         start = self._host.get_uptime()
         reply, response = self._exchange(message, b"")
@@ -215,7 +217,14 @@ class Runner:
         if now < self._next_error_ratio_uptime or not model.is_trained:
             return None
         self._next_error_ratio_uptime = now + _ERROR_RATIO_SECONDS
-        ratio = self._trainer.measure_error_ratio(model.get_weights(), model.shell_count)
+        return self._measure_percent(self._trainer.measure_error_ratio)
+
+    def _measure_regression_percent(self) -> int | None:
+        measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
+        return None if measure_ratio is None else self._measure_percent(measure_ratio)
+
+    def _measure_percent(self, measure_ratio: Callable[..., float | None]) -> int | None:
+        ratio = measure_ratio(self._agent.model.get_weights(), self._agent.model.shell_count)
         return round_error_percent(ratio) if ratio is not None and ratio >= 0 else None
 
     def _recover(self, error: Exception) -> None:

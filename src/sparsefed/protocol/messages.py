@@ -134,6 +134,8 @@ class CheckIn:
     """`compute_fingerprint` of what the device holds. None for a client that holds no weights."""
     faults: int = 0
     """The bits of `faults.DeviceFault`."""
+    regression_percent: int | None = None
+    """Like `error_percent`, in percent of the error of the device's own regression."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,12 +6,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.clock.wall_clock import is_plausible_time
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher, ItemT, Pacer
 from sparsefed.coordinator.gateway.check_in import decide_check_in
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
 from sparsefed.coordinator.state.commits import (
     RecordWrite,
@@ -51,6 +53,7 @@ class Admission:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._differences = DifferenceStore(context)
+        self._screen = UpdateScreen(context.manifest.shell_bounds[1])
         self._upload_limit = 0
         self.pacer = pacer = Pacer()
         self._reads = Batcher(self._read_records, _RECORD_BATCH_SIZE, pacer)
@@ -84,7 +87,7 @@ class Admission:
             raise DecodeError("the payload does not have the declared size and digest")
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
             read = await self._read(device_number, window_seconds)
-            decision = decide_upload(read.context, read.record, header, payload)
+            decision = decide_upload(read.context, read.record, header, payload, self._screen)
             if decision.stages_update and decision.record is not None:
                 write = RecordWrite(device_number, read.revision, decision.record)
                 head_revision = read.context.view.revisions[HEAD_KEY]
@@ -94,6 +97,7 @@ class Admission:
             else:
                 is_committed = await self._commit_record(device_number, read, decision)
             if is_committed:
+                log_transition(read.record, decision.record or read.record)
                 return decision.reply
         raise RetryLaterError(f"the update of device {device_number} keeps conflicting")
 

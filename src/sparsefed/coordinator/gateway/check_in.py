@@ -53,7 +53,9 @@ async def decide_check_in(
     )
     error_report = record.error_report
     if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
-        error_report = ErrorReport(contact.version, check_in.error_percent)
+        is_valid = 0 <= (check_in.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
+        regression_percent = check_in.regression_percent if is_valid else None
+        error_report = ErrorReport(contact.version, check_in.error_percent, regression_percent)
     changed_record = replace(
         changed_record, contact=contact, error_report=error_report, faults=check_in.faults
     )

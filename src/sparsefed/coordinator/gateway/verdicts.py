@@ -2,22 +2,37 @@
 
 from msgspec.structs import replace
 
+from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.compression.codec import CodecError, inspect_update
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.gateway.quarantine import screen_update
 from sparsefed.coordinator.state.records import DeviceRecord, Receipt
 from sparsefed.protocol.messages import Action, Reason, Reply, UpdateHeader, Verdict
 
 
 def decide_upload(
-    context: RequestContext, record: DeviceRecord, header: UpdateHeader, payload: bytes
+    context: RequestContext,
+    record: DeviceRecord,
+    header: UpdateHeader,
+    payload: bytes,
+    screen: UpdateScreen,
 ) -> Decision:
     """Decide on an authenticated, complete upload whose payload has `header.digest`."""
     if decision := _find_recorded_verdict(context, record, header):
         return decision
-    reason = _find_refusal(context, record, header) or _validate_payload(context, header, payload)
-    if reason:
+    if reason := _find_refusal(context, record, header):
         return _record_verdict(context, record, header, Verdict.REFUSED, reason)
+    try:
+        norm = inspect_update(payload, context.manifest.shell_bounds[header.shell_count]).norm
+    except CodecError:
+        return _record_verdict(context, record, header, Verdict.REFUSED, Reason.INVALID_PAYLOAD)
+    norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
+    if norm > norm_bound:
+        return _record_verdict(context, record, header, Verdict.REFUSED, Reason.NORM_EXCEEDED)
+    period_seconds = context.view.schedule.get_period_seconds(record.tier)
+    norm_share = norm / max(norm_bound, 1)
+    record = screen_update(screen, record, payload, norm_share, context.time, period_seconds)
     record = replace(
         record,
         acknowledged_version=header.base_version,
@@ -71,15 +86,6 @@ def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateH
     if ledger.charge_upload(record.ledger, header.size).charged_bytes > plan.daily_bytes:
         return Reason.OVER_BUDGET
     return Reason.NONE
-
-
-def _validate_payload(context: RequestContext, header: UpdateHeader, payload: bytes) -> Reason:
-    try:
-        summary = inspect_update(payload, context.manifest.shell_bounds[header.shell_count])
-    except CodecError:
-        return Reason.INVALID_PAYLOAD
-    norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
-    return Reason.NORM_EXCEEDED if summary.norm > norm_bound else Reason.NONE
 
 
 def _record_verdict(

@@ -24,6 +24,7 @@ LEASE_KEY = "leader"
 CHECKPOINT_KEY = "checkpoint"
 RESTORE_KEY = "restore"
 BLOB_HOLD_PREFIX = "blob_hold/"
+MODEL_HEALTH_KEY = "model_health"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
 SEGMENT_PREFIX = "segment/"
@@ -192,6 +193,27 @@ class ErrorReport(Record, frozen=True):
 
     version: int
     percent: int
+    regression_percent: int | None = None
+    """The same error in percent of that of the device's own regression."""
+
+
+class Screening(Record, frozen=True):
+    """What the gateways have concluded from a device's recent updates."""
+
+    score: int = 0
+    sketch: bytes = b""
+    is_exempt: bool = False
+    """Whether an operator has turned automatic quarantine off for the device."""
+
+
+class Quarantine(Record, frozen=True):
+    """A device gets downloads, but no assignment before `probe_time`."""
+
+    start_time: float
+    cause: str
+    """An `aggregation.screening.Anomaly`, or "operator"."""
+    probe_time: float | None
+    """None if only an operator ends the quarantine."""
 
 
 class DeviceRecord(Record, frozen=True):
@@ -217,6 +239,8 @@ class DeviceRecord(Record, frozen=True):
     """Random, and part of the device's secret: after a restore, the number can be issued again."""
     faults: int = 0
     """`CheckIn.faults` of the last check-in."""
+    screening: Screening | None = None
+    quarantine: Quarantine | None = None
 
 
 class DeviceNumber(Record, frozen=True):
@@ -303,6 +327,15 @@ class ErrorReports(msgspec.Struct):
 class VersionQuality(Record, frozen=True):
     version: int
     tiers: dict[int, ErrorReports]
+
+
+class ModelHealth(Record, frozen=True):
+    """How the shared model compares with the devices' own regressions, by their newest reports."""
+
+    version: int
+    """The newest version in those reports."""
+    is_worse: bool
+    last_good_version: int
 
 
 def get_device_key(device_number: int) -> str:
