@@ -1,10 +1,11 @@
 """The processes that run the coordinator: the gateways and the controller."""
 
 import asyncio
-from functools import partial
+from functools import cache, partial
 
+from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.node.merge_peers import RingMergePeers
-from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_times
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
 from sparsefed.cluster.services.membership_changes import MembershipChanges
@@ -13,6 +14,9 @@ from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
+from sparsefed.coordinator.state.epochs import register_model
+from sparsefed.errors import InputError
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.operations.api import create_operator_application
@@ -52,12 +56,22 @@ async def run_controller(node: Node) -> None:
 
 async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
     config = node.cluster_config
+
+    @cache
+    def compute_digest() -> bytes:
+        path = config.find_initial_weights()
+        weights = read_initial_weights(path, context.manifest) if path else None
+        return compute_model_digest(context.manifest, weights)
+
     while not node.state.is_initialized:
         try:
+            await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             node.state.is_initialized = True
         except MetadataUnavailableError:
             await asyncio.sleep(_RETRY_SECONDS)
+        except InputError as error:
+            raise FatalNodeError(f"{config.directory}: {error}") from error
 
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
