@@ -8,7 +8,12 @@ from numpy.typing import NDArray
 
 
 class Trainer(Protocol):
-    """Trains one slice of a model on data that stays on the device."""
+    """Trains one slice of a model on data that stays on the device.
+
+    A trainer may also have `measure_regression_ratio`, which is like `measure_error_ratio` with the
+    best model that the device can fit alone as the baseline. The coordinator alerts when most
+    devices report a ratio above 1.
+    """
 
     def train(
         self,
