@@ -1,0 +1,1 @@
+"""Finds faults in telemetry values, and removes them before anything is fitted."""

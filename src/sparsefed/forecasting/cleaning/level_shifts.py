@@ -1,0 +1,162 @@
+"""Spans in which a column is multiplied by a constant, as after a change of its unit."""
+
+import itertools
+import math
+from dataclasses import dataclass
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.forecasting.cleaning.runs import Span, select_quantile
+from sparsefed.forecasting.cleaning.spikes import CONFIRMATION_ROW_COUNT, compute_daily_maxima
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.units import HOURS_PER_DAY
+
+# All levels are natural logarithms.
+_MINIMUM_SHIFT = math.log(5)
+_MINIMUM_SHORT_SHIFT = math.log(200)
+"""A smaller shift can be a surge, unless it lasts for `_LONG_DAY_SHARE` of a day."""
+_LONG_DAY_SHARE = 0.75
+_SEARCH_THRESHOLDS = (math.log(1000) / 2, math.log(8) / 2)
+_MINIMUM_MARGIN = math.log(3)
+_SHORT_PEAK_MARGIN = math.log(10)
+_MARGIN_SPREAD_FACTOR = 1.5
+_MINIMUM_REFERENCE_LENGTH = 24
+_PROFILE_LIMIT = 3.0
+_UNIT_SHIFTS = [math.log(1000**power * bits) for power in range(5) for bits in (1 / 8, 1, 8)]
+
+_ScalarT = TypeVar("_ScalarT", bound=np.generic)
+
+
+@dataclass(frozen=True)
+class _Rise:
+    """A candidate: the levels from `start` up to `stop` are higher than the others by `shift`."""
+
+    start: int
+    stop: int
+    shift: float
+
+    @property
+    def length(self) -> int:
+        return self.stop - self.start
+
+    def select_others(self, array: NDArray[_ScalarT]) -> NDArray[_ScalarT]:
+        return np.concatenate([array[: self.start], array[self.stop :]])
+
+
+@dataclass(frozen=True)
+class LevelShift:
+    """The values from `start` up to `stop` are `factor` times the others."""
+
+    start: int
+    stop: int
+    factor: float
+
+
+def find_level_shift(values: Floats, rows: Rows, rows_per_day: int) -> LevelShift | None:
+    """Return an abrupt shift of the nonzero `values`, at `rows`, beyond their usual variation."""
+    if len(values) <= _MINIMUM_REFERENCE_LENGTH:
+        return None
+    logs = np.log(np.abs(values))
+    if np.ptp(logs) < _MINIMUM_SHIFT:
+        return None
+    levels = _remove_daily_profile(logs, rows, rows_per_day)
+    levels -= select_quantile(levels, 0.5)
+    for threshold, sign in itertools.product(_SEARCH_THRESHOLDS, (1, -1)):
+        rise = _find_rise(sign * levels, rows_per_day, threshold)
+        if (
+            rise
+            and _is_abrupt(rise, sign * levels, rows_per_day)
+            and _changes_range(rise, sign * logs, rows, rows_per_day)
+            and _exceeds_variation(rise, sign * levels, rows, rows_per_day)
+        ):
+            return LevelShift(rise.start, rise.stop, math.exp(sign * _round_to_unit(rise.shift)))
+    return None
+
+
+def _remove_daily_profile(levels: Floats, rows: Rows, rows_per_day: int) -> Floats:
+    def compute_group_means(groups: Rows, values: Floats) -> Floats:
+        means = np.bincount(groups, values) / np.maximum(np.bincount(groups), 1)
+        return means.astype(np.float32).take(groups)
+
+    days = rows // rows_per_day
+    hours = rows * HOURS_PER_DAY // rows_per_day - days * HOURS_PER_DAY
+    deviations = (levels - compute_group_means(days, levels)).clip(-_PROFILE_LIMIT, _PROFILE_LIMIT)
+    return levels - compute_group_means(hours, deviations)
+
+
+def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | None:
+    """Return the span whose `levels` are most clearly above `threshold`, if it is long enough."""
+
+    def is_long_enough(start: int, stop: int, shift: float) -> bool:
+        is_long = stop - start >= _LONG_DAY_SHARE * rows_per_day
+        minimum_shift = _MINIMUM_SHIFT if is_long else _MINIMUM_SHORT_SHIFT
+        return stop - start >= CONFIRMATION_ROW_COUNT and shift >= minimum_shift
+
+    length = len(levels)
+    for _ in range(2):  # The second pass has the threshold midway between the two levels.
+        start, stop = _find_highest_span(levels, threshold)
+        if not CONFIRMATION_ROW_COUNT <= stop - start <= length - _MINIMUM_REFERENCE_LENGTH:
+            return None
+        # `levels` has the median 0, which a short span hardly affects.
+        is_short = stop - start < length / 8
+        base = 0.0 if is_short else select_quantile(np.delete(levels, slice(start, stop)), 0.5)
+        shift = select_quantile(levels[start:stop], 0.5) - base
+        if not is_long_enough(start, stop, shift):
+            return None
+        threshold = base + shift / 2
+    # A return to the other level needs as many rows as the shift itself.
+    stop = stop if is_long_enough(stop, length, shift) else length
+    return _Rise(start, stop, shift) if stop - start <= length - _MINIMUM_REFERENCE_LENGTH else None
+
+
+def _find_highest_span(levels: Floats, threshold: float) -> Span:
+    """Return the span with the largest sum of `levels - threshold`."""
+    if np.count_nonzero(levels > threshold) < CONFIRMATION_ROW_COUNT:
+        return 0, 0
+    sums = np.zeros(len(levels) + 1, np.float32)
+    np.cumsum(levels - threshold, out=sums[1:])
+    stop = int((sums - np.fmin.accumulate(sums)).argmax())
+    return int(sums[: stop + 1].argmin()), stop
+
+
+def _is_abrupt(rise: _Rise, levels: Floats, rows_per_day: int) -> bool:
+    """Return whether most of the shift happens within an hour, at each of its ends."""
+    window = min(max(rows_per_day // HOURS_PER_DAY, CONFIRMATION_ROW_COUNT), rise.length)
+    return all(
+        sign * (levels[edge:][:window].mean() - levels[:edge][-window:].mean()) > rise.shift / 2
+        for edge, sign in ((rise.start, 1), (rise.stop, -1))
+        if 0 < edge < len(levels)
+    )
+
+
+def _changes_range(rise: _Rise, logs: Floats, rows: Rows, rows_per_day: int) -> bool:
+    """Return False for a surge to a known height, and for a weekend, whose nights are as usual."""
+    inside, outside = logs[rise.start : rise.stop], rise.select_others(logs)
+    if rise.length < _LONG_DAY_SHARE * rows_per_day:
+        peaks = compute_daily_maxima(outside, rise.select_others(rows), rows_per_day)
+        return select_quantile(inside, 0.5) > select_quantile(peaks, 0.9) + _SHORT_PEAK_MARGIN
+    return all(
+        select_quantile(inside, share) - select_quantile(outside, share) > rise.shift / 2
+        for share in (0.1, 0.9)
+    )
+
+
+def _exceeds_variation(rise: _Rise, levels: Floats, rows: Rows, rows_per_day: int) -> bool:
+    """Return whether the span is well above the means of as many other consecutive levels."""
+    others = rise.select_others(levels)
+    length = min(rise.length, rows_per_day, len(others) // 2)
+    sums = np.cumsum(others)
+    means = (sums[length:] - sums[:-length]) / length
+    peaks = compute_daily_maxima(means, rise.select_others(rows)[length:], rows_per_day)
+    spread = select_quantile(means, 0.75) - select_quantile(means, 0.25)
+    # A quantile and not the maximum, because other days can have faults too.
+    limit = select_quantile(peaks, 0.75) + max(_MINIMUM_MARGIN, _MARGIN_SPREAD_FACTOR * spread)
+    return len(peaks) > 1 and select_quantile(levels[rise.start : rise.stop], 0.5) > limit
+
+
+def _round_to_unit(shift: float) -> float:
+    """Return the nearest ratio of bits or bytes with SI prefixes, if it is within the noise."""
+    nearest = min(_UNIT_SHIFTS, key=lambda unit_shift: abs(unit_shift - shift))
+    return nearest if abs(nearest - shift) < shift / 6 else shift
