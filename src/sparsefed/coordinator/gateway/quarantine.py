@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
 
+OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 4
 """An anomalous update adds 1 to a device's score, and any other subtracts 1."""
 PROBE_PERIOD_COUNT = 8
@@ -50,6 +51,17 @@ def screen_update(
             quarantine = Quarantine(time, assessment.anomaly, probe_time)
     screening = replace(screening, score=score, sketch=assessment.sketch)
     return replace(record, screening=screening, quarantine=quarantine)
+
+
+def impose_quarantine(record: DeviceRecord, time: float) -> DeviceRecord:
+    """Return `record` in a quarantine that only `end_quarantine` ends, without an assignment."""
+    start_time = record.quarantine.start_time if record.quarantine else time
+    quarantine = Quarantine(start_time, OPERATOR_CAUSE, probe_time=None)
+    return replace(record, quarantine=quarantine, selected_version=None)
+
+
+def end_quarantine(record: DeviceRecord, is_exempt: bool) -> DeviceRecord:
+    return replace(record, quarantine=None, screening=Screening(is_exempt=is_exempt))
 
 
 def log_transition(previous: DeviceRecord, committed: DeviceRecord) -> None:
