@@ -1,7 +1,6 @@
 """Enrollment and revocation of devices."""
 
 import asyncio
-import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
@@ -23,8 +22,8 @@ from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import (
     StoredDevice,
+    change_devices,
     find_devices,
-    require_devices,
 )
 from sparsefed.protocol.credentials import derive_device_secret
 from sparsefed.protocol.tiers import TIERS
@@ -120,17 +119,9 @@ class Registrar:
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
-        comparisons, puts = {}, {}
-        for device in await require_devices(self._context.metadata, device_ids):
-            if not device.record.revoked:
-                key = get_device_key(device.number)
-                comparisons[key] = device.revision
-                puts[key] = encode_value(replace(device.record, revoked=True))
-        if puts and not await self._context.metadata.transact(comparisons, puts):
-            # Gateways keep writing device records, and a smaller batch conflicts less often.
-            half_size = math.ceil(len(device_ids) / 2)
-            for start in range(0, len(device_ids), half_size):
-                await self.revoke(device_ids[start : start + half_size])
+        await change_devices(
+            self._context.metadata, device_ids, lambda record: replace(record, revoked=True)
+        )
 
     async def _try_enroll(
         self, rows: Sequence[InventoryRow], replace_revoked: bool

@@ -1,6 +1,7 @@
 """Finds device records by ID or by number."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -8,6 +9,7 @@ from sparsefed.coordinator.state.records import (
     DeviceNumber,
     DeviceRecord,
     decode_value,
+    encode_value,
     get_device_id_key,
     get_device_key,
 )
@@ -75,3 +77,21 @@ async def require_devices(metadata: MetadataStore, device_ids: Sequence[str]) ->
         return [devices[device_id] for device_id in device_ids]
     except KeyError as error:
         raise InputError(f"device {error} is not enrolled") from None
+
+
+async def change_devices(
+    metadata: MetadataStore,
+    device_ids: Sequence[str],
+    change_record: Callable[[DeviceRecord], DeviceRecord],
+) -> None:
+    """Apply the idempotent `change_record` to all of `device_ids`, or to none if one is unknown."""
+    comparisons, puts = {}, {}
+    for device in await require_devices(metadata, device_ids):
+        if (record := change_record(device.record)) != device.record:
+            key = get_device_key(device.number)
+            comparisons[key], puts[key] = device.revision, encode_value(record)
+    if puts and not await metadata.transact(comparisons, puts):
+        # Gateways keep writing device records, and a smaller batch conflicts less often.
+        half_size = math.ceil(len(device_ids) / 2)
+        for start in range(0, len(device_ids), half_size):
+            await change_devices(metadata, device_ids[start : start + half_size], change_record)
