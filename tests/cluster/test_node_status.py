@@ -27,7 +27,7 @@ async def test_step_of_the_leaders_clock_does_not_move_the_other_nodes_times(mon
     ]
     node = SimpleNamespace(membership=SimpleNamespace(load=lambda: SimpleNamespace(nodes=members)))
 
-    times = await node_status.read_node_times(node, None)
+    times = await node_status.read_node_clocks(node, None)
 
-    assert times["follower"] == pytest.approx(TRUE_TIME, abs=3600)
+    assert times["follower"].wall_time == pytest.approx(TRUE_TIME, abs=3600)
     assert times["unreachable"] is None

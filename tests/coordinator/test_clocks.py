@@ -1,71 +1,182 @@
 import asyncio
-import time
+import itertools
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from sparsefed.coordinator.clock import simulated_clock
 from sparsefed.coordinator.clock.simulated_clock import (
     NotLeaderError,
     ShardBarrier,
+    WindowRequest,
     create_next_clock,
 )
-from sparsefed.coordinator.clock.wall_clock import synchronize_clock
+from sparsefed.coordinator.clock.wall_clock import compute_clock
 from sparsefed.coordinator.gateway.admission import RetryLaterError
-from sparsefed.coordinator.state.records import CLOCK_KEY, Clock, Window, encode_value
+from sparsefed.coordinator.state.cluster_time import (
+    ClockReading,
+    find_node_time,
+    get_day_start,
+    read_local_clocks,
+)
+from sparsefed.coordinator.state.records import CLOCK_KEY, Boot, Clock, Window, encode_value
 
+HOUR = 3_600.0
 DAY = 86_400.0
+FIRST_DAY = 20_000
+JUMPS = [-FIRST_DAY * DAY, -365 * DAY, -8 * HOUR, -HOUR, 10, HOUR, 8 * HOUR, 20 * HOUR, 365 * DAY]
+
+
+class Machines:
+    """Nodes with a true time, and a leader that reads their clocks after each change."""
+
+    def __init__(self, names="abc", hour=12):
+        self.time = FIRST_DAY * DAY + hour * HOUR
+        self.errors = dict.fromkeys(names, 0.0)
+        self.boot_times = dict.fromkeys(names, 0.0)
+        self.unreachable = ""
+        self.clock = Clock(FIRST_DAY)
+        self.renewal_times = []
+        self.synchronize()
+
+    def read_clocks(self, name):
+        boot_time = self.boot_times[name]
+        return ClockReading(str(boot_time), self.time - boot_time, self.time + self.errors[name])
+
+    def synchronize(self):
+        readings = {n: None if n in self.unreachable else self.read_clocks(n) for n in self.errors}
+        previous_day, self.clock = self.clock.day, compute_clock(self.clock, readings)
+        assert self.clock.day >= previous_day
+        if self.clock.day > previous_day:
+            self.renewal_times.append(get_day_start(self.clock))
+
+    def run_for(self, seconds):
+        for _ in range(round(seconds / 600)):
+            self.time += 600
+            self.synchronize()
+
+    def set_error(self, names, seconds):
+        self.errors |= dict.fromkeys(names, seconds)
+        self.synchronize()
+
+    def reboot_all(self, downtime_seconds, error_seconds):
+        self.time += downtime_seconds
+        self.boot_times = dict.fromkeys(self.errors, self.time)
+        self.set_error(list(self.errors), error_seconds)
+
+    def get_cluster_times(self):
+        return {find_node_time(self.clock, name, self.read_clocks(name)) for name in self.errors}
 
 
 def test_one_fast_clock_does_not_advance_the_day():
-    clock = synchronize_clock(Clock(10), {"a": 10.5 * DAY, "b": 10.5 * DAY, "c": 400 * DAY})
-    assert clock == Clock(10, {"c": -389.5 * DAY})
+    machines = Machines()
+    machines.set_error("c", 400 * DAY + 11 * HOUR)
+    machines.run_for(11 * HOUR)
+    assert machines.clock.day == FIRST_DAY
 
 
-def test_day_advances_with_a_majority_despite_one_slow_clock():
-    assert synchronize_clock(Clock(10), {"a": 11 * DAY, "b": 11 * DAY + 1, "c": 0.0}).day == 11
+@pytest.mark.parametrize("seconds", JUMPS)
+@pytest.mark.parametrize("unreachable", ["", "a", "ab"])
+def test_wrong_minority_changes_nothing_whoever_is_missing(seconds, unreachable):
+    machines = Machines()
+    machines.unreachable = unreachable
+    machines.set_error("c", seconds)
+    machines.run_for(DAY)
+    assert machines.get_cluster_times() == {machines.time}
+    assert (machines.clock.utc_offset, machines.renewal_times) == (0, [(FIRST_DAY + 1) * DAY])
 
 
-def test_day_never_decreases():
-    assert synchronize_clock(Clock(10), {"a": DAY, "b": DAY, "c": DAY}).day == 10
+@pytest.mark.parametrize("seconds", JUMPS)
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_corrected_jump_of_all_clocks_leaves_no_trace(seconds, names):
+    machines, expected = Machines(names), Machines(names)
+    machines.set_error(names, seconds)
+    machines.run_for(HOUR)
+    machines.set_error(names, 0)
+    machines.run_for(DAY)
+    expected.run_for(DAY + HOUR)
+    assert (machines.clock, machines.renewal_times) == (expected.clock, expected.renewal_times)
 
 
-def test_one_reset_clock_beside_a_missing_node_moves_nobody():
-    assert synchronize_clock(Clock(10), {"a": 10.5 * DAY, "b": 0.0, "c": None}) == Clock(10)
+@given(st.integers(0, 23), st.integers(-(10**8), 10**8), st.integers(0, 60))
+def test_jump_of_any_duration_adds_at_most_one_day_and_days_return_to_midnight(
+    hour, seconds, duration_hours
+):
+    machines = Machines(hour=hour)
+    machines.set_error("abc", seconds)
+    machines.run_for(duration_hours * HOUR)
+    machines.set_error("abc", 0)
+    correction_time = machines.time
+    machines.run_for(3 * DAY)
+    assert machines.clock.day - machines.time // DAY in (0, 1)
+    later_times = [time for time in machines.renewal_times if time > correction_time]
+    assert {time % DAY for time in later_times[1:]} == {0}
+    assert max(b - a for a, b in itertools.pairwise(machines.renewal_times)) <= DAY + 60
 
 
-def test_days_go_on_after_a_clock_that_was_far_ahead_is_corrected():
-    clock = synchronize_clock(Clock(400), {"a": 10.5 * DAY})
-    assert clock == Clock(400, {"a": 389.5 * DAY})
-    assert synchronize_clock(clock, {"a": 11.5 * DAY}) == Clock(401, clock.offsets)
+def test_small_step_back_extends_the_day():
+    machines = Machines()
+    machines.set_error("abc", -5)
+    machines.run_for(DAY)
+    assert machines.renewal_times == [(FIRST_DAY + 1) * DAY + 5]
 
 
-@pytest.mark.parametrize("error_days", [-20_000, -1, 1.1, 365])
+def test_downtime_of_all_machines_counts():
+    machines = Machines()
+    machines.reboot_all(3 * DAY, 0)
+    assert (machines.clock.day, machines.get_cluster_times()) == (FIRST_DAY + 3, {machines.time})
+
+
+@pytest.mark.parametrize("seconds", JUMPS)
+def test_boot_with_wrong_clocks_never_moves_the_cluster_time_back(seconds):
+    machines = Machines()
+    earlier_time = machines.time
+    machines.reboot_all(60, seconds)
+    [boot_time] = machines.get_cluster_times()
+    machines.set_error("abc", 0)
+    assert machines.get_cluster_times() == {boot_time}
+    assert boot_time >= earlier_time
+    assert boot_time + machines.clock.utc_offset == machines.time
+    machines.run_for(2 * DAY)
+    assert (get_day_start(machines.clock) + machines.clock.utc_offset) % DAY == 0
+    assert len(machines.renewal_times) <= 3
+
+
+def test_uptime_that_fell_behind_is_corrected():
+    machines = Machines()
+    machines.run_for(HOUR)
+    readings = {name: machines.read_clocks(name) for name in "ab"} | {"c": None}
+    readings["a"] = readings["a"]._replace(uptime=readings["a"].uptime - 600)
+    clock = compute_clock(machines.clock, readings)
+    assert find_node_time(clock, "a", readings["a"]) == machines.time
+
+
+@pytest.mark.parametrize("error_days", [-20_000, -1, 0.1, 1.1, 365])
 async def test_gateway_with_a_wrong_clock_schedules_nothing(harness, error_days):
-    device = harness.devices[0]
-    clock = Clock(20_000, {"node0": (20_000 + error_days) * DAY - time.time()})
+    device, reading = harness.devices[0], read_local_clocks()
+    boot = Boot(reading.boot_id, (FIRST_DAY + error_days) * DAY - reading.uptime)
+    clock = Clock(FIRST_DAY, boots={"node0": boot})
     await harness.context.metadata.transact({}, {CLOCK_KEY: encode_value(clock)})
-    with pytest.raises(RetryLaterError, match="not in day 20000"):
+    with pytest.raises(RetryLaterError, match="not confirmed this node's time"):
         await device.check_in()
     assert (await harness.read_record(device)).due_time is None
 
 
-def test_minority_of_reachable_nodes_changes_nothing():
-    assert synchronize_clock(Clock(10), {"a": 12 * DAY, "b": None, "c": None}) == Clock(10)
-
-
 def test_window_ends_at_the_deadline_or_the_whole_hour():
     window = Window(4, DAY - 100, DAY)
-    assert create_next_clock(window, DAY + 120) == Clock(1, window=Window(5, DAY, DAY + 120))
-    assert create_next_clock(window, 2 * DAY).window.end == DAY + 3600
+    expected = Clock(1, window=Window(5, DAY, DAY + 120))
+    assert create_next_clock(Clock(0), window, DAY + 120, (0,)) == expected
+    assert create_next_clock(Clock(0), window, 2 * DAY, (0,)).window.end == DAY + HOUR
 
 
 async def test_barrier_waits_for_every_live_shard(monkeypatch):
     barrier = ShardBarrier()
     with pytest.raises(NotLeaderError):
-        await barrier.finish_window(0, 2, 0)
+        await barrier.finish_window(WindowRequest(0, 2, 0))
     barrier.set_window(Window(0, 0, 10))
-    waiting = asyncio.create_task(barrier.finish_window(0, 2, 0))
-    await barrier.finish_window(1, 2, -1)
+    waiting = asyncio.create_task(barrier.finish_window(WindowRequest(0, 2, 0)))
+    await barrier.finish_window(WindowRequest(1, 2, -1))
     await asyncio.sleep(0)
     assert not barrier.is_finished()
     monkeypatch.setattr(simulated_clock, "_SHARD_LEASE_SECONDS", -1)

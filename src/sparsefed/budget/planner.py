@@ -34,16 +34,41 @@ FLEET_WEIGHT_DECAY = 0.3
 _MOVE_RESOLUTION = 2.0**-10
 
 
-def create_plan(manifest: Manifest, settings: Settings, device_counts: Mapping[int, int]) -> Plan:
-    """Return the plan for a fleet with `device_counts[tier]` devices. Raises InputError."""
+def create_plan(
+    manifest: Manifest,
+    settings: Settings,
+    device_counts: Mapping[int, int],
+    participant_counts: Mapping[int, int] | None = None,
+) -> Plan:
+    """Return the plan for a fleet with `device_counts[tier]` devices. Raises InputError.
+
+    If only `participant_counts` of them send updates, the automatic quorum and pace follow those.
+    """
     settings.check_ranges()
+    plan = _plan_fleet(manifest, settings, device_counts)
+    if participant_counts is None:
+        return plan
+    if settings.round_seconds is None:
+        # A small fleet's weight decay would erase the model during an outage of a large one.
+        return replace(_plan_fleet(manifest, settings, participant_counts), recipe=plan.recipe)
+    cohort_size = sum(
+        count / plan.tiers[tier].period_slots for tier, count in participant_counts.items()
+    )
+    return replace(plan, quorum=_choose_quorum(settings, cohort_size))
+
+
+def _choose_quorum(settings: Settings, cohort_size: float) -> int:
+    return settings.quorum or max(math.floor(QUORUM_SHARE * cohort_size), 1)
+
+
+def _plan_fleet(manifest: Manifest, settings: Settings, device_counts: Mapping[int, int]) -> Plan:
     planner = _Planner(manifest, settings, device_counts)
     round_count, cohort_size = planner.choose_rounds()
     periods = planner.choose_periods(round_count, cohort_size)
     return Plan(
         daily_bytes=planner.daily_bytes,
         round_seconds=settings.round_seconds or SECONDS_PER_DAY / round_count,
-        quorum=settings.quorum or max(math.floor(QUORUM_SHARE * cohort_size), 1),
+        quorum=_choose_quorum(settings, cohort_size),
         contact_overhead_bytes=CONTACT_OVERHEAD_BYTES,
         maximum_shell_count=max(planner.shell_counts.values()),
         tiers={

@@ -161,7 +161,7 @@ class WireMeter:
         if reply.day < self.day:
             return
         now = self._get_uptime()
-        elapsed_seconds = reply.time - reply.day * SECONDS_PER_DAY
+        elapsed_seconds = reply.time - reply.day_offset - reply.day * SECONDS_PER_DAY
         # The time of a gateway that disagrees with the day index says nothing about that day.
         self._is_synchronized = 0 <= elapsed_seconds < SECONDS_PER_DAY + _CLOCK_TOLERANCE_SECONDS
         if self._is_synchronized:

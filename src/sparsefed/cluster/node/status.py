@@ -11,22 +11,30 @@ from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, read_membership
+from sparsefed.coordinator.state.cluster_time import ClockReading, read_local_clocks
 from sparsefed.operations.node import NodeStatus
 from sparsefed.storage.blob_transport import Frame, FrameType
 from sparsefed.storage.blobs import BlobUnavailableError
+
+_MAXIMUM_ROUND_TRIP_SECONDS = 1.5
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     wall_time: float
+    boot_id: str = ""
+    uptime: float = 0.0
     unready_reason: str | None
     disk_free_bytes: int
     repaired_revision: int
 
 
 def get_local_status(node: Node) -> PeerStatus:
+    clocks = read_local_clocks()
     return PeerStatus(
-        wall_time=time.time(),
+        wall_time=clocks.wall_time,
+        boot_id=clocks.boot_id,
+        uptime=clocks.uptime,
         unready_reason=node.get_unready_reason(),
         disk_free_bytes=shutil.disk_usage(node.data_directory).free,
         repaired_revision=node.state.repaired_revision,
@@ -62,18 +70,22 @@ async def list_nodes(node: Node, stores: Stores) -> list[NodeStatus]:
     return await asyncio.gather(*map(describe_member, membership.nodes))
 
 
-async def read_node_times(node: Node, stores: Stores) -> dict[str, float | None]:
-    """Return every member's wall clock, or None for a member that is unreachable."""
+async def read_node_clocks(node: Node, stores: Stores) -> dict[str, ClockReading | None]:
+    """Return every member's clocks at one instant, or None for a member that is unreachable."""
+    arrivals: dict[str, tuple[PeerStatus, float]] = {}
 
-    # On the monotonic clock, so that a step of this node's wall clock moves only its own reading.
-    async def read_offset(member: NodeConfig) -> float | None:
+    async def read_member(member: NodeConfig) -> None:
+        start = time.monotonic()
         status = await fetch_status(node, stores, member)
-        return status.wall_time - time.monotonic() if status else None
+        # A slow response has an unknown age, for example if this process was paused meanwhile.
+        if status and (end := time.monotonic()) - start <= _MAXIMUM_ROUND_TRIP_SECONDS:
+            arrivals[member.name] = status, end
 
     members = node.membership.load().nodes
-    offsets = await asyncio.gather(*map(read_offset, members))
+    await asyncio.gather(*map(read_member, members))
+    readings: dict[str, ClockReading | None] = {member.name: None for member in members}
     now = time.monotonic()
-    return {
-        member.name: None if offset is None else now + offset
-        for member, offset in zip(members, offsets, strict=True)
-    }
+    for name, (status, arrival_time) in arrivals.items():
+        age = now - arrival_time
+        readings[name] = ClockReading(status.boot_id, status.uptime + age, status.wall_time + age)
+    return readings

@@ -1,12 +1,20 @@
-"""The barrier at which a simulated fleet's shards wait for the clock's next window."""
+"""The simulated clock: it advances by one window when all shards of a fleet have finished one."""
 
 import asyncio
 import contextlib
 import math
 import time
+from typing import Annotated
 
+import msgspec
+from msgspec.structs import replace
+
+from sparsefed.coordinator.clock.budget_day import advance_budget_day
+from sparsefed.coordinator.clock.driver import RoundTime
+from sparsefed.coordinator.state.cluster_time import get_day_end
+from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import Clock, Window
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.coordinator.state.view import ClusterView, write_clock
 
 _MAXIMUM_WINDOW_SECONDS = 3600
 _POLL_SECONDS = 2.0
@@ -18,12 +26,32 @@ class NotLeaderError(Exception):
     """This node does not run the barrier. Ask the leader."""
 
 
-def create_next_clock(window: Window, deadline: float) -> Clock:
-    """Return the window after `window`. It ends at the round's deadline or the next whole hour."""
+class WindowOptions(msgspec.Struct, frozen=True):
+    """What the shards ask of the next window. All shards of a fleet ask for the same."""
+
+    stops_mid_round: bool = False
+    """End a window in the middle of each round, where the leader can then seal early."""
+    wall_clock_errors: tuple[Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)], ...] = (0.0,)
+    """For each node, the seconds by which its simulated wall clock is ahead."""
+
+
+class WindowRequest(msgspec.Struct, frozen=True):
+    shard_index: int
+    shard_count: int
+    finished_window_index: int
+    options: WindowOptions = WindowOptions()
+
+
+def create_next_clock(
+    clock: Clock, window: Window, latest_end: float, wall_clock_errors: tuple[float, ...]
+) -> Clock:
+    """Return the clock of the window after `window`. It crosses no whole hour and no day's end."""
     start = window.end
+    wall_times = [start + error for error in wall_clock_errors]
+    clock = advance_budget_day(clock, start, wall_times, len(wall_times))
     next_hour = (math.floor(start / _MAXIMUM_WINDOW_SECONDS) + 1) * _MAXIMUM_WINDOW_SECONDS
-    next_window = Window(window.index + 1, start, min(deadline, next_hour))
-    return Clock(int(start // SECONDS_PER_DAY), window=next_window)
+    end = min(latest_end, next_hour, get_day_end(clock))
+    return replace(clock, window=Window(window.index + 1, start, end))
 
 
 class ShardBarrier:
@@ -32,6 +60,7 @@ class ShardBarrier:
     def __init__(self) -> None:
         self.completed = asyncio.Event()
         """Set when a shard's arrival completes the window."""
+        self.options = WindowOptions()
         self._window: Window | None = None
         self._advanced = asyncio.Event()
         self._shard_count = 0
@@ -39,19 +68,19 @@ class ShardBarrier:
         self._contact_times: dict[int, float] = {}
         self._last_join_time = 0.0
 
-    async def finish_window(
-        self, shard_index: int, shard_count: int, finished_index: int
-    ) -> Window:
-        """Return the current window once it is later than `finished_index`, or after a timeout.
+    async def finish_window(self, request: WindowRequest) -> Window:
+        """Return the current window once it is later than the finished one, or after a timeout.
 
         Every call renews the shard's lease, so a call with an earlier index is a heartbeat.
         """
         window = self._get_window()
+        shard_index, shard_count = request.shard_index, request.shard_count
         if shard_index not in self._contact_times:
             self._last_join_time = time.monotonic()
         self._contact_times[shard_index] = time.monotonic()
         self._shard_count = shard_count
-        if finished_index >= window.index:
+        if request.finished_window_index >= window.index:
+            self.options = request.options
             self._finished.add(shard_index)
             if len(self._finished) >= shard_count:
                 self.completed.set()
@@ -86,3 +115,41 @@ class ShardBarrier:
         if self._window is None:
             raise NotLeaderError("this node is not the leader of a cluster with a simulated clock")
         return self._window
+
+
+class SimulatedClockDriver:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self.barrier = ShardBarrier()
+        self._context = context
+        self._finished_window: Window | None = None
+
+    async def synchronize_clock(self) -> None:
+        await asyncio.Event().wait()  # Only finished windows move this clock.
+
+    def get_round_time(self, view: ClusterView) -> RoundTime | None:
+        window = view.clock.window
+        self.barrier.completed.clear()
+        self.barrier.set_window(window)
+        self._finished_window = window if self.barrier.is_finished() else None
+        if self._finished_window is not None:
+            return RoundTime(self._finished_window.end)
+        if window is None or window.index < 0:
+            return None  # The plan changes while the shards enroll their devices.
+        # The devices of one window do not act in the order of their times.
+        return RoundTime(window.start, can_seal_early=False)
+
+    async def wait_for_time(self, view: ClusterView, timeout_seconds: float) -> None:
+        window, options = self._finished_window, self.barrier.options
+        if window is not None and view.head.deadline is not None:
+            end = min(view.head.deadline, view.schedule.get_deadline(window.end))
+            middle = end - view.control.plan.round_seconds / 2
+            if options.stops_mid_round and middle > window.end:
+                end = middle
+            clock = create_next_clock(view.clock, window, end, options.wall_clock_errors)
+            if await write_clock(self._context, view, clock):
+                self.barrier.set_window(clock.window)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.barrier.completed.wait(), timeout_seconds)
+
+    def stop_driving(self) -> None:
+        self.barrier.set_window(None)

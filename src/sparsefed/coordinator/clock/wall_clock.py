@@ -1,46 +1,86 @@
-"""Keeps the cluster's day and time in step with the majority of the nodes' wall clocks."""
+"""The real clock: cluster time from the nodes' uptimes, and UTC from their wall clocks."""
 
-from collections.abc import Iterable, Mapping
+import asyncio
+import statistics
+from collections.abc import Awaitable, Callable, Mapping
 
-from sparsefed.coordinator.state.records import Clock
-from sparsefed.units import SECONDS_PER_DAY
+import structlog
+from msgspec.structs import replace
 
-# Smaller differences are within the error of reading the clocks over the network.
-_TOLERANCE_SECONDS = 2.0
-# Covers a leader failover at midnight, during which the day index does not advance.
-_DAY_MARGIN_SECONDS = 600.0
+from sparsefed.coordinator.clock.budget_day import TOLERANCE_SECONDS, advance_budget_day
+from sparsefed.coordinator.clock.driver import RoundTime
+from sparsefed.coordinator.state.cluster_time import (
+    ClockReading,
+    find_node_time,
+    get_earliest_time,
+)
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import Boot, Clock
+from sparsefed.coordinator.state.view import ClusterView, read_view, write_clock
+
+_POLL_SECONDS = 1.0
+_REGISTRATION_POLL_SECONDS = 0.2
+_REACHED_TIME_INTERVAL_SECONDS = 10.0
+
+ClockReadings = Mapping[str, ClockReading | None]
+"""By member, all taken at one instant. None marks an unreachable member."""
+
+_logger = structlog.get_logger()
 
 
-def synchronize_clock(clock: Clock, node_times: Mapping[str, float | None]) -> Clock:
-    """Return the clock record for the members' wall clocks. None marks an unreachable member."""
-    times = {name: time for name, time in node_times.items() if time is not None}
-    agreed_time = _find_agreed_time(clock, times, majority=len(node_times) // 2 + 1)
-    if agreed_time is None:
+class WallClockDriver:
+    def __init__(
+        self, context: CoordinatorContext, read_clocks: Callable[[], Awaitable[ClockReadings]]
+    ) -> None:
+        self._context = context
+        self._read_clocks = read_clocks
+
+    async def synchronize_clock(self) -> None:
+        view = await read_view(self._context)
+        readings = await self._read_clocks()
+        clock = compute_clock(view.clock, readings)
+        is_written = clock != view.clock and await write_clock(self._context, view, clock)
+        if is_written and (seconds := clock.utc_offset - view.clock.utc_offset):
+            _logger.warning("wall_clocks_jumped", seconds=round(seconds, 1))
+        is_registered = readings.keys() <= clock.boots.keys()
+        await asyncio.sleep(_POLL_SECONDS if is_registered else _REGISTRATION_POLL_SECONDS)
+
+    def get_round_time(self, view: ClusterView) -> RoundTime | None:
+        return RoundTime(view.time) if view.has_exact_time else None
+
+    async def wait_for_time(self, view: ClusterView, timeout_seconds: float) -> None:
+        await asyncio.sleep(timeout_seconds)
+
+    def stop_driving(self) -> None:
+        """The stored clock is all the state."""
+
+
+def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
+    """Return the clock record that follows from the members' clocks."""
+    reachable = {name: reading for name, reading in readings.items() if reading is not None}
+    if not reachable:
         return clock
-    offsets = {
-        name: agreed_time - time
-        for name, time in times.items()
-        if abs(agreed_time - time - clock.offsets.get(name, 0.0)) > _TOLERANCE_SECONDS
-    }
-    return Clock(int(agreed_time // SECONDS_PER_DAY), clock.offsets | offsets)
+    times = {name: find_node_time(clock, name, reading) for name, reading in reachable.items()}
+    wall_times = [reading.wall_time for reading in reachable.values()]
+    now = _find_agreed_time(
+        clock, [time for time in times.values() if time is not None], wall_times
+    )
+    boots = {name: boot for name, boot in clock.boots.items() if name in readings}
+    for name, time in times.items():
+        if time is None or abs(time - now) > TOLERANCE_SECONDS:
+            boots[name] = Boot(reachable[name].boot_id, now - reachable[name].uptime)
+    if now >= clock.reached_time + _REACHED_TIME_INTERVAL_SECONDS:
+        clock = replace(clock, reached_time=now)
+    return advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
 
 
-def is_plausible_time(clock: Clock, time: float) -> bool:
-    """Return False for a node's time that has jumped since the leader last stored its offset."""
-    elapsed_seconds = time - clock.day * SECONDS_PER_DAY
-    return -_DAY_MARGIN_SECONDS <= elapsed_seconds < SECONDS_PER_DAY + _DAY_MARGIN_SECONDS
-
-
-def _find_agreed_time(clock: Clock, times: Mapping[str, float], majority: int) -> float | None:
-    """Return the time that a majority has reached, but none before the start of the current day.
-
-    If the wall clocks are behind that day, the cluster keeps its own time through the offsets.
-    """
-    day_start = clock.day * SECONDS_PER_DAY
-    adjusted_times = [time + clock.offsets.get(name, 0.0) for name, time in times.items()]
-    candidates: Iterable[float]
-    for candidates in (times.values(), adjusted_times):
-        current_times = sorted((time for time in candidates if time >= day_start), reverse=True)
-        if len(current_times) >= majority:
-            return current_times[majority - 1]
-    return day_start if sum(time < day_start for time in adjusted_times) >= majority else None
+def _find_agreed_time(clock: Clock, node_times: list[float], wall_times: list[float]) -> float:
+    earliest_time = get_earliest_time(clock)
+    # An uptime falls behind while a virtual machine is suspended.
+    if current_times := [time for time in node_times if time >= earliest_time - TOLERANCE_SECONDS]:
+        return statistics.median_low(current_times)
+    # Every machine has rebooted, so only wall clocks can tell the downtime. The reboot may or may
+    # not have corrected them, and the shorter downtime cannot renew a budget early.
+    wall_time = statistics.median_low(wall_times)
+    candidates = (wall_time, wall_time - clock.utc_offset)
+    return min((time for time in candidates if time >= earliest_time), default=earliest_time)

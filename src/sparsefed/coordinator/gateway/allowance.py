@@ -4,18 +4,10 @@ import math
 
 from sparsefed.budget.costs import PAYLOAD_EXPANSION
 from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.units import SECONDS_PER_DAY
-
-
-def get_day_end(record: DeviceRecord) -> float:
-    return (record.ledger.day + 1) * SECONDS_PER_DAY
-
-
-def get_spent_bytes(record: DeviceRecord, check_in: CheckIn) -> int:
-    """Return the wire meter's count for the ledger's day."""
-    return check_in.carried_bytes if check_in.day < record.ledger.day else check_in.spent_bytes
 
 
 def compute_wire_limit(
@@ -23,7 +15,8 @@ def compute_wire_limit(
 ) -> int:
     """Return the payload bytes that the device's wire meter allows in this contact."""
     plan = context.view.control.plan
-    wire_bytes = plan.daily_bytes - get_spent_bytes(record, check_in) - plan.contact_overhead_bytes
+    spent_bytes = get_spent_bytes(record.ledger, check_in)
+    wire_bytes = plan.daily_bytes - spent_bytes - plan.contact_overhead_bytes
     return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
 
 
@@ -38,7 +31,7 @@ def compute_payload_limits(
     plan = context.view.control.plan
     ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
     period_seconds = context.view.schedule.get_period_seconds(record.tier)
-    seconds_left = min(get_day_end(record) - context.get_next_check_in(record), SECONDS_PER_DAY)
+    seconds_left = min(context.day_end - context.get_next_check_in(record), SECONDS_PER_DAY)
     later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
     reserves = [
         later_contact_count * _estimate_contact_bytes(context, record, shell) if shell else 0

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
@@ -25,6 +26,10 @@ class RequestContext:
     view: ClusterView
     time: float
 
+    @property
+    def day_end(self) -> float:
+        return get_day_end(self.view.clock)
+
     def get_shell_count(self, record: DeviceRecord) -> int:
         """Return the widest slice that the device may download and train."""
         limit = self.view.control.plan.maximum_shell_count
@@ -39,16 +44,17 @@ class RequestContext:
         return schedule.get_check_in_time(slot, record.rank)
 
     def create_reply(self, record: DeviceRecord, **fields: Any) -> Reply:
-        plan = self.view.control.plan
+        plan, clock = self.view.control.plan, self.view.clock
         return Reply(
-            time=self.time,
+            time=self.view.convert_to_utc(self.time),
             day=record.ledger.day,
+            day_offset=round(clock.day_offset + clock.utc_offset, 3),
             daily_bytes=plan.daily_bytes,
             charged_bytes=record.ledger.charged_bytes,
             head_version=self.view.head.version,
             sequence=record.receipt.sequence,
             transfer_number=record.ledger.transfer.number,
-            next_check_in=self.get_next_check_in(record),
+            next_check_in=self.view.convert_to_utc(self.get_next_check_in(record)),
             round_seconds=plan.round_seconds,
             **fields,
         )

@@ -2,8 +2,9 @@
 
 from msgspec.structs import replace
 
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.coordinator.state.records import Ledger, Transfer
-from sparsefed.protocol.messages import Part
+from sparsefed.protocol.messages import CheckIn, Part
 
 MAXIMUM_REPEAT_COUNT = 8
 """Free repeats of one transfer. The limit stops a device in a crash loop."""
@@ -18,6 +19,29 @@ def advance_day(ledger: Ledger, day: int) -> Ledger:
 
 def is_repeat(ledger: Ledger, transfer_number: int) -> bool:
     return transfer_number == ledger.transfer.number and ledger.transfer_day == ledger.day
+
+
+def is_expired(ledger: Ledger, transfer_number: int) -> bool:
+    """Return whether the transfer was charged on an earlier day."""
+    return transfer_number == ledger.transfer.number and ledger.transfer_day != ledger.day
+
+
+def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
+    """Return the wire meter's count for the ledger's day."""
+    return check_in.carried_bytes if check_in.day < ledger.day else check_in.spent_bytes
+
+
+def record_meter(ledger: Ledger, check_in: CheckIn, daily_bytes: int) -> Ledger:
+    """Keep the meter's count, and what it has forgotten if the device's state has gone back."""
+    spent_bytes = get_spent_bytes(ledger, check_in)
+    is_lost = check_in.carried_bytes >= daily_bytes
+    spent_bytes = 0 if is_lost else spent_bytes
+    # An intact meter grows with every exchange. A client without a meter reports 0.
+    has_gone_back = 0 < spent_bytes <= ledger.metered_bytes
+    if is_lost or (has_gone_back and check_in.transfer_number <= ledger.transfer.number):
+        forgotten_bytes = ledger.metered_bytes - spent_bytes + CONTACT_OVERHEAD_BYTES
+        ledger = replace(ledger, unmetered_bytes=ledger.unmetered_bytes + forgotten_bytes)
+    return replace(ledger, metered_bytes=spent_bytes)
 
 
 def charge_download(ledger: Ledger, transfer_number: int, parts: tuple[Part, ...]) -> Ledger:

@@ -67,7 +67,7 @@ def create_assignment(context: RequestContext, shell_count: int) -> Assignment:
     shell = plan.shells[shell_count - 1]
     return Assignment(
         shell_count=shell_count,
-        deadline=context.view.schedule.get_deadline(context.time),
+        deadline=context.view.convert_to_utc(context.view.schedule.get_deadline(context.time)),
         step_count=plan.recipe.step_count,
         learning_rate=plan.recipe.learning_rate,
         compression=plan.recipe.compression,

@@ -2,41 +2,35 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 
 import structlog
 
-from sparsefed.coordinator.clock.simulated_clock import ShardBarrier, create_next_clock
-from sparsefed.coordinator.clock.wall_clock import synchronize_clock
+from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.leader.lease import RENEWAL_SECONDS, LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import CLOCK_KEY, Clock, encode_value
 from sparsefed.coordinator.state.segments import count_updates
-from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _ROUND_POLL_SECONDS = 0.2
 # A poll reads every staged update's entry, so a large round is polled less often.
 _POLL_SECONDS_PER_UPDATE = 1e-5
-_CLOCK_POLL_SECONDS = 1.0
 _RETRY_SECONDS = 0.2
-
-NodeTimeReader = Callable[[], Awaitable[Mapping[str, float | None]]]
 
 _logger = structlog.get_logger()
 
 
 class Leader:
-    def __init__(self, context: CoordinatorContext, read_node_times: NodeTimeReader) -> None:
-        self.simulation = ShardBarrier()
+    def __init__(self, context: CoordinatorContext, clock: ClockDriver) -> None:
         self.is_leading = False
         self._context = context
-        self._read_node_times = read_node_times
+        self._clock = clock
         self._lease = LeaderLease(context.metadata, context.node_name)
 
     async def run(self) -> None:
@@ -50,7 +44,7 @@ class Leader:
                 await self._lead()
             finally:
                 self.is_leading = False
-                self.simulation.set_window(None)
+                self._clock.stop_driving()
             _logger.info("leadership_lost")
 
     async def _lead(self) -> None:
@@ -58,7 +52,7 @@ class Leader:
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(_repeat_step(lambda: self._drive_round(publisher))),
-                group.create_task(_repeat_step(self._drive_wall_clock)),
+                group.create_task(_repeat_step(self._clock.synchronize_clock)),
             ]
             await self._wait_for_lease(is_held=False)
             for task in tasks:
@@ -72,39 +66,12 @@ class Leader:
             await asyncio.sleep(RENEWAL_SECONDS)
 
     async def _drive_round(self, publisher: Publisher) -> None:
-        self.simulation.completed.clear()
         view = await read_view(self._context)
-        window = view.clock.window
-        self.simulation.set_window(window)
-        is_finished = self.simulation.is_finished()
-        if window is not None and window.index < 0 and not is_finished:
-            await self._wait_for_work()  # The plan changes while the shards enroll their devices.
+        time = self._clock.get_round_time(view)
+        if time is not None and await advance_round(self._context, publisher, view, *time):
             return
-        now = window.end if window is not None and is_finished else view.time
-        if await advance_round(self._context, publisher, view, now):
-            return
-        if window is not None and is_finished and view.head.deadline is not None:
-            clock = create_next_clock(window, view.head.deadline)
-            if await self._write_clock(view, clock):
-                self.simulation.set_window(clock.window)
-        await self._wait_for_work(count_updates(publisher.segments))
-
-    async def _drive_wall_clock(self) -> None:
-        view = await read_view(self._context)
-        if view.clock.window is None:
-            clock = synchronize_clock(view.clock, await self._read_node_times())
-            if clock != view.clock:
-                await self._write_clock(view, clock)
-        await asyncio.sleep(_CLOCK_POLL_SECONDS)
-
-    async def _write_clock(self, view: ClusterView, clock: Clock) -> bool:
-        comparisons, puts = view.get_comparisons(CLOCK_KEY), {CLOCK_KEY: encode_value(clock)}
-        return await self._context.metadata.transact(comparisons, puts) is not None
-
-    async def _wait_for_work(self, staged_count: int = 0) -> None:
-        seconds = _ROUND_POLL_SECONDS + staged_count * _POLL_SECONDS_PER_UPDATE
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.simulation.completed.wait(), seconds)
+        seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
+        await self._clock.wait_for_time(view, seconds)
 
 
 async def _repeat_step(step: Callable[[], Awaitable[None]]) -> None:

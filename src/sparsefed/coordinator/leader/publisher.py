@@ -3,13 +3,13 @@
 import asyncio
 
 import structlog
-from msgspec.structs import replace
 
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.master import MasterModel, load_master
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.state import head_transitions
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
@@ -59,7 +59,7 @@ class Publisher:
         update_count = count_updates(segments)
         is_below_quorum = 0 < update_count < view.control.plan.quorum
         if head.rollback and is_below_quorum and not head.rollback.allow_below_quorum:
-            await write_head(self._context, view, replace(head, sealed=False, rollback=None))
+            await write_head(self._context, view, head_transitions.cancel_rollback(head))
             return
         merge = await self._merge.compute_sum(segments)
         # From here until the commit is known to have succeeded, the model is ahead of the cluster.
@@ -138,15 +138,7 @@ class Publisher:
 
 
 def _create_next_head(head: Head, record: VersionRecord) -> Head:
-    # After the commit of the staged updates, admission stays closed for the rollback itself.
-    rollback = head.rollback if record.rollback_target is None else None
-    oldest_version = (
-        head.oldest_version if rollback else retention.get_oldest_version(record.version)
-    )
-    return replace(
-        head,
-        version=record.version,
-        sealed=rollback is not None,
-        oldest_version=max(head.oldest_version, oldest_version),
-        rollback=rollback,
-    )
+    oldest_version = retention.get_oldest_version(record.version)
+    if record.rollback_target is None:
+        return head_transitions.publish_merge(head, oldest_version)
+    return head_transitions.publish_rollback(head, oldest_version)

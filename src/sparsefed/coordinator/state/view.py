@@ -1,9 +1,10 @@
 """A consistent snapshot of the cluster-wide records."""
 
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import overload
 
+from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
@@ -28,10 +29,20 @@ class ClusterView:
     """By key, for the comparisons of a transaction."""
     time: float
     """The cluster's time at the read; on a simulated clock, the start of the window."""
+    has_exact_time: bool = True
+    """If False, `time` is only a lower bound, until the leader has read this node's clocks."""
 
     @property
     def schedule(self) -> Schedule:
         return Schedule(self.control.plan, self.control.schedule_origin)
+
+    @overload
+    def convert_to_utc(self, cluster_time: float) -> float: ...
+    @overload
+    def convert_to_utc(self, cluster_time: None) -> None: ...
+    def convert_to_utc(self, cluster_time: float | None) -> float | None:
+        """Return a stored time in Unix seconds, for operators and devices."""
+        return None if cluster_time is None else cluster_time + self.clock.utc_offset
 
     def get_comparisons(self, *keys: str) -> dict[str, int]:
         return {key: self.revisions[key] for key in keys}
@@ -52,16 +63,14 @@ async def read_view_with(
     if head is None or control is None or clock is None:
         raise MetadataUnavailableError("the cluster is not initialized yet")
     clock_record = decode_value(Clock, clock.value)
-    if clock_record.window is None:
-        now = time.time() + clock_record.offsets.get(context.node_name, 0.0)
-    else:
-        now = clock_record.window.start
+    now = find_cluster_time(clock_record, context.node_name)
     view = ClusterView(
         head=decode_value(Head, head.value),
         control=decode_value(Control, control.value),
         clock=clock_record,
         revisions={entry.key: entry.revision for entry in (head, control, clock)},
-        time=now,
+        time=get_earliest_time(clock_record) if now is None else now,
+        has_exact_time=now is not None,
     )
     return view, entries
 
@@ -70,3 +79,9 @@ async def write_head(context: CoordinatorContext, view: ClusterView, head: Head)
     """Replace the head of `view`. Return False if it has changed since."""
     puts = {HEAD_KEY: encode_value(head)}
     return await context.metadata.transact(view.get_comparisons(HEAD_KEY), puts) is not None
+
+
+async def write_clock(context: CoordinatorContext, view: ClusterView, clock: Clock) -> bool:
+    """Replace the clock of `view`. Return False if it has changed since."""
+    puts = {CLOCK_KEY: encode_value(clock)}
+    return await context.metadata.transact(view.get_comparisons(CLOCK_KEY), puts) is not None

@@ -40,7 +40,7 @@ class DeviceRecorder(Observer):
 
     def record_reply(self, message: CheckIn | UpdateHeader, reply: Reply) -> None:
         # The cluster is ahead only if its clock went on while this shard had lost its lease.
-        self._link.advance_to(reply.time)
+        self._link.advance_to(reply.time - reply.day_offset)  # Without a clock jump.
         totals = self._totals
         totals.payload_bytes += sum(part.length for part in reply.parts)
         totals.payload_bytes += message.size if isinstance(message, UpdateHeader) else 0

@@ -5,6 +5,7 @@ import threading
 from typing import Self
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.coordinator.clock.simulated_clock import WindowOptions
 from sparsefed.coordinator.state.records import Window
 from sparsefed.operations.connection import ClusterUnavailableError
 
@@ -36,15 +37,20 @@ class ClockClient:
 
     def join_run(self) -> Window:
         """Return the first window, once every participant has enrolled its devices."""
-        return self._wait_for_window_after(_JOINING_WINDOW_INDEX)
+        return self._wait_for_window_after(_JOINING_WINDOW_INDEX, (0.0,))
 
-    def finish_window(self, window: Window) -> Window:
+    def finish_window(
+        self, window: Window, wall_clock_errors: tuple[float, ...] = (0.0,)
+    ) -> Window:
         """Return the next window, once all participants and the leader have finished this one."""
-        return self._wait_for_window_after(window.index)
+        return self._wait_for_window_after(window.index, wall_clock_errors)
 
-    def _wait_for_window_after(self, index: int) -> Window:
+    def _wait_for_window_after(self, index: int, wall_clock_errors: tuple[float, ...]) -> Window:
+        options = WindowOptions(stops_mid_round=True, wall_clock_errors=wall_clock_errors)
         self._is_waiting = True
-        while (window := self._client.finish_window(*self._identity, index)).index <= index:
+        while (
+            window := self._client.finish_window(*self._identity, index, options)
+        ).index <= index:
             pass
         self.has_missed_windows |= window.index > index + 1
         self._finished_index, self._is_waiting = index, False
