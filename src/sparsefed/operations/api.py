@@ -55,7 +55,7 @@ def create_operator_application(
             web.get("/readyz", check_readiness),
             web.get(METRICS_PATH, MetricsExporter(context, leader, node, fleet).get_metrics),
             web.get(DASHBOARD_PATH, Dashboard(context, node, fleet).get_page),
-            *OperatorHandlers(context, leader, node, fleet).list_routes(),
+            *OperatorHandlers(context, node, fleet).list_routes(),
         ]
     )
     application.cleanup_ctx.append(run_quality_recorder)

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
 from sparsefed.coordinator.state.records import Control, DeviceRecord, VersionRecord, Window
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
@@ -23,7 +24,7 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.fleet import FleetSummary
-from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus, WindowRequest
+from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.quality import VersionQuality
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.protocol.credentials import Credential
@@ -169,10 +170,17 @@ class OperatorClient:
         return self.request("GET", path, None, list[StagedUpdateStatus], _LONG_TIMEOUT_SECONDS)
 
     def finish_window(
-        self, shard_index: int, shard_count: int, finished_window_index: int
+        self,
+        shard_index: int,
+        shard_count: int,
+        finished_window_index: int,
+        options: WindowOptions | None = None,
     ) -> Window:
         """Report a shard's progress to the leader, and return the simulated clock's window."""
-        body = msgspec.json.encode(WindowRequest(shard_index, shard_count, finished_window_index))
+        options = options or WindowOptions()
+        body = msgspec.json.encode(
+            WindowRequest(shard_index, shard_count, finished_window_index, options)
+        )
         # Only the leader answers, and it may have joined after this client got its addresses.
         response = self._connection.send(
             "POST", "/v1/simulation/finish-window", body, _TIMEOUT_SECONDS, self._list_addresses

@@ -10,7 +10,6 @@ from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
-from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.records import CONTROL_KEY
@@ -27,7 +26,6 @@ from sparsefed.operations.messages import (
     DeviceNumbers,
     RollbackRequest,
     StagedUpdateStatus,
-    WindowRequest,
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import read_quality
@@ -40,10 +38,9 @@ _logger = structlog.get_logger()
 
 class OperatorHandlers:
     def __init__(
-        self, context: CoordinatorContext, leader: Leader, node: NodeInterface, fleet: FleetMonitor
+        self, context: CoordinatorContext, node: NodeInterface, fleet: FleetMonitor
     ) -> None:
         self._context = context
-        self._leader = leader
         self._node = node
         self._fleet = fleet
         self._registrar = Registrar(context)
@@ -66,7 +63,6 @@ class OperatorHandlers:
             web.get(r"/v1/versions/{first_version:\d{1,10}}", self.list_versions),
             web.get(r"/v1/lattice/{version:-?\d{1,10}}", self.get_lattice),
             web.get("/v1/staged-updates", self.list_staged_updates),
-            web.post("/v1/simulation/finish-window", self.finish_window),
         ]
 
     async def get_status(self, request: web.Request) -> web.Response:
@@ -180,10 +176,3 @@ class OperatorHandlers:
                     StagedUpdateStatus(update.device_number, update.sequence, version, digest)
                 )
         return create_json_response(staged)
-
-    async def finish_window(self, request: web.Request) -> web.Response:
-        body = await read_json_body(request, WindowRequest)
-        window = await self._leader.simulation.finish_window(
-            body.shard_index, body.shard_count, body.finished_window_index
-        )
-        return create_json_response(window)

@@ -18,12 +18,6 @@ class RollbackRequest(msgspec.Struct, frozen=True):
     allow_below_quorum: bool = False
 
 
-class WindowRequest(msgspec.Struct, frozen=True):
-    shard_index: Index
-    shard_count: Annotated[int, msgspec.Meta(ge=1, le=10**6)]
-    finished_window_index: int
-
-
 class StagedUpdateStatus(msgspec.Struct, frozen=True):
     """An acknowledged update that no version includes yet."""
 

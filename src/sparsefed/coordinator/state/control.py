@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.head_transitions import request_rollback
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
     CONTROL_KEY,
@@ -53,10 +54,13 @@ def replan_control(
 
     Check-in times that devices already have stay valid: a device is selected once it is due.
     """
-    plan = create_plan(manifest, settings, device_counts)
-    keeps_pace = plan.round_seconds == view.control.plan.round_seconds
-    origin = view.control.schedule_origin if keeps_pace else view.time
-    return Control(settings, device_counts, plan, origin)
+    control = view.control
+    plan = create_plan(manifest, settings, device_counts, control.participant_counts)
+    has_same_rounds = plan.round_seconds == control.plan.round_seconds
+    origin = control.schedule_origin if has_same_rounds else view.time
+    return replace(
+        control, settings=settings, device_counts=device_counts, plan=plan, schedule_origin=origin
+    )
 
 
 async def change_settings(
@@ -108,9 +112,7 @@ async def roll_back(
             )
         check_version_is_retained(head, target_version)
         rollback = Rollback(target_version, allow_below_quorum)
-        is_requested = await write_head(
-            context, view, replace(head, sealed=True, rollback=rollback)
-        )
+        is_requested = await write_head(context, view, request_rollback(head, rollback))
 
 
 async def _wait_until_open(context: CoordinatorContext) -> ClusterView:
