@@ -206,6 +206,8 @@ class Reply:
     verdict_reason: Reason = Reason.NONE
     parts: tuple[Part, ...] = ()
     assignment: Assignment | None = None
+    day_offset: float = 0.0
+    """The start of `day`, minus 86,400 times `day`. Only a jump of the nodes' clocks changes it."""
     identity: Identity | None = None
     """The coordinator's, if the request had the fingerprint of another. Nothing was decided."""
 

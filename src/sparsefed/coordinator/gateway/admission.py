@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
-from sparsefed.coordinator.clock.wall_clock import is_plausible_time
+from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher, ItemT, Pacer
@@ -65,13 +65,13 @@ class Admission:
         )
 
     async def handle_check_in(
-        self, device_number: int, check_in: CheckIn, window_seconds: float = 0.0
+        self, device_number: int, check_in: CheckIn, clock: RequestClock = DEFAULT_REQUEST_CLOCK
     ) -> tuple[Reply, list[memoryview]]:
         """Return the reply and the bytes of its parts, which the ledger has been charged for."""
         if not check_in.shells:
             raise DecodeError("the check-in names no shell")
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read_after_publish(device_number, window_seconds)
+            read = await self._read_after_publish(device_number, clock)
             decision = await decide_check_in(
                 read.context, read.record, check_in, self._differences.read_difference
             )
@@ -80,13 +80,17 @@ class Admission:
         raise RetryLaterError(f"the record of device {device_number} keeps changing")
 
     async def handle_upload(
-        self, device_number: int, header: UpdateHeader, payload: bytes, window_seconds: float = 0.0
+        self,
+        device_number: int,
+        header: UpdateHeader,
+        payload: bytes,
+        clock: RequestClock = DEFAULT_REQUEST_CLOCK,
     ) -> Reply:
         """Return the verdict. An acknowledged payload is durable on a write quorum."""
         if len(payload) != header.size or compute_digest(payload) != header.digest:
             raise DecodeError("the payload does not have the declared size and digest")
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read(device_number, window_seconds)
+            read = await self._read(device_number, clock)
             decision = decide_upload(read.context, read.record, header, payload, self._screen)
             if decision.stages_update and decision.record is not None:
                 write = RecordWrite(device_number, read.revision, decision.record)
@@ -113,21 +117,23 @@ class Admission:
         write = RecordWrite(device_number, read.revision, decision.record)
         return await _submit_write(self._record_writes, write)
 
-    async def _read_after_publish(self, device_number: int, window_seconds: float) -> _Read:
+    async def _read_after_publish(self, device_number: int, clock: RequestClock) -> _Read:
         for _ in range(_PUBLISH_POLL_COUNT):
-            read = await self._read(device_number, window_seconds)
+            read = await self._read(device_number, clock)
             if not read.context.view.head.sealed:
                 break
             await asyncio.sleep(_PUBLISH_POLL_SECONDS)
         return read
 
-    async def _read(self, device_number: int, window_seconds: float) -> _Read:
+    async def _read(self, device_number: int, clock: RequestClock) -> _Read:
         view, entry = await self._reads.submit(device_number)
         if entry is None:
             raise AuthenticationError(f"device {device_number} is not enrolled")
         record = decode_value(DeviceRecord, entry.value)
         record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
-        context = RequestContext(self._context.manifest, view, _get_time(view, window_seconds))
+        if (time := clock.find_time(view)) is None:
+            raise RetryLaterError("the leader has not confirmed this node's time")
+        context = RequestContext(self._context.manifest, view, time)
         return _Read(context, record, entry.revision)
 
     async def _read_records(self, numbers: list[int]) -> list[tuple[ClusterView, Entry | None]]:
@@ -155,16 +161,6 @@ async def _submit_write(batcher: Batcher[ItemT, bool], write: ItemT) -> bool:
         # Like the device's own retry, but without its bytes. Both attempts compare the same
         # record, so at most one of them commits.
         return False
-
-
-def _get_time(view: ClusterView, window_seconds: float) -> float:
-    if (window := view.clock.window) is None:
-        # A time that is years off would schedule the device's next check-in just as far away.
-        if not is_plausible_time(view.clock, view.time):
-            raise RetryLaterError(f"the node's time {view.time:.0f} is not in day {view.clock.day}")
-        return view.time
-    # The margin keeps a request at the very end of a window in that window's round and day.
-    return max(window.start, min(window.start + window_seconds, window.end - 0.001))
 
 
 def _get_scheduled_slot(read: _Read) -> int | None:

@@ -24,6 +24,20 @@ async def decide_check_in(
     read_difference: DifferenceReader,
 ) -> Decision:
     """Decide on an authenticated check-in that names at least one shell."""
+    daily_bytes = context.view.control.plan.daily_bytes
+    metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, daily_bytes))
+    decision = await _decide_reply(context, metered, check_in, read_difference)
+    if decision.record is None and metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes:
+        return decision._replace(record=metered)
+    return decision
+
+
+async def _decide_reply(
+    context: RequestContext,
+    record: DeviceRecord,
+    check_in: CheckIn,
+    read_difference: DifferenceReader,
+) -> Decision:
     if check_in.pending is None:
         is_superseded = check_in.sequence < record.receipt.sequence
         verdict = Verdict.SUPERSEDED if is_superseded else None
@@ -47,7 +61,7 @@ async def decide_check_in(
         time=context.time,
         version=check_in.shells[0].version,
         shell_count=count_leading_shells(check_in.shells, check_in.shells[0].version),
-        spent_bytes=allowance.get_spent_bytes(record, check_in),
+        spent_bytes=ledger.get_spent_bytes(record.ledger, check_in),
         reason=reply.reason,
         next_check_in=reply.next_check_in,
     )
@@ -69,11 +83,14 @@ async def _decide_transfer(
     read_difference: DifferenceReader,
 ) -> Decision:
     if record.revoked:
-        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        record = selection.advance_due_time(context, record, context.day_end)
         return Decision(context.create_reply(record, reason=Reason.REVOKED), record)
     if check_in.transfer_number < record.ledger.transfer.number:
         reason = Reason.STALE_TRANSFER
         return Decision(context.create_reply(record, action=Action.CHECK_IN, reason=reason))
+    if ledger.is_expired(record.ledger, check_in.transfer_number):
+        # Only the device knows whether it still needs the transfer. If so, it uses a new number.
+        return Decision(context.create_reply(record, action=Action.CHECK_IN))
     exclusion = selection.find_exclusion(context, record, check_in)
     if ledger.is_repeat(record.ledger, check_in.transfer_number):
         return _repeat_transfer(context, record, check_in, exclusion)
@@ -110,7 +127,7 @@ async def _start_transfer(
     download_bytes = sum(part.length for part in parts)
     shell_count = sum(download_bytes <= limit for limit in download_limits[:current_count])
     if shell_count == 0:
-        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        record = selection.advance_due_time(context, record, context.day_end)
         exclusion = Reason.CATCHING_UP if parts else Reason.OVER_BUDGET
     if exclusion:
         return Decision(context.create_reply(record, reason=exclusion, parts=parts), record)
@@ -136,7 +153,7 @@ def _repeat_transfer(
     if parts:
         record = replace(record, ledger=ledger.count_download_repeat(record.ledger))
     if parts != resume_download(head, shells, transfer.parts, plan.daily_bytes).parts:
-        record = selection.advance_due_time(context, record, allowance.get_day_end(record))
+        record = selection.advance_due_time(context, record, context.day_end)
         return Decision(
             context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
         )

@@ -1,7 +1,6 @@
 """Answers one request of a device: framing, authentication, size limits and load shedding."""
 
 import contextlib
-import math
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -10,6 +9,7 @@ from typing import NamedTuple
 
 import structlog
 
+from sparsefed.coordinator.clock.request_time import RequestClock
 from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
@@ -25,7 +25,6 @@ MAXIMUM_REQUEST_COUNT = 1024
 MAXIMUM_BUFFERED_UPLOAD_BYTES = 128 << 20
 
 _RETRY_AFTER_SECONDS = (1, 5)
-_SIMULATED_TIME_HEADER = framing.SIMULATED_TIME_HEADER.lower().encode("ascii")
 
 _logger = structlog.get_logger()
 
@@ -111,12 +110,12 @@ class Gateway:
             raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
         if head.content_length != signed_size + payload_size:
             raise DecodeError(f"Content-Length {head.content_length} does not fit the message")
-        seconds = _get_window_seconds(head)
+        clock = RequestClock(head.headers)
         with self._reserve_capacity(payload_size):
             if isinstance(message, CheckIn):
-                return await self._admission.handle_check_in(number, message, seconds)
+                return await self._admission.handle_check_in(number, message, clock)
             payload = await connection.read_body(payload_size)
-            return await self._admission.handle_upload(number, message, payload, seconds), []
+            return await self._admission.handle_upload(number, message, payload, clock), []
 
     @contextlib.contextmanager
     def _reserve_capacity(self, payload_size: int) -> Iterator[None]:
@@ -131,13 +130,3 @@ class Gateway:
         finally:
             self._request_count -= 1
             self._upload_bytes -= payload_size
-
-
-def _get_window_seconds(head: RequestHead) -> float:
-    try:
-        seconds = float(head.headers.get(_SIMULATED_TIME_HEADER, 0))
-    except ValueError as error:
-        raise DecodeError(str(error)) from error
-    if not math.isfinite(seconds):
-        raise DecodeError(f"the simulated time is {seconds}")
-    return seconds
