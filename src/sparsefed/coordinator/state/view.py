@@ -20,6 +20,10 @@ from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 
 
+class RestoreInProgressError(MetadataUnavailableError):
+    """The cluster serves nothing until the restore of a backup is complete."""
+
+
 @dataclass(frozen=True)
 class ClusterView:
     head: Head
@@ -60,6 +64,10 @@ async def read_view_with(
     head, control, clock, *entries = await context.metadata.read(
         [HEAD_KEY, CONTROL_KEY, CLOCK_KEY, *keys]
     )
+    if head is not None and control is None:
+        raise RestoreInProgressError(
+            "a restore has not finished; if it was interrupted, repeat 'sparsefed restore'"
+        )
     if head is None or control is None or clock is None:
         raise MetadataUnavailableError("the cluster is not initialized yet")
     clock_record = decode_value(Clock, clock.value)
