@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from sparsefed.coordinator.gateway.decision import RequestContext
+from sparsefed.coordinator.gateway.quarantine import is_excluded
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import Assignment, CheckIn, Reason
 
@@ -27,7 +28,7 @@ def is_due(context: RequestContext, record: DeviceRecord) -> bool:
 def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> Reason:
     """Return why the device does not train in this round, apart from its budget."""
     view = context.view
-    if not is_due(context, record):
+    if not is_due(context, record) or is_excluded(record, context.time):
         return Reason.NOT_SELECTED
     if view.control.settings.paused:
         return Reason.PAUSED
