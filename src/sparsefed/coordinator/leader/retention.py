@@ -9,9 +9,11 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     CHECKPOINT_KEY,
     HEAD_KEY,
+    MODEL_HEALTH_KEY,
     SEGMENT_PREFIX,
     Checkpoint,
     Head,
+    ModelHealth,
     Segment,
     Snapshot,
     decode_value,
@@ -29,6 +31,8 @@ CHECKPOINT_KIND = "checkpoint"
 
 RETAINED_VERSION_COUNT = 1024
 """At least this many of the newest versions can be downloaded, exported and rolled back to."""
+# The window extends back to the last good version. This bounds the disk use of an ignored alert.
+_MAXIMUM_GOOD_VERSION_AGE = 16_384
 
 # These two bound the time that a new leader needs for its replay.
 _CHECKPOINT_INTERVAL = 16
@@ -44,9 +48,17 @@ async def write_snapshot(context: CoordinatorContext, model: MasterModel) -> Sna
     return Snapshot(model.version, lattice)
 
 
-def get_oldest_version(head_version: int) -> int:
-    """Return the start of the retention window, which is always a snapshot's version."""
-    return max(0, head_version - RETAINED_VERSION_COUNT) // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
+async def find_oldest_version(metadata: MetadataStore, head: Head) -> int:
+    """Return the start of the retention window after the next version: a snapshot's version."""
+    oldest_version = head.version + 1 - RETAINED_VERSION_COUNT
+    if oldest_version < head.oldest_version + SNAPSHOT_INTERVAL:
+        return head.oldest_version
+    [entry] = await metadata.read([MODEL_HEALTH_KEY])
+    good_version = decode_value(ModelHealth, entry.value).last_good_version if entry else 0
+    # Version 0 needs no stored data.
+    if good_version >= max(1, head.oldest_version, head.version - _MAXIMUM_GOOD_VERSION_AGE):
+        oldest_version = min(oldest_version, good_version)
+    return oldest_version // SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL
 
 
 def is_checkpoint_due(model: MasterModel, manifest: Manifest) -> bool:
