@@ -103,7 +103,8 @@ class Publisher:
             quorum=0 if view.head.rollback else view.head.sealed_quorum,
             rollback_target=rollback_target,
         )
-        head = _create_next_head(view.head, record)
+        oldest_version = await retention.find_oldest_version(context.metadata, view.head)
+        head = _create_next_head(view.head, record, oldest_version)
         comparisons = view.get_comparisons(HEAD_KEY) | stored_moves.blob.get_comparisons()
         puts = {HEAD_KEY: encode_value(head), get_version_key(version): encode_value(record)}
         if snapshot is not None:
@@ -137,8 +138,7 @@ class Publisher:
             _logger.warning("checkpoint_failed", version=version, error=str(error))
 
 
-def _create_next_head(head: Head, record: VersionRecord) -> Head:
-    oldest_version = retention.get_oldest_version(record.version)
+def _create_next_head(head: Head, record: VersionRecord, oldest_version: int) -> Head:
     if record.rollback_target is None:
         return head_transitions.publish_merge(head, oldest_version)
     return head_transitions.publish_rollback(head, oldest_version)
