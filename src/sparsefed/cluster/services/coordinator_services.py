@@ -3,12 +3,18 @@
 import asyncio
 from functools import cache, partial
 
+from aiohttp import web
+
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
-from sparsefed.cluster.node.status import list_nodes, read_node_times
+from sparsefed.cluster.node.status import list_nodes, read_node_clocks
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
 from sparsefed.cluster.services.membership_changes import MembershipChanges
+from sparsefed.coordinator.clock.driver import ClockDriver
+from sparsefed.coordinator.clock.request_time import wait_for_cluster_time
+from sparsefed.coordinator.clock.simulated_clock import SimulatedClockDriver
+from sparsefed.coordinator.clock.wall_clock import WallClockDriver
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.leader.loop import Leader
@@ -21,6 +27,7 @@ from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.node import NodeInterface
+from sparsefed.operations.simulation_api import list_simulation_routes
 from sparsefed.process.processes import wait_until
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -30,9 +37,11 @@ _RETRY_SECONDS = 0.05
 async def run_gateway(node: Node) -> None:
     """Serve devices. Until the node has recovered the port is closed, so they try another."""
     async with open_stores(node) as stores:
-        gateway = Gateway(_create_context(node, stores))
+        context = _create_context(node, stores)
+        gateway = Gateway(context)
         tls_context = create_tls_context(node.cluster_config.get_identity_path(node.name, "device"))
         await wait_until(lambda: node.state.is_initialized and node.state.has_checked_blobs)
+        await wait_for_cluster_time(context)
         host, port = node.config.get_listen_host(), node.config.device_port
         server_socket = create_server_socket(host, port, is_shared=True)
         async with serve_devices(gateway, server_socket, tls_context):
@@ -44,8 +53,10 @@ async def run_controller(node: Node) -> None:
     """Serve the operator API and compete for the leadership."""
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
-        leader = Leader(context, partial(read_node_times, node, stores))
+        clock, clock_routes = _create_clock_driver(node, stores, context)
+        leader = Leader(context, clock)
         application = create_operator_application(context, leader, _create_interface(node, stores))
+        application.add_routes(clock_routes)
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
         async with node.serve(application, "operator", node.config.operator_port):
@@ -72,6 +83,16 @@ async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error
+
+
+def _create_clock_driver(
+    node: Node, stores: Stores, context: CoordinatorContext
+) -> tuple[ClockDriver, list[web.RouteDef]]:
+    """Return the driver, and the operator routes that it needs."""
+    if node.cluster_config.simulated_start_time is None:
+        return WallClockDriver(context, partial(read_node_clocks, node, stores)), []
+    driver = SimulatedClockDriver(context)
+    return driver, list_simulation_routes(driver.barrier)
 
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
