@@ -4,10 +4,12 @@ import json
 import subprocess
 import sys
 from contextlib import contextmanager
+from pathlib import Path
 
 from sparsefed.budget.settings import Settings
 
 SPARSEFED = (sys.executable, "-m", "sparsefed")
+EXAMPLE_TELEMETRY_PATH = Path(__file__).parents[2] / "examples" / "telemetry.csv"
 EVERY_SECOND = Settings(daily_bytes=10**10, round_seconds=1, quorum=1)
 
 
@@ -26,12 +28,18 @@ def enroll_device(cluster, directory, tier):
 
 
 @contextmanager
-def start_process(*command):
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
+def start_process(*command, stdout=subprocess.PIPE):
+    with subprocess.Popen(list(map(str, command)), stdout=stdout, text=True) as process:
         try:
             yield process
         finally:
             process.kill()
+
+
+def start_agent(directory):
+    """Return a context in which `sparsefed device` runs on the example telemetry."""
+    command = [*SPARSEFED, "device", directory, "--telemetry", EXAMPLE_TELEMETRY_PATH]
+    return start_process(*command, stdout=subprocess.DEVNULL)
 
 
 def read_line_until(process, condition=lambda line: True):

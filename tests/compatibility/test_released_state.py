@@ -1,0 +1,118 @@
+"""State that release 0.1.0 stored opens whole, and training continues from it."""
+
+import hashlib
+import json
+from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+import xxhash
+
+import sparsefed
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.compression.codec import add_payload
+from sparsefed.local_cluster.launcher import LocalCluster
+from tests.support.device_processes import SPARSEFED, run_command, start_agent
+from tests.support.polling import wait_until
+from tests.support.release_fixtures import extract_fixture, move_to_free_ports
+
+
+def compute_sha256(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+def convert_to_json(value):
+    return json.loads(msgspec.json.encode(value))
+
+
+def assert_contains(actual, expected):
+    """Later releases may add keys."""
+    assert {key: actual[key] for key in expected} == expected
+
+
+def read_pending_payload(directory, expected):
+    with sparsefed.open_agent(directory) as agent:
+        assert expected == {
+            "version": agent.model.version,
+            "sequence": agent.updates.pending.sequence,
+            "lattice": compute_sha256(agent.model.get_lattice()),
+            "payload": compute_sha256(agent.updates.read_payload()),
+            "residual": compute_sha256(agent.updates.read_residual()),
+        }
+        return agent.updates.read_payload()
+
+
+def check_stored_values(client, expected):
+    assert_contains(convert_to_json(client.get_status().settings), expected["settings"])
+    versions = [
+        (record.version, record.update_counts, record.sum_digests, record.checksums)
+        for record in client.list_versions()
+    ]
+    assert convert_to_json(versions) == expected["versions"]
+    staged_digests = [update.digest.hex() for update in client.list_staged_updates()]
+    assert staged_digests == expected["staged_digests"]
+    assert expected["records"] == [
+        [record.device_id, record.site, record.tier, record.revoked, record.receipt.sequence]
+        for record in client.get_device_records(range(len(expected["records"])))
+    ]
+
+
+def check_exports(directory, expected):
+    path = directory / "export.safetensors"
+    for version, digests in expected["exports"].items():
+        options = ["--config", directory / "cluster", "--version", version, "--output", path]
+        run_command(*SPARSEFED, "export", *options)
+        tensors = safetensors.numpy.load(path.read_bytes())
+        assert {name: compute_sha256(tensor) for name, tensor in tensors.items()} == digests
+
+
+@pytest.mark.parametrize("name", ["one_node", "three_nodes"])
+def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
+    expected = extract_fixture(name, tmp_path)
+    move_to_free_ports(tmp_path)
+    config = load_config(tmp_path / "cluster")
+    bounds = config.load_manifest().shell_bounds
+    sums = np.zeros(bounds[-1], "<i8")
+    for device_id, state in expected["devices"].items():
+        add_payload(sums, read_pending_payload(tmp_path / device_id, state))
+
+    with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
+        check_stored_values(client, expected)
+        check_exports(tmp_path, expected)
+        cluster.stop()  # What the first start has migrated must open too.
+        cluster.start()
+        cluster.wait_until_ready()
+        check_stored_values(client, expected)
+
+        next_version = len(expected["versions"]) + 1
+        with start_agent(tmp_path / "unsent"), start_agent(tmp_path / "unanswered"):
+            wait_until(lambda: len(client.list_versions(next_version)) >= 2)
+        first, second = client.list_versions(next_version)[:2]
+
+    # Both pending updates are applied once. The quorum is 2, so both devices then trained again.
+    digests = [xxhash.xxh3_128_digest(sums[start:stop].data) for start, stop in pairwise(bounds)]
+    assert first.sum_digests == digests
+    assert first.update_counts[0] == second.update_counts[0] == 2
+
+
+def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path):
+    expected = extract_fixture("simulation", tmp_path)
+    output_directory = tmp_path / "output"
+
+    audit = json.loads(run_command(*SPARSEFED, "audit", output_directory, "--json"))
+    run_command(*SPARSEFED, "report", output_directory, "--output-directory", tmp_path)
+
+    assert_contains(audit, expected["audit"])
+    assert audit["applied_count"] > 0
+    report, released_report = (
+        json.loads(Path(directory, "report.json").read_bytes())
+        for directory in (tmp_path, output_directory)
+    )
+    for section in ("updates", "devices"):
+        assert_contains(report[section], released_report[section])
+    assert [point["log_rmse"] for point in report["quality"]] == pytest.approx(
+        [point["log_rmse"] for point in released_report["quality"]]
+    )
