@@ -1,0 +1,50 @@
+"""Keeps garbage collection from deleting the blobs that a backup has yet to copy."""
+
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state.records import (
+    BLOB_HOLD_PREFIX,
+    BlobHold,
+    decode_value,
+    encode_value,
+)
+from sparsefed.storage.metadata import MetadataStore, get_key_range, scan_prefix
+
+HOLD_VERSION_COUNT = 64
+"""A hold expires this many versions after its last renewal, which bounds the disk that it costs."""
+
+
+async def create_hold(metadata: MetadataStore, name: str, hold: BlobHold) -> None:
+    """Store `hold`, and delete those that have expired."""
+    key, holds = BLOB_HOLD_PREFIX + name, await _read_holds(metadata)
+    expired_keys = {key for key, other in holds.items() if _is_expired(other, hold.version)} - {key}
+    await metadata.transact({}, {key: encode_value(hold)}, list(map(get_key_range, expired_keys)))
+
+
+async def renew_hold(metadata: MetadataStore, name: str, head_version: int) -> None:
+    (entry,) = await metadata.read([BLOB_HOLD_PREFIX + name])
+    if entry and (hold := decode_value(BlobHold, entry.value)).version < head_version:
+        value = encode_value(replace(hold, version=head_version))
+        await metadata.transact({entry.key: entry.revision}, {entry.key: value})
+
+
+async def delete_hold(metadata: MetadataStore, name: str) -> None:
+    await metadata.transact({}, {}, [get_key_range(BLOB_HOLD_PREFIX + name)])
+
+
+async def apply_holds(
+    metadata: MetadataStore, watermarks: dict[str, int], head_version: int
+) -> dict[str, int]:
+    """Lower `watermarks`, which must have been read before this call, to those of every hold."""
+    holds = (await _read_holds(metadata)).values()
+    held = [hold.watermarks for hold in holds if not _is_expired(hold, head_version)]
+    return {kind: min(item.get(kind, 0) for item in [watermarks, *held]) for kind in watermarks}
+
+
+async def _read_holds(metadata: MetadataStore) -> dict[str, BlobHold]:
+    entries = scan_prefix(metadata, BLOB_HOLD_PREFIX)
+    return {entry.key: decode_value(BlobHold, entry.value) async for entry in entries}
+
+
+def _is_expired(hold: BlobHold, head_version: int) -> bool:
+    return head_version > hold.version + HOLD_VERSION_COUNT
