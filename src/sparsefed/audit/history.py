@@ -219,8 +219,8 @@ def read_history(directory: Path) -> tuple[RunDescription, Iterator[events.Event
     frames = _split_frames(memoryview(data), path)
     if (first_frame := next(frames, None)) is None:
         raise InputError(f"{path} ends before the description of its run")
-    description = msgspec.msgpack.decode(first_frame, type=RunDescription)
-    return description, map(msgspec.msgpack.Decoder(events.Event).decode, frames)
+    (description,) = _decode_frames([first_frame], RunDescription, path)
+    return description, _decode_frames(frames, events.Event, path)
 
 
 def read_payload(directory: Path, payload_range: PayloadRange) -> bytes:
@@ -230,6 +230,13 @@ def read_payload(directory: Path, payload_range: PayloadRange) -> bytes:
     if zlib.crc32(payload) != payload_range.checksum:
         raise InputError(f"{directory / PAYLOADS_FILE_NAME} is cut or corrupt at {payload_range}")
     return payload
+
+
+def _decode_frames(frames: Iterable[memoryview], record_type: Any, path: Path) -> Iterator[Any]:
+    try:
+        yield from map(msgspec.msgpack.Decoder(record_type).decode, frames)
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} has an invalid record: {error}") from error
 
 
 def _split_frames(data: memoryview, path: Path) -> Iterator[memoryview]:

@@ -14,6 +14,7 @@ from sparsefed.cli.telemetry_options import split_names
 from sparsefed.cluster.config.cluster_config import DEFAULT_PORT, Address, ClusterConfig, NodeConfig
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.cluster.config.initial_weights import read_initial_weights
+from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.ports import create_node_config
@@ -136,7 +137,7 @@ def _create_model(arguments: argparse.Namespace) -> _Model:
         run = prepare_run(arguments.scenario)
         return _Model(run.manifest, run.settings, run.start_time)
     if arguments.manifest is not None:
-        return _Model(Manifest.from_json(arguments.manifest.read_bytes()), Settings())
+        return _Model(Manifest.from_json(read_text(arguments.manifest)), Settings())
     seed = forecaster_options.pop("seed", 0)
     if arguments.target_column is not None:
         forecaster_options.setdefault("feature_columns", (arguments.target_column,))

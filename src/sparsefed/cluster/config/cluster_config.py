@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.credential_files import read_certificate, read_secret, read_token
+from sparsefed.documents import read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
@@ -135,7 +136,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         return self.directory / "data" / node_name
 
     def load_manifest(self) -> Manifest:
-        return Manifest.from_json((self.directory / MANIFEST_FILE_NAME).read_bytes())
+        return Manifest.from_json(read_text(self.directory / MANIFEST_FILE_NAME))
 
     def find_initial_weights(self) -> Path | None:
         path = self.directory / INITIAL_WEIGHTS_FILE_NAME
@@ -157,11 +158,12 @@ def load_config(path: Path) -> ClusterConfig:
     if path.is_dir():
         path /= CONFIG_FILE_NAME
     try:
-        fields = msgspec.toml.decode(path.read_bytes())
-        config = parse_config(fields | {"directory": path.absolute().parent})
+        fields = read_toml(path)
     except FileNotFoundError as error:
         raise InputError(f"{path} does not exist; 'sparsefed init' creates it") from error
-    except (msgspec.DecodeError, ValueError) as error:
+    try:
+        config = parse_config(fields | {"directory": path.absolute().parent})
+    except ValueError as error:
         raise InputError(f"{path}: {error}") from error
     if config.settings.recipe is None:
         return config

@@ -20,6 +20,7 @@ from sparsefed.cluster.config.cluster_config import (
     parse_config,
     save_config,
 )
+from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
@@ -51,8 +52,11 @@ def create_cluster(
         }
     )
     create_plan(manifest, config.settings, {})  # Raises InputError if the budget cannot fit.
+    manifest_content = manifest.to_json().encode()
+    if len(manifest_content) > MAXIMUM_JSON_BYTES:
+        raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
     directory.mkdir(parents=True, exist_ok=True)
-    write_atomically(directory / MANIFEST_FILE_NAME, [manifest.to_json().encode()], mode=0o644)
+    write_atomically(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
     if initial_weights is not None:
         content = io.BytesIO()
         np.save(content, initial_weights.astype("<f4", copy=False))

@@ -5,7 +5,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from sparsefed.documents import read_text
 from sparsefed.errors import InputError
+
+MAXIMUM_FILE_BYTES = 2**16
 
 
 @contextmanager
@@ -21,7 +24,7 @@ def report_corruption(path: Path) -> Iterator[None]:
 
 def read_token(path: Path) -> str:
     with report_corruption(path):
-        token = path.read_text("utf-8").strip()
+        token = read_text(path, MAXIMUM_FILE_BYTES).strip()
         if not token or not token.isprintable():
             raise ValueError("not one line of text")
         return token
@@ -36,6 +39,8 @@ def read_secret(path: Path) -> bytes:
 def read_certificate(path: Path) -> str:
     """Return the certificate as PEM."""
     with report_corruption(path):
-        text = path.read_text("ascii")
+        text = read_text(path, MAXIMUM_FILE_BYTES)
+        if not text.isascii():
+            raise ValueError("not PEM")
         ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=text)
         return text

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 import msgspec
 import xxhash
 
+from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
 
@@ -27,13 +28,14 @@ def write_checksummed_json(path: Path, value: msgspec.Struct) -> None:
 def read_checksummed_json(path: Path, value_type: type[StructT]) -> StructT | None:
     """Return None if `path` does not exist. A file without a checksum is only validated."""
     try:
-        fields = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+        fields = msgspec.convert(parse_json(read_text(path)), dict[str, Any])
+        checksum = fields.pop(CHECKSUM_FIELD, None)
+        expected_checksum = _compute_checksum(fields)
     except FileNotFoundError:
         return None
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (OSError, msgspec.ValidationError, ValueError) as error:
         raise CorruptFileError(f"{path}: {error}") from error
-    checksum = fields.pop(CHECKSUM_FIELD, None)
-    if checksum not in (None, _compute_checksum(fields)):
+    if checksum not in (None, expected_checksum):
         raise CorruptFileError(f"{path}: checksum mismatch")
     try:
         return msgspec.convert(fields, value_type)
