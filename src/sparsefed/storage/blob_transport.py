@@ -15,7 +15,8 @@ from typing import NamedTuple
 import numpy as np
 from OpenSSL import SSL
 
-from sparsefed.network.listening import accept_connections, create_server_socket
+from sparsefed.network.connection_limit import ConnectionLimit, PeerAddress
+from sparsefed.network.listening import create_server_socket, serve_connections
 from sparsefed.network.tls_stream import TlsStream
 from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobData, BlobUnavailableError
 
@@ -131,26 +132,20 @@ async def serve_requests(
     handler: RequestHandler, address: Address, tls_context: SSL.Context
 ) -> AsyncIterator[None]:
     """Answer requests until the context exits. `tls_context` must authenticate the clients."""
-    tasks: set[asyncio.Task[None]] = set()
+    limit = ConnectionLimit()
 
-    def start_serving(connected_socket: socket.socket) -> None:
-        stream = TlsStream(tls_context, connected_socket)
-        tasks.add(task := asyncio.create_task(_serve_connection(handler, stream)))
-        task.add_done_callback(tasks.remove)
+    async def serve_connection(connected_socket: socket.socket, peer: PeerAddress) -> None:
+        limit.add_connection(connected_socket, peer)
+        with closing(TlsStream(tls_context, connected_socket)) as stream:
+            await stream.perform_handshake()  # Only an authenticated node gets the idle timeout.
+            while True:
+                limit.mark_authenticated(peer)
+                request = await _receive_frame(stream)
+                await _send_frame(stream, await _create_response(handler, request))
+                del request  # An idle connection must not keep a blob in memory.
 
-    try:
-        with accept_connections(create_server_socket(*address), start_serving):
-            yield
-    finally:
-        for task in tasks:
-            task.cancel()
-
-
-async def _serve_connection(handler: RequestHandler, stream: TlsStream) -> None:
-    with closing(stream), suppress(ConnectionError, TimeoutError):
-        await stream.perform_handshake()  # Only an authenticated node gets the idle timeout.
-        while True:
-            await _send_frame(stream, await _create_response(handler, await _receive_frame(stream)))
+    with serve_connections(create_server_socket(*address), serve_connection):
+        yield
 
 
 async def _create_response(handler: RequestHandler, request: Frame) -> Frame:
