@@ -1,3 +1,8 @@
+import os
+import subprocess
+import sys
+from contextlib import suppress
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -6,6 +11,7 @@ from hypothesis import strategies as st
 from sparsefed.aggregation.merge_kernel import add_updates
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.compression.codec import BLOCK_SIZE, MAXIMUM_MAGNITUDE, encode_sparse
+from sparsefed.compression.varint import CodecError
 from tests.support.vectors import generate_sparse_vectors
 
 
@@ -47,3 +53,35 @@ def test_many_blocks_of_every_density(mean_gap):
     add_updates(sums, b"".join(payloads))
 
     assert np.array_equal(sums, expected)
+
+
+def test_index_outside_the_sum_is_an_error():
+    payload = encode_sparse(np.array([3, 10]), np.array([1, -1]))
+    with pytest.raises(CodecError, match="outside"):
+        add_updates(np.zeros(10, np.int64), payload)
+
+
+def add_damaged_payloads():
+    generator, size = np.random.default_rng(0), 5000
+    sums = np.zeros(size, np.int64)
+    for count in (1, 30, 400):
+        indices = np.sort(generator.choice(size, count, replace=False))
+        payload = encode_sparse(indices, generator.choice([-7, 7], count))
+        for bit_index in range(8 * len(payload)):
+            damaged = bytearray(payload)
+            damaged[bit_index // 8] ^= 1 << bit_index % 8
+            with suppress(CodecError):
+                add_updates(sums, damaged)
+        for length in range(1, len(payload)):
+            with pytest.raises(CodecError):
+                add_updates(sums, payload[:length])
+
+
+def test_no_flipped_bit_or_truncation_makes_the_kernel_leave_an_array(pytestconfig):
+    """With this variable, which Numba reads at its import, such an access raises IndexError."""
+    code = f"import runpy; runpy.run_path({__file__!r})['add_damaged_payloads']()"
+    environment = os.environ | {"NUMBA_BOUNDSCHECK": "1"}
+    result = subprocess.run(
+        [sys.executable, "-c", code], env=environment, cwd=pytestconfig.rootpath, check=False
+    )
+    assert result.returncode == 0

@@ -12,6 +12,7 @@ from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest, encode_partial_sum
 from sparsefed.coordinator.state.records import Segment, StagedUpdate, get_segment_prefix
+from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError
 
 WRITER_NAMES = ("leader", "first", "second")
@@ -61,7 +62,8 @@ class InProcessCluster:
             payload = encode_dense(vector)
             blob = await self._context.blobs.write("segment", base_version, payload)
             key = f"{get_segment_prefix(base_version)}{len(self._vectors)}"
-            update = StagedUpdate(len(self._vectors), 1, b"", 3, None, 0, len(payload))
+            digest = compute_digest(payload)
+            update = StagedUpdate(len(self._vectors), 1, digest, 3, None, 0, len(payload))
             segments[key] = Segment(msgspec.structs.replace(blob, writer_name=name), [update])
             self._vectors[key] = vector
         return segments
@@ -161,4 +163,17 @@ async def test_peer_discards_a_sum_whose_addition_failed_halfway(cluster, monkey
         patch.setattr("sparsefed.coordinator.leader.merge._add_payloads", add_and_fail)
         with pytest.raises(MemoryError):
             await cluster.services["first"].handle_request(request)
+    await cluster.check_sum(segments)
+
+
+@pytest.mark.parametrize("change", [{"offset": 1}, {"size": 9}, {"size": 10**6}, {"digest": b"0"}])
+async def test_payload_that_differs_from_its_stored_digest_is_not_merged(cluster, change):
+    segments = await cluster.create_segments(0, 1)
+    key, segment = next(iter(segments.items()))
+    updates = [msgspec.structs.replace(segment.updates[0], **change)]
+    altered = segments | {key: msgspec.structs.replace(segment, updates=updates)}
+
+    with pytest.raises(BlobUnavailableError, match="does not hold the acknowledged update"):
+        await cluster.merge.compute_sum(altered)
+
     await cluster.check_sum(segments)

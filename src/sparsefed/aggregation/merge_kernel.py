@@ -4,7 +4,8 @@ At 1% density, each value of an update falls on a cache line of its own, so addi
 one runs at the latency of memory. Here all blocks of a group advance together through one tile of
 the sum at a time, which stays in the L2 cache. See journal/merge-kernel.md.
 
-The kernels index with unsigned integers, for which Numba emits no check for negative indices.
+Numba checks no bounds, and with unsigned indices not even the sign. So `_parse_blocks` checks every
+offset and count that the other kernels use.
 """
 
 import threading
@@ -18,16 +19,18 @@ from numba.cpython.unsafe import numbers
 from numpy import uint64
 from numpy.typing import NDArray
 
-from sparsefed.compression.blocks import BLOCK_SIZE
+from sparsefed.compression.blocks import BLOCK_SIZE, FORMAT_VERSION
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.rice import PARAMETER_LIMIT
-from sparsefed.compression.varint import Buffer
+from sparsefed.compression.varint import Buffer, CodecError
 
 _THREAD_COUNT = 3
 _TILE_SIZE = 1 << 15
 _GROUP_VALUE_COUNT = 1 << 22
 # The low bits of a gap must fit one byte. Sparser blocks have few values.
 _MAXIMUM_PARAMETER = 8
+# More than any field needs, and too few for a sum of offsets to overflow.
+_MAXIMUM_VARINT_BITS = 56
 
 # `offset` and `stop_offset` delimit a block in the payloads.
 _BLOCK_DTYPE = np.dtype(
@@ -64,10 +67,15 @@ _threads = ThreadPoolExecutor(_THREAD_COUNT, "merge")
 
 
 def add_updates(sums: NDArray[np.int64], payloads: Buffer) -> None:
-    """Add concatenated `payloads`, each of which `inspect_update` has accepted, to `sums`."""
+    """Add concatenated `payloads`, each of which `inspect_update` has accepted, to `sums`.
+
+    Other bytes give a meaningless sum or CodecError, but never an access outside an array.
+    """
     # Numba would compile the kernels once more for a writable array.
     data = np.frombuffer(memoryview(payloads).toreadonly(), np.uint8)
     blocks = _parse_blocks(data)
+    if (blocks["start"] >= len(sums)).any():
+        raise CodecError(f"index {blocks['start'].max()} is outside a vector of size {len(sums)}")
     is_supported = (blocks["excess_count"] == 0) & (blocks["parameter"] <= _MAXIMUM_PARAMETER)
     for block in blocks[~is_supported]:
         add_payload(sums, data[block["offset"] : block["stop_offset"]].data)
@@ -92,7 +100,7 @@ def _split_groups(blocks: Blocks) -> list[Blocks]:
 
 @numba.njit(nogil=True)
 def _parse_blocks(data: NDArray[np.uint8]) -> Blocks:
-    """Locate the blocks as `compression.blocks.parse_blocks` does, without its validation."""
+    """Locate the blocks as `compression.blocks.parse_blocks` does, and check their extents."""
     blocks = np.empty(1024, _BLOCK_DTYPE)
     block_count = offset = 0
     while offset < len(data):
@@ -101,11 +109,13 @@ def _parse_blocks(data: NDArray[np.uint8]) -> Blocks:
         block = blocks[block_count]
         block_count += 1
         block["offset"] = offset
-        _, offset = _read_varint(data, offset)
+        format_version, offset = _read_varint(data, offset)
         block["start"], offset = _read_varint(data, offset)
         block["value_count"], offset = _read_varint(data, offset)
         block["magnitude"], offset = _read_varint(data, offset)
         block["excess_count"], offset = _read_varint(data, offset)
+        if format_version != FORMAT_VERSION or not 0 < block["value_count"] <= BLOCK_SIZE:
+            raise CodecError("a block has an invalid format version or value count")
         block["parameter"], block["planes_offset"], block["unary_offset"], offset = _read_rice(
             data, offset, block["value_count"]
         )
@@ -113,6 +123,8 @@ def _parse_blocks(data: NDArray[np.uint8]) -> Blocks:
         offset += (block["value_count"] + 7) // 8
         for _ in range(2 if block["excess_count"] else 0):
             offset = _read_rice(data, offset, block["excess_count"])[3]
+        if offset > len(data):
+            raise CodecError("the payloads end inside a block")
         block["stop_offset"] = offset
     return blocks[:block_count]
 
@@ -121,10 +133,16 @@ def _parse_blocks(data: NDArray[np.uint8]) -> Blocks:
 def _read_varint(data: NDArray[np.uint8], offset: int) -> tuple[int, int]:
     """Return the value and the offset after it."""
     value = shift = 0
-    while data[offset] >= 0x80:
-        value |= (data[offset] & 0x7F) << shift
+    while offset < len(data):
+        byte = np.int64(data[offset])
+        if shift < _MAXIMUM_VARINT_BITS:
+            value |= (byte & 0x7F) << shift
+        elif byte & 0x7F:
+            break
         offset, shift = offset + 1, shift + 7
-    return value | data[offset] << shift, offset + 1
+        if byte < 0x80:
+            return int(value), offset
+    raise CodecError("a varint is truncated or too large")
 
 
 @numba.njit(nogil=True)
@@ -132,6 +150,8 @@ def _read_rice(data: NDArray[np.uint8], offset: int, count: int) -> tuple[int, i
     """Return the parameter, and the offsets of the planes, the unary code and the end."""
     header, planes_offset = _read_varint(data, offset)
     unary_length, parameter = divmod(header, PARAMETER_LIMIT)
+    if unary_length == 0:
+        raise CodecError("a Rice sequence has no unary code")
     unary_offset = planes_offset + parameter * ((count + 7) // 8)
     return parameter, planes_offset, unary_offset, unary_offset + unary_length
 
@@ -196,6 +216,11 @@ def _add_group(
         target = sums[tile_start : tile_start + _TILE_SIZE]
         for index in range(len(target)):
             target[index] += tile[index]
+        if tile[len(target) :].any():
+            raise CodecError("a block has an index outside the vector")
+    for index in range(len(blocks)):
+        if cursors[index]["rank"] != cursors[index]["stop_rank"]:
+            raise CodecError("a block has fewer indices in its range than its value count")
 
 
 @numba.njit(nogil=True)
@@ -213,6 +238,8 @@ def _add_block_to_tile(
     while rank < stop_rank:
         if word == 0:
             cursor["word_offset"] += 8
+            if cursor["word_offset"] >= block["signs_offset"]:
+                break
             word = _load_word(data, cursor["word_offset"])
             base += 64 << parameter
             continue

@@ -36,11 +36,11 @@ class FileCache:
             await _acquire_lock(file)
             file.seek(0)
             checksum, content = file.read(_CHECKSUM_BYTES), file.readall()
-            if checksum != xxhash.xxh3_128_digest(content):
+            if checksum != _compute_checksum(name, content):
                 content = await compute()
                 with contextlib.suppress(OSError):
                     file.truncate(0)
-                    file.writelines([xxhash.xxh3_128_digest(content), content])
+                    file.writelines([_compute_checksum(name, content), content])
                     self._record_write(len(content))
             return content
 
@@ -58,6 +58,10 @@ class FileCache:
             total_bytes += status.st_size
             if index >= _MAXIMUM_FILE_COUNT or total_bytes > _MAXIMUM_BYTES:
                 path.unlink(missing_ok=True)
+
+
+def _compute_checksum(name: str, content: bytes) -> bytes:
+    return xxhash.xxh3_128_digest(content, xxhash.xxh3_64_intdigest(name.encode()))
 
 
 async def _acquire_lock(file: io.FileIO) -> None:

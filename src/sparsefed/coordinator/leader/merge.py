@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 
 from sparsefed.compression.codec import BLOCK_SIZE, add_payload, encode_dense
 from sparsefed.coordinator.state.partial_sums import PartialSum
+from sparsefed.coordinator.state.records import Segment
 from sparsefed.coordinator.state.segments import Segments, count_bytes, count_updates
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.blobs import BlobData, BlobStore
+from sparsefed.protocol.messages import compute_digest
+from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 # Each call of the kernel passes over the whole sum, which only enough payload repays.
 _PASS_BYTES_PER_PARAMETER = 3
@@ -81,6 +83,7 @@ class Merge:
             nonlocal size
             for segment in remaining_segments:
                 content = memoryview(await blobs.read(segment.blob))
+                await asyncio.to_thread(_verify_payloads, segment, content)
                 for update in segment.updates:
                     payload = content[update.offset : update.offset + update.size]
                     self._buffer[size : size + update.size] = payload
@@ -100,6 +103,17 @@ def compile_merge(manifest: Manifest) -> None:
     """Compile the kernel if the model needs it, so that the process's first merge is not slow."""
     sums = np.zeros(min(manifest.parameter_count, BLOCK_SIZE + 1), np.int64)
     _add_payloads(sums, encode_dense(np.ones(1, np.int8)), version_update_count=1)
+
+
+def _verify_payloads(segment: Segment, content: memoryview) -> None:
+    """Check that each payload is the one that its device sent and the gateway validated."""
+    for update in segment.updates:
+        payload = content[update.offset : update.offset + update.size]
+        if len(payload) != update.size or compute_digest(payload) != update.digest:
+            raise BlobUnavailableError(
+                f"blob {segment.blob.key} does not hold the acknowledged update of device "
+                f"{update.device_number} at offset {update.offset}"
+            )
 
 
 def _add_payloads(sums: NDArray[np.int64], payloads: BlobData, version_update_count: int) -> None:
