@@ -10,7 +10,7 @@ from aetcd.rpc import rpc_pb2
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.storage import metadata
 from sparsefed.storage.etcd_client import Endpoint
-from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     Entry,
@@ -141,7 +141,7 @@ async def test_concurrent_writes_share_one_quorum_probe(cluster, monkeypatch):
     async with connect_etcd(cluster) as client:
         probe_quorum = AsyncMock(side_effect=MetadataUnavailableError)
         monkeypatch.setattr(client, "probe_quorum", probe_quorum)
-        writes = [EtcdStore(client).transact({}, {"test/a": b""}) for _ in range(100)]
+        writes = [EtcdBackend(client).transact({}, {"test/a": b""}) for _ in range(100)]
 
         errors = await asyncio.gather(*writes, return_exceptions=True)
 
@@ -154,13 +154,14 @@ async def test_stale_answer_of_an_etcd_member_is_never_returned(cluster, monkeyp
     stale_addresses = set()
 
     async def replay_old_response(endpoint, method, request, timeout_seconds):
-        if method == "Range" and endpoint.address in stale_addresses:
+        if method == "Txn" and endpoint.address in stale_addresses:
             return old_response
         return await call_member(endpoint, method, request, timeout_seconds)
 
     async with connect_etcd(cluster) as client:
         store = EtcdStore(client)
-        old_response = await client.read("Range", rpc_pb2.RangeRequest(key=b"stale/a"))
+        operation = rpc_pb2.RequestOp(request_range=rpc_pb2.RangeRequest(key=b"stale/a"))
+        old_response = await client.read("Txn", rpc_pb2.TxnRequest(success=[operation]))
         revision = await store.transact({}, {"stale/a": b""})
         stale_addresses.add((await client.probe_quorum()).address)
         monkeypatch.setattr(Endpoint, "call", replay_old_response)

@@ -12,10 +12,12 @@ from sparsefed.storage.blobs import (
     BlobData,
     BlobPointer,
     BlobUnavailableError,
+    CorruptBlobError,
     create_blob_key,
     is_garbage,
     is_intact,
 )
+from sparsefed.storage.checksummed_store import CorruptionHandler
 
 KEY_PATTERN = re.compile(r"[a-z_]{1,40}/\d{1,18}/[0-9a-f]{32}")
 # No write takes this long, so an older temporary file belongs to a process that crashed.
@@ -53,7 +55,7 @@ class BlobDirectory:
         except OSError as error:
             raise BlobUnavailableError(f"cannot read blob {key}: {error.strerror}") from error
         if not is_intact(key, data):
-            raise BlobUnavailableError(f"blob {key} is corrupt")
+            raise CorruptBlobError(f"{self.get_path(key)} is corrupt (checksum mismatch)")
         return data
 
     def list_keys(self) -> set[str]:
@@ -75,14 +77,20 @@ class BlobDirectory:
 class LocalBlobStore:
     """A `BlobStore` with one copy, in the directory `path`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, on_corruption: CorruptionHandler | None = None) -> None:
         self._directory = BlobDirectory(path)
+        self._on_corruption = on_corruption
 
     async def write(self, kind: str, version: int, data: BlobData) -> BlobPointer:
         return await asyncio.to_thread(self._write_blob, kind, version, data)
 
     async def read(self, pointer: BlobPointer) -> bytes:
-        return await asyncio.to_thread(self._directory.read, pointer.key)
+        try:
+            return await asyncio.to_thread(self._directory.read, pointer.key)
+        except CorruptBlobError as error:
+            if self._on_corruption:
+                self._on_corruption(error)
+            raise
 
     def _write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
         key = create_blob_key(kind, version, data)

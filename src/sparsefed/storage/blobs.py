@@ -15,6 +15,10 @@ class BlobUnavailableError(Exception):
     """A write did not reach its quorum, or no reachable node has an intact copy to read."""
 
 
+class CorruptBlobError(BlobUnavailableError):
+    """A blob's file is missing, or differs from the digest in its name."""
+
+
 class Replica(msgspec.Struct, frozen=True, array_like=True):
     """A durable copy. `incarnation` is the revision at which the node registered its start."""
 

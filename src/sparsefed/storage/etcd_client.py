@@ -4,8 +4,8 @@ gRPC's own load balancing does not do that: it keeps sending to a paused member.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
-from typing import Any
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Any, NamedTuple
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
@@ -18,6 +18,7 @@ READ_TIMEOUT_SECONDS = 2.0
 WRITE_TIMEOUT_SECONDS = 10.0
 ATTEMPTS_PER_MEMBER = 3
 LATE_RESPONSE_SECONDS = 0.05
+PROBE_REQUEST = rpc_pb2.RangeRequest(key=b"\0")
 
 CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -48,11 +49,13 @@ class Endpoint:
             raise MetadataUnavailableError(f"etcd at {self.address}: {error.details()}") from None
 
 
-class EtcdClient:
-    """Uses the member that last answered a read first. `get_addresses` lists the voters.
+class Answer(NamedTuple):
+    endpoint: Endpoint
+    response: Any
 
-    A read never returns an older state than any earlier call of the same client did.
-    """
+
+class EtcdClient:
+    """Tries the voters of `get_addresses` in order. One that fails or is slow moves to the end."""
 
     def __init__(
         self, get_addresses: Callable[[], Sequence[str]], credentials: grpc.ChannelCredentials
@@ -60,7 +63,7 @@ class EtcdClient:
         self._get_addresses = get_addresses
         self._credentials = credentials
         self._endpoints: dict[str, Endpoint] = {}
-        self._preferred: Endpoint | None = None
+        self._needs_probe = True
         self._shared_probe: asyncio.Task[Endpoint] | None = None
         self._raft_term = 0
         self._highest_revision = 0
@@ -69,25 +72,72 @@ class EtcdClient:
         self, method: str, request: Any, timeout_seconds: float = READ_TIMEOUT_SECONDS
     ) -> Any:
         """Send a call without side effects to one member after another until one answers."""
-        _, response = await self._race_members(method, request, timeout_seconds)
-        return response
+        return (await self.read_members(method, request, timeout_seconds))[0].response
+
+    async def read_members(
+        self,
+        method: str,
+        request: Any,
+        timeout_seconds: float = READ_TIMEOUT_SECONDS,
+        member_count: int = 1,
+        excluded: Collection[Endpoint] = (),
+    ) -> list[Answer]:
+        """Return the first answers of `member_count` members that are not in `excluded`."""
+        minimum_revision = self._highest_revision
+        called: set[Endpoint] = set()
+        answered: set[Endpoint] = set()
+
+        async def call_member(endpoint: Endpoint) -> Answer:
+            response = await endpoint.call(method, request, timeout_seconds)
+            _check_revision(endpoint, response.header.revision, minimum_revision)
+            if endpoint in answered:
+                raise MetadataUnavailableError(f"fewer than {member_count} etcd members answer")
+            answered.add(endpoint)
+            return Answer(endpoint, response)
+
+        def start_attempts() -> Iterator[asyncio.Task[Answer]]:
+            for endpoint in self.list_endpoints() * ATTEMPTS_PER_MEMBER:
+                if endpoint not in answered and endpoint not in excluded:
+                    called.add(endpoint)
+                    yield asyncio.create_task(call_member(endpoint))
+
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                answers = await collect_results(
+                    start_attempts(),
+                    MetadataUnavailableError,
+                    hedge_seconds=HEDGE_SECONDS * timeout_seconds / READ_TIMEOUT_SECONDS,
+                    required_count=member_count,
+                    initial_count=member_count,
+                )
+        except TimeoutError:
+            raise MetadataUnavailableError(f"no etcd quorum within {timeout_seconds} s") from None
+        for endpoint in called - answered:
+            self.demote_endpoint(endpoint)
+        self._needs_probe = False
+        self._raft_term = max(self._raft_term, answers[0].response.header.raft_term)
+        return answers[:member_count]
 
     async def write(self, method: str, request: Any) -> Any:
         """Send a call exactly once. After MetadataUnavailableError its outcome is unknown."""
-        endpoint = self._preferred
-        if endpoint is None or endpoint.channel.get_state() != grpc.ChannelConnectivity.READY:
+        return (await self.write_member(method, request)).response
+
+    async def write_member(self, method: str, request: Any) -> Answer:
+        """Like `write`, but also return the member that answered."""
+        endpoint = self.list_endpoints()[0]
+        if self._needs_probe or endpoint.channel.get_state() != grpc.ChannelConnectivity.READY:
             endpoint = await self._join_probe()
         call = asyncio.create_task(endpoint.call(method, request, WRITE_TIMEOUT_SECONDS))
         failover = asyncio.create_task(self._wait_for_failover(endpoint, self._raft_term))
         try:
             await asyncio.wait([call, failover], return_when=asyncio.FIRST_COMPLETED)
             if call.done():
-                self._record_header(call.result().header)
-                return call.result()
+                self._raft_term = max(self._raft_term, call.result().header.raft_term)
+                return Answer(endpoint, call.result())
             failover.result()
             raise FailoverError(f"etcd at {endpoint.address}: failover during {method}")
         except MetadataUnavailableError:
-            self._preferred = None
+            self._needs_probe = True
             raise
         finally:
             for task in (call, failover):
@@ -96,9 +146,26 @@ class EtcdClient:
 
     async def probe_quorum(self) -> Endpoint:
         """Return a member that has just completed a linearizable read."""
-        request = rpc_pb2.RangeRequest(key=b"\0")
-        endpoint, _ = await self._race_members("Range", request, READ_TIMEOUT_SECONDS)
-        return endpoint
+        return (await self.read_members("Range", PROBE_REQUEST))[0].endpoint
+
+    def list_endpoints(self) -> list[Endpoint]:
+        """Return the voters in the order in which they are tried."""
+        addresses = self._get_addresses()
+        if self._endpoints.keys() != set(addresses):
+            self._endpoints = {
+                address: self._endpoints.get(address) or Endpoint(address, self._credentials)
+                for address in addresses
+            }
+        return list(self._endpoints.values())
+
+    def demote_endpoint(self, endpoint: Endpoint) -> None:
+        """Try `endpoint` last from now on."""
+        if endpoint.address in self._endpoints:
+            self._endpoints[endpoint.address] = self._endpoints.pop(endpoint.address)
+
+    def record_revision(self, revision: int) -> None:
+        """Make later reads refuse the answer of a member that is below `revision`."""
+        self._highest_revision = max(self._highest_revision, revision)
 
     async def aclose(self) -> None:
         if self._shared_probe:
@@ -125,43 +192,11 @@ class EtcdClient:
                 await asyncio.sleep(LATE_RESPONSE_SECONDS)
                 return
 
-    async def _race_members(
-        self, method: str, request: Any, timeout_seconds: float
-    ) -> tuple[Endpoint, Any]:
-        minimum_revision = self._highest_revision
 
-        async def call_member(endpoint: Endpoint) -> tuple[Endpoint, Any]:
-            response = await endpoint.call(method, request, timeout_seconds)
-            # A member that was paused can serve a stale "linearizable" read (etcd issue 20418).
-            if response.header.revision < minimum_revision:
-                raise MetadataUnavailableError(
-                    f"etcd at {endpoint.address} is at revision {response.header.revision}, but "
-                    f"{minimum_revision} was already seen; if the cluster was recovered with data "
-                    "loss, restart this node"
-                )
-            return endpoint, response
-
-        endpoints = self._list_endpoints() * ATTEMPTS_PER_MEMBER
-        attempts = (asyncio.create_task(call_member(endpoint)) for endpoint in endpoints)
-        hedge_seconds = HEDGE_SECONDS * timeout_seconds / READ_TIMEOUT_SECONDS
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                results = await collect_results(attempts, MetadataUnavailableError, hedge_seconds)
-        except TimeoutError:
-            raise MetadataUnavailableError(f"no etcd quorum within {timeout_seconds} s") from None
-        self._preferred, response = results[0]
-        self._record_header(response.header)
-        return self._preferred, response
-
-    def _record_header(self, header: Any) -> None:
-        self._raft_term = max(self._raft_term, header.raft_term)
-        self._highest_revision = max(self._highest_revision, header.revision)
-
-    def _list_endpoints(self) -> list[Endpoint]:
-        addresses = self._get_addresses()
-        if self._endpoints.keys() != set(addresses):
-            self._endpoints = {
-                address: self._endpoints.get(address) or Endpoint(address, self._credentials)
-                for address in addresses
-            }
-        return sorted(self._endpoints.values(), key=lambda item: item is not self._preferred)
+def _check_revision(endpoint: Endpoint, revision: int, minimum_revision: int) -> None:
+    # A member that was paused can serve a stale "linearizable" read (etcd issue 20418).
+    if revision < minimum_revision:
+        raise MetadataUnavailableError(
+            f"etcd at {endpoint.address} is at revision {revision}, but {minimum_revision} was "
+            "already seen; if the cluster was recovered with data loss, restart this node"
+        )

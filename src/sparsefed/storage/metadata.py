@@ -8,6 +8,7 @@ MAXIMUM_OPERATION_COUNT = 2048
 SCAN_PAGE_SIZE = 16_384
 
 KeyRange = tuple[str, str]
+ALL_KEYS: KeyRange = ("", "\U0010ffff")
 
 
 class Entry(NamedTuple):
@@ -24,6 +25,10 @@ class MetadataUnavailableError(Exception):
 
 class FailoverError(MetadataUnavailableError):
     """A transaction's outcome is unknown, but the store has answered a read since."""
+
+
+class CorruptMetadataError(MetadataUnavailableError):
+    """Stored data is altered, missing or out of date, and the store has no intact copy of it."""
 
 
 class MetadataStore(Protocol):
@@ -63,12 +68,20 @@ def get_key_range(key: str) -> KeyRange:
 
 async def scan_prefix(store: MetadataStore, prefix: str) -> AsyncIterator[Entry]:
     """Yield the entries under `prefix` in key order. Each page is a separate snapshot."""
-    start, end = prefix, get_prefix_end(prefix)
-    while True:
-        page = await store.read_range(start, end, SCAN_PAGE_SIZE)
+    async for page in scan_pages(store, (prefix, get_prefix_end(prefix)), SCAN_PAGE_SIZE):
         for entry in page:
             yield entry
-        if len(page) < SCAN_PAGE_SIZE:
+
+
+async def scan_pages(
+    store: MetadataStore, key_range: KeyRange, page_size: int
+) -> AsyncIterator[list[Entry]]:
+    """Yield the entries of `key_range` in key order. Each page is a separate snapshot."""
+    start, end = key_range
+    while True:
+        page = await store.read_range(start, end, page_size)
+        yield page
+        if len(page) < page_size:
             return
         _, start = get_key_range(page[-1].key)
 

@@ -1,96 +1,71 @@
-"""The metadata store of a single node: one SQLite file that the node's processes share."""
+"""The metadata store of a single node: one SQLite file that the node's processes share.
+
+SQLite's pages have no checksums, so a flipped bit can hide a key or lead to an old page. Every key
+and its revision is therefore in two tables, which share no page, and every query compares them.
+"""
 
 import asyncio
 import fcntl
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from sparsefed.errors import InputError
+from sparsefed.storage.checksummed_store import ChecksummedStore, CorruptionHandler
 from sparsefed.storage.metadata import (
+    CorruptMetadataError,
     Entry,
     KeyRange,
-    MetadataUnavailableError,
     check_operation_count,
     check_transaction,
 )
-
-SCHEMA_VERSION = 1
-SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE entries (
-    key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL
-) WITHOUT ROWID;
-CREATE TABLE counter (revision INTEGER NOT NULL);
-INSERT INTO counter VALUES (1);
-PRAGMA user_version = {SCHEMA_VERSION};
-COMMIT;
-"""
+from sparsefed.storage.revision_file import RevisionFile
+from sparsefed.storage.sqlite_database import (
+    VALUE_COLUMN,
+    convert_errors,
+    migrate_schema,
+    read_revision,
+)
 
 Result = TypeVar("Result")
 
 
-class CorruptDatabaseError(Exception):
-    """The database has lost data. A `SqliteStore` might replace it with an empty one."""
-
-
-def read_offline_value(path: Path, key: str) -> bytes | None:
-    """Return the value of `key`, if any, without changing the database or its write-ahead log."""
-    if not _has_content(path):
-        # SQLite would delete the write-ahead log of an empty database.
-        if _has_content(Path(f"{path}-wal")):
-            raise CorruptDatabaseError(f"{path} is empty or missing")
-        return None
-    # A crash during the database's creation leaves a journal, which a reader cannot roll back.
-    mode = "rw" if Path(f"{path}-journal").exists() else "ro"
-    try:
-        with closing(sqlite3.connect(f"{path.as_uri()}?mode={mode}", uri=True)) as connection:
-            if not _is_initialized(connection, path):
-                return None
-            row = connection.execute("SELECT value FROM entries WHERE key = ?", [key]).fetchone()
-    except sqlite3.OperationalError as error:
-        raise InputError(f"{path}: {error}") from error
-    except sqlite3.DatabaseError as error:
-        raise CorruptDatabaseError(f"{path} is corrupt ({error})") from error
-    return bytes(row[0]) if row else None
-
-
-def _is_initialized(connection: sqlite3.Connection, path: Path) -> bool:
-    (schema_version,) = connection.execute("PRAGMA user_version").fetchone()
-    if schema_version not in (0, SCHEMA_VERSION):
-        raise InputError(f"{path} has schema version {schema_version}, not {SCHEMA_VERSION}")
-    return bool(schema_version)
-
-
-def _has_content(path: Path) -> bool:
-    return path.exists() and path.stat().st_size > 0
-
-
-class SqliteStore:
+class SqliteStore(ChecksummedStore):
     """A `MetadataStore` in the file `path`, which is created if it does not exist."""
 
+    def __init__(self, path: Path, on_corruption: CorruptionHandler | None = None) -> None:
+        super().__init__(SqliteBackend(path), str(path), on_corruption)
+
+
+class SqliteBackend:
+    """A `MetadataStore` without checksums that detects missing keys and lost commits."""
+
     def __init__(self, path: Path) -> None:
+        self._path = path
+        self._revision_file = RevisionFile(path)
         # One thread owns the connection, which keeps fsync off the event loop.
         self._executor = ThreadPoolExecutor(1, "sqlite")
         self._lock_file = path.with_suffix(".lock").open("wb")
-        self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-        with self._lock_writers():
+        with convert_errors(path), self._lock_writers():
+            self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             self._connection.execute("PRAGMA journal_mode = WAL")
             self._connection.execute("PRAGMA synchronous = FULL")
-            if not _is_initialized(self._connection, path):
-                self._connection.executescript(SCHEMA)
+            self._connection.execute("PRAGMA cell_size_check = ON")
+            migrate_schema(self._connection, path)
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
         check_operation_count(len(keys))
-        entries = await self._run(lambda: self._select_keys(keys))
+        entries = await self._run(lambda: self._read_snapshot(lambda: self._select_keys(keys)))
         return [entries.get(key) for key in keys]
 
     async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
-        condition = "key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return await self._run(lambda: self._select(condition, (start, end, limit or -1)))
+        def select_range() -> list[Entry]:
+            condition = "key >= ? AND key < ? ORDER BY key LIMIT ?"
+            return self._select(condition, (start, end, limit or -1))
+
+        return await self._run(lambda: self._read_snapshot(select_range))
 
     async def transact(
         self,
@@ -107,10 +82,8 @@ class SqliteStore:
         self._lock_file.close()
 
     async def _run(self, function: Callable[[], Result]) -> Result:
-        try:
+        with convert_errors(self._path):
             return await asyncio.get_running_loop().run_in_executor(self._executor, function)
-        except sqlite3.OperationalError as error:
-            raise MetadataUnavailableError(f"SQLite: {error}") from error
 
     @contextmanager
     def _lock_writers(self) -> Iterator[None]:
@@ -121,13 +94,39 @@ class SqliteStore:
         finally:
             fcntl.flock(self._lock_file, fcntl.LOCK_UN)
 
+    def _read_snapshot(self, select: Callable[[], Result]) -> Result:
+        """Return the result of `select` at the revision that the revision file has."""
+        with suppress(CorruptMetadataError), self._connection as connection:
+            recorded_revision = self._revision_file.read()
+            connection.execute("BEGIN")
+            if read_revision(connection, self._path, recorded_revision) == recorded_revision:
+                return select()
+        # A writer is between its commit and the end of its record, or it has crashed there.
+        with self._lock_writers(), self._connection as connection:
+            connection.execute("BEGIN")
+            self._synchronize_revision()
+            return select()
+
+    def _synchronize_revision(self) -> int:
+        """Return the database's revision once it is recorded. Needs the writers' lock."""
+        recorded_revision = self._revision_file.read()
+        revision = read_revision(self._connection, self._path, recorded_revision)
+        if revision > recorded_revision:
+            self._revision_file.write(revision)
+        return revision
+
     def _select(self, condition: str, parameters: Sequence[str | int]) -> list[Entry]:
-        query = f"SELECT key, value, revision FROM entries WHERE {condition}"
-        return list(map(Entry._make, self._connection.execute(query, parameters)))
+        execute = self._connection.execute
+        query = f"SELECT key, {VALUE_COLUMN}, revision FROM entries WHERE {condition}"
+        rows = execute(query, parameters).fetchall()
+        expected = execute(f"SELECT key, revision FROM revisions WHERE {condition}", parameters)
+        if [(key, revision) for key, _, revision in rows] != expected.fetchall():
+            raise CorruptMetadataError(f"{self._path} is corrupt (a key is missing or altered)")
+        return list(map(Entry._make, rows))
 
     def _select_keys(self, keys: Sequence[str]) -> dict[str, Entry]:
-        placeholders = ",".join("?" * len(keys))
-        return {entry.key: entry for entry in self._select(f"key IN ({placeholders})", keys)}
+        condition = f"key IN ({','.join('?' * len(keys))}) ORDER BY key"
+        return {entry.key: entry for entry in self._select(condition, keys)}
 
     def _commit(
         self,
@@ -135,17 +134,26 @@ class SqliteStore:
         puts: Mapping[str, bytes],
         delete_ranges: Sequence[KeyRange],
     ) -> int | None:
-        with self._lock_writers(), self._connection as connection:
-            connection.execute("BEGIN IMMEDIATE")
-            entries = self._select_keys(list(comparisons))
-            for key, expected_revision in comparisons.items():
-                if (entries[key].revision if key in entries else 0) != expected_revision:
-                    return None
-            connection.execute("UPDATE counter SET revision = revision + 1")
-            revision: int = connection.execute("SELECT revision FROM counter").fetchone()[0]
-            connection.executemany("DELETE FROM entries WHERE key >= ? AND key < ?", delete_ranges)
-            connection.executemany(
-                "REPLACE INTO entries VALUES (?, ?, ?)",
-                [(key, value, revision) for key, value in puts.items()],
-            )
+        with self._lock_writers():
+            with self._connection as connection:
+                connection.execute("BEGIN IMMEDIATE")
+                revision = self._synchronize_revision() + 1
+                entries = self._select_keys(list(comparisons))
+                for key, expected_revision in comparisons.items():
+                    if (entries[key].revision if key in entries else 0) != expected_revision:
+                        return None
+                self._write_rows(revision, puts, delete_ranges)
+            self._revision_file.write(revision)
             return revision
+
+    def _write_rows(
+        self, revision: int, puts: Mapping[str, bytes], delete_ranges: Sequence[KeyRange]
+    ) -> None:
+        connection = self._connection
+        connection.execute("UPDATE counter SET revision = ?", [revision])
+        for table in ("entries", "revisions"):
+            connection.executemany(f"DELETE FROM {table} WHERE key >= ? AND key < ?", delete_ranges)
+        rows = [(key, value, revision) for key, value in puts.items()]
+        connection.executemany("REPLACE INTO entries VALUES (?, ?, ?)", rows)
+        revision_rows = [(key, revision) for key in puts]
+        connection.executemany("REPLACE INTO revisions VALUES (?, ?)", revision_rows)

@@ -3,16 +3,18 @@
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blob_nodes import BlobNode, LocalBlobNode, RemoteBlobNode
 from sparsefed.storage.blob_transport import BlobClient
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.metadata import CorruptMetadataError
 from sparsefed.storage.replication import Placement, ReplicatedBlobStore
 from sparsefed.storage.sqlite_store import SqliteStore
 
@@ -43,9 +45,7 @@ async def open_stores(node: Node) -> AsyncIterator[Stores]:
     if node.cluster_config.uses_etcd:
         stores = _create_replicated_stores(node, blob_client)
     else:
-        stores = SingleNodeStores(
-            SqliteStore(node.sqlite_path), LocalBlobStore(node.blob_directory)
-        )
+        stores = _create_single_node_stores(node)
     try:
         yield stores
     finally:
@@ -58,6 +58,16 @@ async def read_membership(node: Node, stores: Stores) -> Membership:
     if isinstance(stores, ReplicatedStores):
         return await node.membership.refresh(stores.metadata)
     return node.membership.load()
+
+
+def _create_single_node_stores(node: Node) -> SingleNodeStores:
+    on_corruption = partial(report_corruption, node)
+    try:
+        metadata = SqliteStore(node.sqlite_path, on_corruption)
+    except CorruptMetadataError as error:
+        on_corruption(error)
+        raise
+    return SingleNodeStores(metadata, LocalBlobStore(node.blob_directory, on_corruption))
 
 
 def _create_replicated_stores(node: Node, blob_client: BlobClient) -> ReplicatedStores:

@@ -2,43 +2,71 @@
 
 import asyncio
 import time
-from contextlib import suppress
 from functools import partial
 
 import structlog
 
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.process.processes import wait_until
 from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.repair import repair_blobs
 from sparsefed.units import SECONDS_PER_HOUR
 
 _REPAIR_INTERVAL_SECONDS = 3.0
-_SCRUB_INTERVAL_SECONDS = 6 * SECONDS_PER_HOUR
+_MAXIMUM_SCRUB_INTERVAL_SECONDS = 6 * SECONDS_PER_HOUR
+# On average. Together they cost less than 1% of a core.
+_SCRUBBED_BYTES_PER_SECOND = 1_000_000
+_SCRUBBED_BLOBS_PER_SECOND = 30
 _RETRY_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
 
-async def collect_garbage(node: Node, metadata: MetadataStore) -> None:
-    """A single node has no replica to repair from."""
+async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
+    """A single node has no replica to repair from, so it stops if a blob in use is damaged."""
     directory = BlobDirectory(node.blob_directory)
-    node.state.has_checked_blobs = True
     await wait_until(lambda: node.state.is_initialized)
+    scrub_time = time.monotonic()
     while True:
-        with suppress(MetadataUnavailableError):
-            watermarks, _ = await list_live_blobs(metadata)
+        try:
+            watermarks, pointers = await list_live_blobs(metadata)
+            if time.monotonic() >= scrub_time:
+                # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
+                await asyncio.to_thread(_verify_blobs, directory, pointers)
+                node.state.has_checked_blobs = True
+                scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
             directory.delete_garbage(watermarks)
+        except CorruptBlobError as error:
+            report_corruption(node, error)
+        except (MetadataUnavailableError, BlobUnavailableError) as error:
+            _logger.warning("blob_check_failed", error=str(error))
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
+
+
+def _compute_scrub_time(directory: BlobDirectory) -> float:
+    """Return the monotonic time at which all blobs are verified next."""
+    sizes = [directory.get_path(key).stat().st_size for key in directory.list_keys()]
+    seconds = sum(sizes) / _SCRUBBED_BYTES_PER_SECOND + len(sizes) / _SCRUBBED_BLOBS_PER_SECOND
+    return time.monotonic() + min(seconds, _MAXIMUM_SCRUB_INTERVAL_SECONDS)
+
+
+def _verify_blobs(directory: BlobDirectory, pointers: list[BlobPointer]) -> None:
+    for pointer in pointers:
+        if not (path := directory.get_path(pointer.key)).exists():
+            raise CorruptBlobError(f"{path} is missing")
+        directory.read(pointer.key)
 
 
 async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
     # After the registration, every pointer that counts on this node's old disk is committed and
     # is listed below, or can never commit.
     await wait_until(lambda: node.state.incarnation and node.state.is_initialized)
+    directory = stores.local_blobs.directory
     scrub_time = time.monotonic()
     while True:
         membership_revision = node.membership.load().revision
@@ -46,7 +74,7 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
         try:
             missing_count = await repair_blobs(
                 stores.blobs,
-                stores.local_blobs.directory,
+                directory,
                 partial(list_live_blobs, stores.metadata),
                 verify_existing=is_scrub,
             )
@@ -59,5 +87,5 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
             node.state.repaired_revision = membership_revision
             if is_scrub:
                 _logger.info("blobs_verified")
-                scrub_time = time.monotonic() + _SCRUB_INTERVAL_SECONDS
+                scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)

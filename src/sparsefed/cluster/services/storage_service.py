@@ -13,11 +13,13 @@ from sparsefed.cluster.node.registration import follow_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
-from sparsefed.cluster.services.blob_maintenance import collect_garbage, maintain_blobs
+from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
 from sparsefed.storage.blobs import BlobData
+from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.scrubbing import read_all_entries, repeat_check
 
 
 async def run_storage_service(node: Node) -> None:
@@ -25,7 +27,14 @@ async def run_storage_service(node: Node) -> None:
         if isinstance(stores, ReplicatedStores):
             await _run_replica(node, stores)
         else:
-            await collect_garbage(node, stores.metadata)
+            await _run_single_node(node, stores.metadata)
+
+
+async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
+    await read_all_entries(metadata)  # The node becomes ready only after this.
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(repeat_check(lambda: read_all_entries(metadata)))
+        tasks.create_task(maintain_local_blobs(node, metadata))
 
 
 async def _run_replica(node: Node, stores: ReplicatedStores) -> None:

@@ -1,0 +1,51 @@
+"""A single node has the only copy of its data, so it does not run with a damaged one."""
+
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
+from sparsefed.errors import InputError
+from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import get_blob_version
+from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailableError
+from sparsefed.storage.sqlite_database import check_database, read_offline_value
+
+_REMEDY = (
+    "a single node has no other copy, so start it on an empty data directory "
+    "and run 'sparsefed restore'"
+)
+
+
+def refuse_corrupt_database(node: Node) -> None:
+    """Raise InputError if the database of a stopped node is damaged or has lost commits."""
+    try:
+        _compare_head_with_blobs(node)
+        check_database(node.sqlite_path)
+    except CorruptMetadataError as error:
+        raise InputError(f"{error}; {_REMEDY}") from error
+    except MetadataUnavailableError as error:
+        raise InputError(str(error)) from error
+
+
+def report_corruption(node: Node, error: Exception) -> None:
+    """Stop the running `node`. `error` names the file."""
+    node.stop_with_error(f"{error}; {_REMEDY}")
+
+
+def _compare_head_with_blobs(node: Node) -> None:
+    """Detect lost commits even if the revision file is absent, or as old as the database."""
+    head_value = read_offline_value(node.sqlite_path, HEAD_KEY)
+    blob_keys = BlobDirectory(node.blob_directory).list_keys()
+    if not blob_keys:
+        return
+    path = node.sqlite_path
+    if head_value is None:
+        raise CorruptMetadataError(f"{path} is empty or missing, or {path.name}-wal is lost")
+    try:
+        head_version = decode_value(Head, head_value).version
+    except ValueError as error:
+        raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
+    # A version's blobs are written before the transaction that publishes it.
+    if (blob_version := max(map(get_blob_version, blob_keys))) > head_version + 1:
+        raise CorruptMetadataError(
+            f"{path} ends at version {head_version}, but there is a blob of version "
+            f"{blob_version}: that file or {path.name}-wal is lost, old or corrupt"
+        )

@@ -1,0 +1,152 @@
+"""Compares one etcd member's keys, values and revisions with those of the other voters.
+
+etcd sends a joining member the leader's database file as it is, so a learner is compared before
+it gets a vote. Until then it refuses linearizable reads, so it cannot confirm a corrupt leader.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from typing import Any, NoReturn
+
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.storage.checksummed_store import is_damaged
+from sparsefed.storage.etcd_client import (
+    PROBE_REQUEST,
+    READ_TIMEOUT_SECONDS,
+    Endpoint,
+    EtcdClient,
+)
+from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
+from sparsefed.storage.metadata import SCAN_PAGE_SIZE, MetadataUnavailableError
+from sparsefed.storage.scrubbing import repeat_check
+
+# As a key, the lowest one. As the end of a range, no limit.
+_UNBOUNDED = b"\0"
+_CATCH_UP_POLL_SECONDS = 0.02
+
+# A member's value and revision of one key, or None if it lacks the key.
+Copy = tuple[bytes, int] | None
+
+
+class CorruptMemberError(Exception):
+    """The member's database is wrong, and another member's is right."""
+
+
+async def verify_learner(client: EtcdClient, address: str) -> None:
+    """Return if the learner at `address` has the same data as two or more voters.
+
+    Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
+    """
+    await _verify_member(client, address, is_learner=True)
+
+
+async def scrub_member(client: EtcdClient, address: str) -> NoReturn:
+    """Check the member at `address` periodically, until CorruptMemberError is raised."""
+    await repeat_check(lambda: _verify_member(client, address, is_learner=False))
+
+
+async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> int:
+    """Return the number of keys."""
+    peer_count = 2 if is_learner else 1
+    endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
+    if (member := endpoints.pop(address, None)) is None:
+        raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
+    peers: Iterable[Endpoint] = endpoints.values()
+    start, key_count = _UNBOUNDED, 0
+    disputed_keys = []
+    while True:
+        # Each page has its own revision, because etcd compacts the old ones.
+        probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
+        request = rpc_pb2.RangeRequest(key=start, range_end=_UNBOUNDED, limit=SCAN_PAGE_SIZE)
+        request.revision = min(probe.header.revision for probe in probes.values())
+        request.serializable = True  # A learner serves no other reads.
+        await _check_progress(member, probes, request.revision)
+        page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
+        peers = pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
+        if any(other.kvs != page.kvs for other in pages.values()):
+            disputed_keys += await _judge_differences(client, [page, *pages.values()], is_learner)
+        key_count += len(page.kvs)
+        if not page.more:
+            break
+        start = page.kvs[-1].key + b"\0"
+    if disputed_keys:
+        raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
+    return key_count
+
+
+async def _call_peers(
+    peers: Iterable[Endpoint], request: Any, timeout_seconds: float, minimum_count: int
+) -> dict[Endpoint, Any]:
+    responses = {}
+
+    async def call_peer(peer: Endpoint) -> None:
+        with suppress(MetadataUnavailableError):
+            responses[peer] = await peer.call("Range", request, timeout_seconds)
+
+    await asyncio.gather(*map(call_peer, peers))
+    if len(responses) < minimum_count:
+        raise MetadataUnavailableError(f"fewer than {minimum_count} other etcd voters answer")
+    return responses
+
+
+async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
+    """Wait until `member` has applied `revision`, and check that it is not ahead of the cluster."""
+    for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
+        status = await member.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
+        if status.header.revision >= revision:
+            break
+        await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
+    if status.header.revision > revision:
+        probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
+        latest_revision = max(probe.header.revision for probe in probes.values())
+        if len(probes) > 1 and status.header.revision > latest_revision:
+            raise CorruptMemberError(
+                f"revision {status.header.revision} is above the cluster's, {latest_revision}"
+            )
+
+
+async def _judge_differences(
+    client: EtcdClient, pages: Sequence[Any], is_learner: bool
+) -> list[bytes]:
+    """Raise CorruptMemberError if `pages[0]` is wrong. Return the keys that have no majority."""
+    members = [{item.key: (item.value, item.mod_revision) for item in page.kvs} for page in pages]
+    # A missing or an extra key shifts the end of a page.
+    last_keys = [page.kvs[-1].key for page in pages if page.more]
+    disputed_keys = []
+    for key in set().union(*members):
+        own_copy, *peer_copies = copies = [member.get(key) for member in members]
+        if len(set(copies)) == 1:
+            continue
+        if own_copy and is_damaged(key, own_copy[0]):
+            if any(copy is None or not is_damaged(key, copy[0]) for copy in peer_copies):
+                raise CorruptMemberError(f"checksum mismatch at {key!r}")
+        elif all(key <= last_key for last_key in last_keys) and _is_tied(key, copies, is_learner):
+            await _rewrite_equal_values(client, key, copies)
+            disputed_keys.append(key)
+    return disputed_keys
+
+
+def _is_tied(key: bytes, copies: Sequence[Copy], is_learner: bool) -> bool:
+    """Return whether the peers leave `copies[0]` undecided. Raise if they outvote it."""
+    own_copy, *peer_copies = copies
+    votes = Counter(copy for copy in peer_copies if copy is None or not is_damaged(key, copy[0]))
+    supporting_count = votes.pop(own_copy, 0)
+    opposing_count = max(votes.values(), default=0)
+    if opposing_count > supporting_count + 1:
+        raise CorruptMemberError(f"{key!r} differs from the copy of {opposing_count} other members")
+    # A learner's data is a copy of the leader's, so it is no independent evidence.
+    return opposing_count >= supporting_count + (not is_learner)
+
+
+async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Sequence[Copy]) -> None:
+    """If only the revisions of `copies` differ, give all members the same new one."""
+    values = {copy and copy[0] for copy in copies}
+    if len(values) == 1:
+        [value] = values
+        request = rpc_pb2.TxnRequest()
+        request.compare.add(key=key, target=rpc_pb2.Compare.VALUE, value=value)
+        request.success.add(request_put=rpc_pb2.PutRequest(key=key, value=value))
+        await client.write("Txn", request)

@@ -1,0 +1,34 @@
+"""The background checks that find corruption in metadata that nothing reads."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NoReturn
+
+from sparsefed.storage.metadata import (
+    ALL_KEYS,
+    SCAN_PAGE_SIZE,
+    MetadataStore,
+    MetadataUnavailableError,
+    scan_pages,
+)
+
+_MINIMUM_INTERVAL_SECONDS = 2.0
+_MAXIMUM_INTERVAL_SECONDS = 600.0
+# A check costs about 10 microseconds per key, so the checks use about 1% of a core.
+_INTERVAL_SECONDS_PER_KEY = 1e-3
+
+
+async def read_all_entries(store: MetadataStore) -> int:
+    """Have `store` verify every entry. Return their number."""
+    return sum([len(page) async for page in scan_pages(store, ALL_KEYS, SCAN_PAGE_SIZE)])
+
+
+async def repeat_check(check: Callable[[], Awaitable[int]]) -> NoReturn:
+    """Call `check`, which returns its key count, until it raises an error that is not transient."""
+    key_count = 0
+    while True:
+        with suppress(MetadataUnavailableError):
+            key_count = await check()
+        seconds = max(key_count * _INTERVAL_SECONDS_PER_KEY, _MINIMUM_INTERVAL_SECONDS)
+        await asyncio.sleep(min(seconds, _MAXIMUM_INTERVAL_SECONDS))

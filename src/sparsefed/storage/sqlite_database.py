@@ -1,0 +1,136 @@
+"""The schema of a single node's SQLite file, and the checks that show damage or lost commits."""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from sparsefed.errors import InputError
+from sparsefed.storage.checksummed_store import get_content, is_damaged
+from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailableError
+from sparsefed.storage.revision_file import RevisionFile
+
+_FIRST_REVISION = 1
+# Item i turns schema version i into version i + 1.
+_MIGRATIONS = (
+    f"""
+    CREATE TABLE entries (
+        key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL
+    ) WITHOUT ROWID;
+    CREATE TABLE counter (revision INTEGER NOT NULL);
+    INSERT INTO counter VALUES ({_FIRST_REVISION});
+    """,
+    """
+    CREATE TABLE revisions (key TEXT PRIMARY KEY, revision INTEGER NOT NULL) WITHOUT ROWID;
+    INSERT INTO revisions SELECT key, revision FROM entries;
+    """,
+)
+SCHEMA_VERSION = len(_MIGRATIONS)
+# A flipped bit can change a column's storage class.
+VALUE_COLUMN = "CAST(ifnull(value, '') AS BLOB)"
+# The statements are fixed, so any other error means that the file has changed.
+_TRANSIENT_ERROR_NAMES = tuple(
+    f"SQLITE_{name}" for name in ("BUSY", "LOCKED", "FULL", "IOERR", "CANTOPEN", "PROTOCOL", "PERM")
+)
+
+
+@contextmanager
+def convert_errors(path: Path) -> Iterator[None]:
+    """Raise CorruptMetadataError for a damaged `path`, or else MetadataUnavailableError."""
+    try:
+        yield
+    except OSError as error:
+        raise MetadataUnavailableError(f"{path}: {error}") from error
+    except sqlite3.ProgrammingError:
+        raise
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        if getattr(error, "sqlite_errorname", "").startswith(_TRANSIENT_ERROR_NAMES):
+            raise MetadataUnavailableError(f"{path}: {error}") from error
+        raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
+
+
+def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:
+    """Create or upgrade the tables. The caller holds the writers' lock."""
+    schema_version = _read_schema_version(connection, path)
+    if schema_version < SCHEMA_VERSION:
+        RevisionFile(path).write(_check_history(connection, path))
+        script = "".join(_MIGRATIONS[schema_version:])
+        connection.executescript(
+            f"BEGIN IMMEDIATE; {script} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
+        )
+
+
+def read_revision(connection: sqlite3.Connection, path: Path, committed_revision: int) -> int:
+    """Return the database's revision, which must be at least `committed_revision`."""
+    match connection.execute("SELECT revision FROM counter").fetchall():
+        case [(int(revision),)]:
+            if revision < committed_revision:
+                raise CorruptMetadataError(
+                    f"{path} ends at revision {revision}, but revision {committed_revision} was "
+                    f"committed: that file or {path.name}-wal is lost, old or corrupt"
+                )
+            return revision
+    raise CorruptMetadataError(f"{path} is corrupt (no revision counter)")
+
+
+def check_database(path: Path) -> None:
+    """Raise CorruptMetadataError for a damaged structure or lost commits. Changes no file."""
+    with _connect_offline(path) as connection:
+        _check_history(connection, path)
+        (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
+        if result != "ok":
+            raise CorruptMetadataError(f"{path} is corrupt ({result.splitlines()[-1]})")
+
+
+def read_offline_value(path: Path, key: str) -> bytes | None:
+    """Return the value of `key`, if any, in either format. Changes no file."""
+    with _connect_offline(path) as connection:
+        if not _read_schema_version(connection, path):
+            return None
+        query = f"SELECT {VALUE_COLUMN} FROM entries WHERE key = ?"
+        row = connection.execute(query, [key]).fetchone()
+    if row and is_damaged(key.encode(), row[0]):
+        raise CorruptMetadataError(f"{path} is corrupt (checksum mismatch at {key!r})")
+    return get_content(key.encode(), row[0]) or row[0] if row else None
+
+
+@contextmanager
+def _connect_offline(path: Path) -> Iterator[sqlite3.Connection]:
+    if _has_content(path):
+        # A crash during the database's creation leaves a journal, which a reader cannot roll back.
+        uri = f"{path.as_uri()}?mode={'rw' if Path(f'{path}-journal').exists() else 'ro'}"
+    elif _has_content(Path(f"{path}-wal")):
+        # SQLite would delete the write-ahead log of an empty database.
+        raise CorruptMetadataError(f"{path} is empty or missing")
+    else:
+        uri = ":memory:"
+    with convert_errors(path), closing(sqlite3.connect(uri, uri=True)) as connection:
+        yield connection
+
+
+def _check_history(connection: sqlite3.Connection, path: Path) -> int:
+    """Return the revision of a database of any schema version that has all its commits."""
+    revision_file = RevisionFile(path)
+    committed_revision = revision_file.read()
+    schema_version = _read_schema_version(connection, path)
+    if schema_version == 0:
+        if committed_revision > _FIRST_REVISION:
+            raise CorruptMetadataError(f"{path} is empty or missing, or {path.name}-wal is lost")
+        return _FIRST_REVISION
+    if schema_version > 1 and not committed_revision:
+        raise CorruptMetadataError(f"{revision_file.path} is missing")
+    return read_revision(connection, path, committed_revision)
+
+
+def _read_schema_version(connection: sqlite3.Connection, path: Path) -> int:
+    schema_version: int = connection.execute("PRAGMA user_version").fetchone()[0]
+    if not 0 <= schema_version <= SCHEMA_VERSION:
+        raise InputError(
+            f"{path} has schema version {schema_version}, not {SCHEMA_VERSION}: "
+            "a later release wrote it, or it is corrupt"
+        )
+    return schema_version
+
+
+def _has_content(path: Path) -> bool:
+    return path.exists() and path.stat().st_size > 0
