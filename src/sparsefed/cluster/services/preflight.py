@@ -13,14 +13,11 @@ from sparsefed.cluster.config.tls import create_server_context
 from sparsefed.cluster.etcd.process import check_etcd_version
 from sparsefed.cluster.node.disk_identity import claim_data_directory
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
+from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.errors import InputError
 from sparsefed.files import sync_directory
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import check_openssl_version
-from sparsefed.storage.blob_directory import BlobDirectory
-from sparsefed.storage.blobs import get_blob_version
-from sparsefed.storage.sqlite_store import CorruptDatabaseError, read_offline_value
 
 
 @contextmanager
@@ -42,7 +39,7 @@ def prepare_node(node: Node) -> Iterator[None]:
         claim_data_directory(node)
         node.membership.load()  # Raises InputError if a later release wrote the file.
         if not node.cluster_config.uses_etcd:
-            _check_database(node)
+            refuse_corrupt_database(node)
         _check_ports(node)
         # Cached files are not synced, so a power loss may have truncated them.
         shutil.rmtree(node.cache_directory, ignore_errors=True)
@@ -64,27 +61,6 @@ def _check_credentials(node: Node) -> None:
     for listener in get_args(Listener):
         with report_corruption(config.get_identity_path(node.name, listener)):
             create_server_context(config, node.name, listener)
-
-
-def _check_database(node: Node) -> None:
-    """Refuse a single node's database if it is corrupt, or older than the node's blobs."""
-    remedy = "it is the only copy of the metadata, so restore the data directory from a backup"
-    try:
-        head_value = read_offline_value(node.sqlite_path, HEAD_KEY)
-    except CorruptDatabaseError as error:
-        raise InputError(f"{error}; {remedy}") from error
-    blob_keys = BlobDirectory(node.blob_directory).list_keys()
-    if not blob_keys:
-        return
-    if head_value is None:
-        raise InputError(f"{node.sqlite_path} is empty or missing; {remedy}")
-    head_version = decode_value(Head, head_value).version
-    # A version's blobs are written before the transaction that publishes it.
-    if (blob_version := max(map(get_blob_version, blob_keys))) > head_version + 1:
-        raise InputError(
-            f"{node.sqlite_path} ends at version {head_version}, but there is a blob of version "
-            f"{blob_version}; {remedy}"
-        )
 
 
 def _check_ports(node: Node) -> None:
