@@ -132,7 +132,7 @@ def _parse_blocks(data: NDArray[np.uint8]) -> Blocks:
 @numba.njit(nogil=True)
 def _read_varint(data: NDArray[np.uint8], offset: int) -> tuple[int, int]:
     """Return the value and the offset after it."""
-    value = shift = 0
+    value, shift = np.int64(0), 0
     while offset < len(data):
         byte = np.int64(data[offset])
         if shift < _MAXIMUM_VARINT_BITS:
