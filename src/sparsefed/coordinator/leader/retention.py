@@ -4,6 +4,7 @@ import asyncio
 
 from sparsefed.coordinator.downloads.differences import SNAPSHOT_INTERVAL
 from sparsefed.coordinator.leader.master import MasterModel
+from sparsefed.coordinator.state.blob_holds import apply_holds
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
@@ -100,4 +101,4 @@ async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list
     records = await read_versions(metadata, watermarks[MOVES_KIND], head.version)
     pointers += [record.moves.blob for record in records]
     pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
-    return watermarks, pointers
+    return await apply_holds(metadata, watermarks, head.version), pointers
