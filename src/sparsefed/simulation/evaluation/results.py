@@ -100,7 +100,7 @@ def read_result(directory: Path) -> ShardResult:
     path = directory / RESULT_FILE_NAME
     try:
         result = msgspec.json.decode(path.read_bytes(), type=ShardResult)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise InputError(f"{path} is not a shard's result: {error}") from error
     if result.format_version != _FORMAT_VERSION:
         raise InputError(

@@ -1,7 +1,6 @@
 """The scenario file: its keys, their defaults and their limits."""
 
 import math
-import tomllib
 from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -11,6 +10,7 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
+from sparsefed.documents import read_toml
 from sparsefed.errors import InputError
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
@@ -19,6 +19,7 @@ from sparsefed.telemetry.tables import normalize_name
 
 MAXIMUM_DEVICE_COUNT = 1_000_000
 MINIMUM_EVALUATED_DEVICE_COUNT = 256
+_MINIMUM_DAYS = 0.0001
 _MAXIMUM_DAYS = 400
 _ENUMERATED_KEYS = {"kind", "faulty_kind", "target", "phase", "preset", "date_order"}
 
@@ -194,7 +195,7 @@ class Scenario(_Section, frozen=True):
     """A simulation's input. Times are simulated and count from the run's start."""
 
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
-    days: Annotated[float, Meta(gt=0, le=_MAXIMUM_DAYS)] = 2.0
+    days: Annotated[float, Meta(ge=_MINIMUM_DAYS, le=_MAXIMUM_DAYS)] = 2.0
     fleet: FleetSection = field(default_factory=FleetSection)
     model: ModelSection = field(default_factory=ModelSection)
     rounds: RoundsSection = field(default_factory=RoundsSection)
@@ -208,16 +209,15 @@ def load_scenario(path: Path | None) -> Scenario:
     """Return the validated scenario in the TOML file `path`, or the defaults for `None`."""
     if path is None:
         return Scenario()
+    table = read_toml(path)
     try:
-        document = _normalize_document(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+        document = _normalize_document(table)
         # Without `strict`, a quoted number is accepted, and so are the tiers as table keys.
         scenario = msgspec.convert(document, Scenario, strict=False)
         scenario = _resolve_telemetry(scenario, path.resolve().parent)
         scenario = _resolve_fleet_size(scenario, set(document.get("fleet", ())))
         _check_consistency(scenario)
-    except UnicodeDecodeError as error:
-        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from error
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError, InputError) as error:
+    except (msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {str(error).replace('`$.', '`')}") from error
     return scenario
 
@@ -255,7 +255,10 @@ def _normalize_document(value: Any, key: str = "") -> Any:
 def _resolve_telemetry(scenario: Scenario, base_directory: Path) -> Scenario:
     if scenario.telemetry.directory is None:
         return scenario
-    directory = base_directory / Path(scenario.telemetry.directory).expanduser()
+    try:
+        directory = base_directory / Path(scenario.telemetry.directory).expanduser()
+    except RuntimeError as error:
+        raise InputError(f"telemetry.directory {scenario.telemetry.directory}: {error}") from error
     return replace(scenario, telemetry=replace(scenario.telemetry, directory=str(directory)))
 
 
