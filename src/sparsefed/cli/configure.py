@@ -17,6 +17,10 @@ _AUTOMATIC = "auto"
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
     parser.epilog = "Without a setting, the command prints the current values."
+    add_setting_arguments(parser)
+
+
+def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
     for name, (parse_number, description) in SETTING_OPTIONS.items():
         parser.add_argument(
             format_option(name),
@@ -27,8 +31,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         )
 
 
+def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
+    return {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
+
+
 def run_command(arguments: argparse.Namespace) -> int:
-    changes = {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
+    changes = get_setting_changes(arguments)
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
     for name in SETTING_OPTIONS:

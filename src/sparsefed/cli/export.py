@@ -5,7 +5,7 @@ from pathlib import Path
 
 import safetensors.numpy
 
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import add_config_argument, check_output_file, connect_operator
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
 from sparsefed.model.layout import unflatten_slice
@@ -26,8 +26,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    if arguments.output.is_dir() or not arguments.output.parent.is_dir():
-        raise InputError(f"--output {arguments.output} must name a file in an existing directory")
+    check_output_file(arguments.output)
     with connect_operator(arguments) as client:
         manifest = client.get_manifest()
         shell_count = _select_shell_count(manifest, arguments.width, arguments.tier)

@@ -28,6 +28,8 @@ COMMANDS = {
     "resume": "Continue training after a pause.",
     "rollback": "Publish an earlier version's weights as a new version.",
     "export": "Write a version and width as a safetensors file.",
+    "backup": "Write a consistent backup of a running cluster to one file.",
+    "restore": "Load a backup into a running, empty cluster.",
     "metrics-token": "Print the token for Prometheus, which is valid only for /metrics.",
     "device": "Run the device agent on a growing telemetry file.",
     "check-telemetry": "Say how a telemetry file is read, or why it cannot be.",

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
+from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 
 SETTING_OPTIONS: dict[str, tuple[Callable[[str], float], str]] = {
@@ -35,6 +36,11 @@ def add_config_argument(parser: argparse.ArgumentParser) -> None:
         required=not default,
         help=f"the cluster's cluster.toml, or its directory (default: ${_CONFIG_VARIABLE})",
     )
+
+
+def check_output_file(path: Path) -> None:
+    if (path.exists() and not path.is_file()) or not path.parent.is_dir():
+        raise InputError(f"--output {path} must name a file in an existing directory")
 
 
 def connect_operator(arguments: argparse.Namespace) -> OperatorClient:

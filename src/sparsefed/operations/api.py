@@ -17,6 +17,7 @@ from sparsefed.operations.authentication import (
     METRICS_PATH,
     create_authentication_middleware,
 )
+from sparsefed.operations.backup.routes import BackupRoutes
 from sparsefed.operations.dashboard import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
@@ -56,6 +57,7 @@ def create_operator_application(
             web.get(METRICS_PATH, MetricsExporter(context, leader, node, fleet).get_metrics),
             web.get(DASHBOARD_PATH, Dashboard(context, node, fleet).get_page),
             *OperatorHandlers(context, node, fleet).list_routes(),
+            *BackupRoutes(context, node).list_routes(),
         ]
     )
     application.cleanup_ctx.append(run_quality_recorder)

@@ -77,6 +77,14 @@ class OperatorClient:
         response = self._connection.send(method, path, content, timeout_seconds)
         return msgspec.json.decode(response, type=response_type)
 
+    def request_binary(
+        self, method: str, path: str, body: object, response_type: type[ResponseT]
+    ) -> ResponseT:
+        """Like `request`, in MessagePack, for bodies that may be large."""
+        content = None if body is None else msgspec.msgpack.encode(body)
+        response = self._connection.send(method, path, content, _LONG_TIMEOUT_SECONDS)
+        return msgspec.msgpack.decode(response, type=response_type)
+
     def get_status(self) -> ClusterStatus:
         return self.request("GET", "/v1/status", None, ClusterStatus)
 

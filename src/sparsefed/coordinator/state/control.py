@@ -63,6 +63,16 @@ def replan_control(
     )
 
 
+def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
+    """Return the control record for new `settings`. Raise InputError if they cannot fit."""
+    control = replan_control(manifest, view, settings, view.control.device_counts)
+    # A pause or a new quorum must work even while the fleet is too small for its cohort.
+    previous = view.control.settings
+    if replace(settings, paused=previous.paused, quorum=previous.quorum) != previous:
+        check_cohort_size(control.plan, settings)
+    return control
+
+
 async def change_settings(
     context: CoordinatorContext,
     change: Callable[[Settings], Settings],
@@ -76,12 +86,7 @@ async def change_settings(
         view = await read_view(context)
         if observed_revision not in (None, view.revisions[CONTROL_KEY]):
             return None
-        settings = change(view.control.settings)
-        control = replan_control(context.manifest, view, settings, view.control.device_counts)
-        # A pause or a new quorum must work even while the fleet is too small for its cohort.
-        previous = view.control.settings
-        if replace(settings, paused=previous.paused, quorum=previous.quorum) != previous:
-            check_cohort_size(control.plan, settings)
+        control = apply_settings(context.manifest, view, change(view.control.settings))
         puts = {CONTROL_KEY: encode_value(control)}
         if await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts):
             return control

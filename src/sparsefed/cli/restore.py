@@ -1,0 +1,55 @@
+"""`sparsefed restore`."""
+
+import argparse
+from pathlib import Path
+
+from sparsefed.cli.backup import describe_backup
+from sparsefed.cli.configure import add_setting_arguments, get_setting_changes
+from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.operations.backup.restore import decode_view
+from sparsefed.operations.backup.transfer import restore_backup, verify_backup
+from sparsefed.operations.inventory import read_device_ids
+
+_LOSS_NOTICE = """\
+Lost: all later updates, versions, enrollments, revocations, rotations and settings.
+Revoke and configure again what you did not pass to this command, and enroll later devices again.
+All other devices continue by themselves."""
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("file", type=Path, metavar="FILE", help="from 'sparsefed backup'")
+    add_config_argument(parser)
+    parser.add_argument(
+        "--verify-only", action="store_true", help="check FILE, and contact no cluster"
+    )
+    parser.add_argument(
+        "--revoke", metavar="ID", action="append", default=[], help="revoke a device; repeatable"
+    )
+    parser.add_argument(
+        "--revoke-inventory", type=Path, metavar="CSV", help="revoke every device in this file"
+    )
+    parser.add_argument("--pause", action="store_true", help="train only after 'sparsefed resume'")
+    add_setting_arguments(parser)
+    parser.epilog = (
+        "All nodes must be running on empty data directories. Revocations and settings are in "
+        "force before the cluster serves a device. After an interruption, repeat the command."
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    revoked_ids = list(arguments.revoke)
+    if arguments.revoke_inventory:
+        revoked_ids += read_device_ids(arguments.revoke_inventory)
+    if arguments.verify_only:
+        view = decode_view(verify_backup(arguments.file, revoked_ids))
+        print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
+        return 0
+    changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
+    with connect_operator(arguments) as client:
+        view, was_complete = restore_backup(client, arguments.file, revoked_ids, changes)
+    if was_complete:
+        print(f"The cluster has already restored {describe_backup(view)}. Nothing was changed.")
+    else:
+        print(f"Restored {describe_backup(view)}, as a new epoch.")
+    print(_LOSS_NOTICE)
+    return 0

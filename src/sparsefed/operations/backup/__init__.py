@@ -1,0 +1,1 @@
+"""Backups of a running cluster, and their restore into an empty one."""

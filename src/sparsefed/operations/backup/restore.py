@@ -1,0 +1,169 @@
+"""Writes a backup into an empty cluster. Every step can be repeated, on any node.
+
+The first transaction deletes the control record, without which no node serves or leads, and the
+last one writes it together with a new epoch. All others compare the restore's own record.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+from sparsefed.budget.settings import apply_changes
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import apply_settings
+from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
+from sparsefed.coordinator.state.records import (
+    CLOCK_KEY,
+    CONTROL_KEY,
+    EPOCH_KEY,
+    HEAD_KEY,
+    RESTORE_KEY,
+    Clock,
+    Control,
+    Epoch,
+    Head,
+    Restore,
+    decode_value,
+    encode_value,
+)
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.errors import InputError
+from sparsefed.operations.backup.messages import (
+    BackupHeader,
+    EntryRequest,
+    RestoreRequest,
+    is_copied_key,
+)
+from sparsefed.storage.blob_directory import KEY_PATTERN
+from sparsefed.storage.blobs import get_blob_version, is_intact
+from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
+
+_CONCURRENT_WRITE_COUNT = 16
+
+
+def decode_view(header: BackupHeader) -> ClusterView:
+    """Return the cluster-wide records at the time of the backup."""
+    return ClusterView(
+        head=decode_value(Head, header.values[HEAD_KEY]),
+        control=decode_value(Control, header.values[CONTROL_KEY]),
+        clock=decode_value(Clock, header.values[CLOCK_KEY]),
+        revisions={},
+        time=header.time,
+    )
+
+
+class Restorer:
+    def __init__(self, context: CoordinatorContext, credential_digest: bytes) -> None:
+        self._context = context
+        self._metadata = context.metadata
+        self._credential_digest = credential_digest
+
+    async def begin_restore(self, request: RestoreRequest) -> bool:
+        """Stop serving, unless `request` is invalid. Return False if it is already complete."""
+        await self._create_final_values(request)
+        backup_id = request.header.backup_id
+        puts = {
+            RESTORE_KEY: encode_value(Restore(backup_id, request.restore_id)),
+            # A single node does not start with blobs of later versions than its head's.
+            HEAD_KEY: request.header.values[HEAD_KEY],
+        }
+        while True:
+            entry, head, control = await self._metadata.read([RESTORE_KEY, HEAD_KEY, CONTROL_KEY])
+            previous = decode_value(Restore, entry.value) if entry else None
+            comparisons = {RESTORE_KEY: entry.revision if entry else 0}
+            if head and control:
+                if previous and previous.restore_id == request.restore_id:
+                    return False
+                _check_empty(decode_value(Head, head.value), decode_value(Control, control.value))
+                comparisons |= {HEAD_KEY: head.revision, CONTROL_KEY: control.revision}
+            elif previous is None:
+                raise MetadataUnavailableError("the cluster is not initialized yet")
+            elif previous.backup_id != backup_id:
+                raise InputError(
+                    "the restore of another backup has begun; repeat it, or start all nodes with "
+                    "empty data directories"
+                )
+            if await self._metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]):
+                return True
+
+    async def write_blobs(self, restore_id: str, blobs: Mapping[str, memoryview]) -> dict[str, int]:
+        """Return the comparisons that the transactions with the blobs' pointers need."""
+        await self._read_comparisons(restore_id)
+        for key, data in blobs.items():
+            if not KEY_PATTERN.fullmatch(key) or not is_intact(key, data):
+                raise InputError(f"the content of blob {key[:100]!r} does not match its key")
+        remaining, incarnations = iter(blobs.items()), dict[str, int]()
+
+        async def write_remaining() -> None:
+            for key, data in remaining:
+                kind, version = key.partition("/")[0], get_blob_version(key)
+                pointer = await self._context.blobs.write(kind, version, data)
+                merge_incarnations(incarnations, pointer.get_comparisons())
+
+        await asyncio.gather(*(write_remaining() for _ in range(_CONCURRENT_WRITE_COUNT)))
+        return incarnations
+
+    async def write_entries(self, restore_id: str, request: EntryRequest) -> None:
+        if not all(map(is_copied_key, request.values)):
+            raise InputError("the request has a key that no backup holds")
+        comparisons = request.incarnations | await self._read_comparisons(restore_id)
+        if not await self._metadata.transact(comparisons, request.values):
+            raise InputError("a node restarted or another restore began; repeat the restore")
+
+    async def finish_restore(self, request: RestoreRequest) -> None:
+        entry, control = await self._metadata.read([RESTORE_KEY, CONTROL_KEY])
+        if control and _is_restore(entry, request.restore_id):
+            return  # The response to an earlier attempt was lost.
+        comparisons = await self._read_comparisons(request.restore_id)
+        if not await self._metadata.transact(comparisons, await self._create_final_values(request)):
+            await self.finish_restore(request)
+
+    async def _read_comparisons(self, restore_id: str) -> dict[str, int]:
+        """Return comparisons that hold only while the restore `restore_id` is in progress."""
+        entry, control = await self._metadata.read([RESTORE_KEY, CONTROL_KEY])
+        if entry is None or control or not _is_restore(entry, restore_id):
+            raise InputError("another restore has replaced or finished this one")
+        return {RESTORE_KEY: entry.revision, CONTROL_KEY: 0}
+
+    async def _create_final_values(self, request: RestoreRequest) -> dict[str, bytes]:
+        """Raise InputError if the backup does not fit this cluster, or the settings do not fit."""
+        header, view = request.header, decode_view(request.header)
+        if header.credential_digest != self._credential_digest:
+            raise InputError(
+                "the backup is of a cluster with another cluster.secret or device_authority.pem, "
+                "so its devices could not connect. Use that cluster's configuration directory, "
+                "or create one with 'sparsefed init --from'"
+            )
+        model_digest = (await read_epoch(self._metadata)).model_digest
+        if decode_value(Epoch, header.values[EPOCH_KEY]).model_digest != model_digest:
+            raise InputError("the backup is of another manifest.json or initial_weights.npy")
+        (entry,) = await self._metadata.read([CLOCK_KEY])
+        clock = request.simulated_clock or view.clock
+        if entry and (decode_value(Clock, entry.value).window is None) != (clock.window is None):
+            raise InputError("only one of the backup and this cluster has a simulated clock")
+        control = view.control
+        if request.setting_changes:
+            settings = apply_changes(control.settings, request.setting_changes)
+            control = apply_settings(self._context.manifest, view, settings)
+        return {
+            CONTROL_KEY: encode_value(control),
+            CLOCK_KEY: encode_value(clock),
+            EPOCH_KEY: encode_value(create_epoch(model_digest, view.head.version)),
+        }
+
+
+def merge_incarnations(incarnations: dict[str, int], others: Mapping[str, int]) -> None:
+    """Keep each node's earliest incarnation, whose comparison fails if the node has restarted."""
+    for key, revision in others.items():
+        incarnations[key] = min(revision, incarnations.get(key, revision))
+
+
+def _is_restore(entry: Entry | None, restore_id: str) -> bool:
+    return entry is not None and decode_value(Restore, entry.value).restore_id == restore_id
+
+
+def _check_empty(head: Head, control: Control) -> None:
+    if (device_count := sum(control.device_counts.values())) or head.version:
+        raise InputError(
+            f"the cluster is not empty: it has {device_count:,} devices and version "
+            f"{head.version}. A restore needs empty data directories on all nodes"
+        )

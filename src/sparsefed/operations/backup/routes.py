@@ -1,0 +1,119 @@
+"""The operator routes of `sparsefed backup` and `sparsefed restore`."""
+
+import asyncio
+import contextlib
+from typing import TypeVar
+
+import msgspec
+import structlog
+from aiohttp import web
+
+from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import get_version_key
+from sparsefed.coordinator.state.view import read_view
+from sparsefed.errors import InputError
+from sparsefed.operations.backup import messages
+from sparsefed.operations.backup.restore import Restorer
+from sparsefed.operations.backup.snapshot import read_contents
+from sparsefed.operations.json_bodies import create_json_response, read_body
+from sparsefed.operations.node import NodeInterface
+from sparsefed.storage.blob_directory import KEY_PATTERN
+from sparsefed.storage.blobs import BlobPointer
+
+BodyT = TypeVar("BodyT")
+
+_CHUNK_BYTES = 1 << 20
+
+_logger = structlog.get_logger()
+
+
+class BackupRoutes:
+    def __init__(self, context: CoordinatorContext, node: NodeInterface) -> None:
+        self._context = context
+        self._credential_digest = messages.compute_credential_digest(
+            context.device_secret, node.device_authority_certificate
+        )
+        self._restorer = Restorer(context, self._credential_digest)
+
+    def list_routes(self) -> list[web.RouteDef]:
+        backup_path, restore_path = "/v1/backups/{id:[0-9a-f]{32}}", "/v1/restore"
+        return [
+            web.put(backup_path, self._begin_backup),
+            web.post(backup_path + "/blobs", self._read_blobs),
+            web.get(backup_path + r"/versions/{first_version:\d{1,10}}", self._read_versions),
+            web.delete(backup_path, self._end_backup),
+            web.post(restore_path + "/begin", self._begin_restore),
+            web.post(restore_path + "/{id}/blobs", self._write_blobs),
+            web.post(restore_path + "/{id}/entries", self._write_entries),
+            web.post(restore_path + "/finish", self._finish_restore),
+            web.get("/v1/clock", self._get_clock),
+        ]
+
+    async def _begin_backup(self, request: web.Request) -> web.StreamResponse:
+        _logger.info("backup_started", caller=request.remote)
+        backup_id = request.match_info["id"]
+        contents = await read_contents(self._context, backup_id, self._credential_digest)
+        return await _send_response(request, contents)
+
+    async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
+        pointers = await _read_request(request, list[BlobPointer])
+        if not all(KEY_PATTERN.fullmatch(pointer.key) for pointer in pointers):
+            raise InputError("the request has an invalid blob key")
+        head = (await read_view(self._context)).head
+        await renew_hold(self._context.metadata, request.match_info["id"], head.version)
+        blobs = {item.key: memoryview(await self._context.blobs.read(item)) for item in pointers}
+        return await _send_response(request, messages.BlobBatch(blobs))
+
+    async def _read_versions(self, request: web.Request) -> web.StreamResponse:
+        first = int(request.match_info["first_version"])
+        entries = await self._context.metadata.read_range(
+            get_version_key(first), get_version_key(first + messages.VERSION_PAGE_SIZE)
+        )
+        return await _send_response(request, {entry.key: entry.value for entry in entries})
+
+    async def _end_backup(self, request: web.Request) -> web.StreamResponse:
+        await delete_hold(self._context.metadata, request.match_info["id"])
+        return await _send_response(request, None)
+
+    async def _begin_restore(self, request: web.Request) -> web.StreamResponse:
+        body = await _read_request(request, messages.RestoreRequest)
+        _logger.info("restore_requested", backup_id=body.header.backup_id, caller=request.remote)
+        return await _send_response(request, await self._restorer.begin_restore(body))
+
+    async def _write_blobs(self, request: web.Request) -> web.StreamResponse:
+        body = await _read_request(request, messages.BlobBatch)
+        incarnations = await self._restorer.write_blobs(request.match_info["id"], body.blobs)
+        return await _send_response(request, incarnations)
+
+    async def _write_entries(self, request: web.Request) -> web.StreamResponse:
+        body = await _read_request(request, messages.EntryRequest)
+        await self._restorer.write_entries(request.match_info["id"], body)
+        return await _send_response(request, None)
+
+    async def _finish_restore(self, request: web.Request) -> web.StreamResponse:
+        body = await _read_request(request, messages.RestoreRequest)
+        await self._restorer.finish_restore(body)
+        _logger.info("restore_finished", backup_id=body.header.backup_id)
+        return await _send_response(request, None)
+
+    async def _get_clock(self, request: web.Request) -> web.Response:
+        return create_json_response((await read_view(self._context)).clock)
+
+
+async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:
+    request = request.clone(client_max_size=messages.MAXIMUM_PART_BYTES)
+    return await read_body(request, msgspec.msgpack.Decoder(body_type).decode)
+
+
+async def _send_response(request: web.Request, body: object) -> web.StreamResponse:
+    """Send in chunks, because encrypting a checkpoint at once would stall the leader's loop."""
+    data = memoryview(msgspec.msgpack.encode(body))
+    response = web.StreamResponse()
+    response.content_length = len(data)
+    with contextlib.suppress(ConnectionError):
+        await response.prepare(request)
+        for start in range(0, len(data), _CHUNK_BYTES):
+            await response.write(data[start : start + _CHUNK_BYTES])
+            await asyncio.sleep(0)
+    return response

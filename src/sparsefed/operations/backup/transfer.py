@@ -1,0 +1,160 @@
+"""The operator's side: moves a backup between a cluster and a file, in repeatable requests."""
+
+import contextlib
+import secrets
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state.records import (
+    DEVICE_PREFIX,
+    Clock,
+    DeviceRecord,
+    decode_value,
+    encode_value,
+    get_device_id_key,
+    get_version_key,
+)
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.errors import InputError
+from sparsefed.operations.backup.archive import read_archive, write_archive
+from sparsefed.operations.backup.messages import (
+    BATCH_BYTES,
+    BackupContents,
+    BackupHeader,
+    BackupPart,
+    BlobBatch,
+    EntryBatch,
+    EntryRequest,
+    RestoreRequest,
+)
+from sparsefed.operations.backup.restore import decode_view, merge_incarnations
+from sparsefed.operations.client import OperatorClient
+from sparsefed.operations.connection import ClusterUnavailableError
+
+ItemT = TypeVar("ItemT")
+
+_ENTRY_BATCH_SIZE = 1000
+# Each blob costs two fsyncs, and a request must finish within its timeout on a slow disk too.
+_BLOB_BATCH_SIZE = 64
+
+
+class RestoreResult(NamedTuple):
+    view: ClusterView
+    """The state in the backup."""
+    was_complete: bool
+    """Whether an earlier call had finished this restore, so that nothing was changed."""
+
+
+def create_backup(client: OperatorClient, path: Path) -> ClusterView:
+    """Write everything that the cluster has acknowledged to `path`, and return that state."""
+    route = f"/v1/backups/{secrets.token_hex(16)}"
+    contents = client.request_binary("PUT", route, None, BackupContents)
+    try:
+        write_archive(path, _download_parts(client, route, contents))
+    finally:
+        with contextlib.suppress(ClusterUnavailableError):  # The hold then expires by itself.
+            client.request_binary("DELETE", route, None, object)
+    return decode_view(contents.header)
+
+
+def restore_backup(
+    client: OperatorClient,
+    path: Path,
+    revoked_ids: Collection[str] = (),
+    setting_changes: Mapping[str, Any] | None = None,
+    simulated_clock: Clock | None = None,
+) -> RestoreResult:
+    """Load `path` into an empty cluster. It serves only once the changes are in force too."""
+    revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
+    header = verify_backup(path, revoked_ids)
+    identity = msgspec.json.encode([header.backup_id, revoked_ids, changes], order="sorted")
+    request = RestoreRequest(xxhash.xxh3_128_hexdigest(identity), header, changes, simulated_clock)
+    if not client.request_binary("POST", "/v1/restore/begin", request, bool):
+        return RestoreResult(decode_view(header), was_complete=True)
+    route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
+    for part in read_archive(path):
+        if isinstance(part, BlobBatch):
+            written = client.request_binary("POST", f"{route}/blobs", part, dict[str, int])
+            merge_incarnations(incarnations, written)
+        elif isinstance(part, EntryBatch):
+            body = EntryRequest(_revoke_devices(part.values, revoked_ids), incarnations)
+            client.request_binary("POST", f"{route}/entries", body, object)
+        elif part != header:
+            raise InputError(f"{path} was replaced during the restore")
+    client.request_binary("POST", "/v1/restore/finish", request, object)
+    return RestoreResult(decode_view(header), was_complete=False)
+
+
+def verify_backup(path: Path, device_ids: Iterable[str] = ()) -> BackupHeader:
+    """Read all of `path`. Raise InputError if it is damaged or lacks one of `device_ids`."""
+    parts = read_archive(path)
+    if not isinstance(header := next(parts, None), BackupHeader):
+        raise InputError(f"{path} has no header")
+    unknown_ids = {get_device_id_key(device_id): device_id for device_id in device_ids}
+    for part in parts:
+        if isinstance(part, EntryBatch):
+            for key in part.values:
+                unknown_ids.pop(key, None)
+    if unknown_ids:
+        raise InputError(
+            f"device {min(unknown_ids.values())!r} is not in the backup ({len(unknown_ids):,} such "
+            "devices). One that was enrolled later needs no revocation"
+        )
+    return header
+
+
+def _download_parts(
+    client: OperatorClient, route: str, contents: BackupContents
+) -> Iterator[BackupPart]:
+    yield contents.header
+    for pointers in _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE):
+        yield client.request_binary("POST", f"{route}/blobs", pointers, BlobBatch)
+    versions = _download_versions(client, route, decode_view(contents.header).head.version)
+    for values in (contents.values.items(), versions):
+        for batch in _split_batches(values, lambda item: len(item[1]), _ENTRY_BATCH_SIZE):
+            yield EntryBatch(dict(batch))
+
+
+def _download_versions(
+    client: OperatorClient, route: str, last_version: int
+) -> Iterator[tuple[str, bytes]]:
+    page: dict[str, bytes] = {}
+    for version in range(1, last_version + 1):
+        if (key := get_version_key(version)) not in page:
+            path = f"{route}/versions/{version}"
+            page = client.request_binary("GET", path, None, dict[str, bytes])
+        if key not in page:
+            raise InputError(f"the cluster has no record of version {version}")
+        yield key, page[key]
+
+
+def _split_batches(
+    items: Iterable[ItemT], get_size: Callable[[ItemT], int], maximum_count: int
+) -> Iterator[list[ItemT]]:
+    batch, byte_count = [], 0
+    for item in items:
+        batch.append(item)
+        byte_count += get_size(item)
+        if len(batch) == maximum_count or byte_count >= BATCH_BYTES:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
+
+
+def _revoke_devices(values: dict[str, bytes], device_ids: Collection[str]) -> dict[str, bytes]:
+    records = {
+        key: decode_value(DeviceRecord, value)
+        for key, value in values.items()
+        if device_ids and key.startswith(DEVICE_PREFIX)
+    }
+    return values | {
+        key: encode_value(replace(record, revoked=True))
+        for key, record in records.items()
+        if record.device_id in device_ids
+    }
