@@ -71,6 +71,26 @@ groups:
         annotations:
           summary: "In the {{ $labels.tier }} MB tier, the model's error exceeds persistence's."
 
+      - alert: SparsefedModelWorseThanRegression
+        expr: |
+          max by (job) (sparsefed_last_good_version)
+          and max by (job) (sparsefed_model_worse_than_regression) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The model is worse than most devices' own regression.
+            The last good version is {{ $value | printf "%.0f" }}.
+
+      - alert: SparsefedDevicesQuarantined
+        expr: |
+          sum by (job) (sparsefed_devices{state="quarantined"})
+          / sum by (job) (sparsefed_devices{state=~"active|silent|quarantined"}) > 0.02
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 2% of the devices are in quarantine.
+
       - alert: SparsefedDevicesSilent
         expr: |
           sum by (job) (sparsefed_devices{state="silent"})

@@ -16,6 +16,9 @@ tests:
       - {series: 'sparsefed_node_disk_free_bytes{job="sparsefed", node="a"}', values: 9e9x480}
       - {series: 'sparsefed_node_clock_offset_seconds{job="sparsefed", node="a"}', values: 1x480}
       - {series: 'sparsefed_error_ratio{job="sparsefed", tier="128"}', values: 0.8x480}
+      - {series: 'sparsefed_model_worse_than_regression{job="sparsefed"}', values: 0x480}
+      - {series: 'sparsefed_last_good_version{job="sparsefed"}', values: 5x480}
+      - {series: 'sparsefed_devices{job="sparsefed", state="quarantined"}', values: 1x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 85x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 15x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="train"}', values: 0+99x480}
@@ -35,6 +38,9 @@ tests:
       - {series: 'sparsefed_node_disk_free_bytes{job="sparsefed", node="a"}', values: 1e9x480}
       - {series: 'sparsefed_node_clock_offset_seconds{job="sparsefed", node="a"}', values: -60x480}
       - {series: 'sparsefed_error_ratio{job="sparsefed", tier="128"}', values: 1.1x480}
+      - {series: 'sparsefed_model_worse_than_regression{job="sparsefed"}', values: 1x480}
+      - {series: 'sparsefed_last_good_version{job="sparsefed"}', values: 5x480}
+      - {series: 'sparsefed_devices{job="sparsefed", state="quarantined"}', values: 9x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 50x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 50x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="http_503"}', values: 0+1x480}
@@ -50,4 +56,6 @@ tests:
           - {labels: '{alertname="SparsefedClockSkew"}', value: 1}
           - {labels: '{alertname="SparsefedNoNewVersion"}', value: 1}
           - {labels: '{alertname="SparsefedModelWorseThanPersistence"}', value: 1}
+          - {labels: '{alertname="SparsefedModelWorseThanRegression"}', value: 1}
+          - {labels: '{alertname="SparsefedDevicesQuarantined"}', value: 1}
           - {labels: '{alertname="SparsefedDevicesSilent"}', value: 1}

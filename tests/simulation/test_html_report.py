@@ -48,7 +48,13 @@ def create_report(test_start_day=3, **overrides):
                 "recovery_seconds": None,
             }
         ],
-        "devices": {"failed_exchanges": 9, "reboots": 4, "faulty_count": 0},
+        "devices": {
+            "failed_exchanges": 9,
+            "reboots": 4,
+            "faulty_count": 0,
+            "quarantined_faulty_count": 0,
+            "quarantined_healthy_count": 0,
+        },
         "participation": {"by_bandwidth": [{"maximum_kbit_per_second": 900, "updates_per_day": 8}]},
         "version_lag": [{"day": day, "median_lag": day, "p90_lag": 3 * day} for day in (0, 1, 2)],
         "audit_gaps": [],

@@ -64,6 +64,7 @@ class CheckInSent(DeviceEvent, tag=1):
     day: int = 0
     spent_bytes: float = math.inf
     carried_bytes: float = math.inf
+    regression_percent: int | None = None
 
     def get_spent_bytes(self, ledger_day: int) -> float:
         """Return the wire bytes of `ledger_day` that the device's meter has used or reserved."""

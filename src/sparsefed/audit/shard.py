@@ -105,14 +105,14 @@ def _audit_versions(
 
 
 def _check_disclosure(device_events: Sequence[events.DeviceEvent]) -> Iterator[Violation]:
-    """Besides updates, the only value derived from telemetry is one coarse ratio (P6)."""
+    """Besides updates, the only values derived from telemetry are coarse ratios (P6)."""
     for event in device_events:
-        if (
-            isinstance(event, events.CheckInSent)
-            and event.error_percent not in _ALLOWED_ERROR_PERCENTS
-        ):
-            yield Violation(
-                "P6",
-                f"device {event.device_number} sent error_percent={event.error_percent}, which is "
-                "not a multiple of 5 from 0 to 200",
-            )
+        if not isinstance(event, events.CheckInSent):
+            continue
+        for name in ("error_percent", "regression_percent"):
+            if (percent := getattr(event, name)) not in _ALLOWED_ERROR_PERCENTS:
+                yield Violation(
+                    "P6",
+                    f"device {event.device_number} sent {name}={percent}, which is "
+                    "not a multiple of 5 from 0 to 200",
+                )

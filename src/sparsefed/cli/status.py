@@ -2,6 +2,7 @@
 
 import argparse
 from collections.abc import Callable
+from operator import attrgetter
 
 import msgspec
 from rich.cells import cell_len
@@ -12,6 +13,8 @@ from sparsefed.operations import presentation
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.device_status import DeviceState
 from sparsefed.operations.fleet import FleetSummary
+
+_DEVICE_ORDER = attrgetter("site", "device_id")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -24,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     subject.add_argument(
         "--silent", action="store_true", help="list the devices that are overdue or were never seen"
     )
+    subject.add_argument("--quarantined", action="store_true", help="list the quarantined devices")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -32,6 +36,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             data, text = _describe_device(client, arguments.device)
         elif arguments.silent or arguments.site is not None:
             data, text = _list_devices(client, arguments.site)
+        elif arguments.quarantined:
+            data, text = _list_quarantined_devices(client)
         elif arguments.sites:
             fleet = client.get_fleet()
             data, text = fleet and fleet.sites, _format_totals(fleet, presentation.tabulate_sites)
@@ -42,7 +48,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
-    status, fleet = client.get_status(), client.get_fleet()
+    fleet = client.get_fleet()  # First, because its scan updates the alert in the status.
+    status = client.get_status()
     data = msgspec.structs.asdict(status) | {
         "phase": status.phase,
         "fleet": fleet,
@@ -55,6 +62,8 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         _format_totals(fleet, presentation.tabulate_tiers),
         _format_table(presentation.tabulate_nodes(status)),
     ]
+    if fleet and fleet.fault_counts:
+        sections.append(_format_table(presentation.tabulate_faults(fleet)))
     return data, "\n\n".join(sections)
 
 
@@ -68,8 +77,13 @@ def _list_devices(client: OperatorClient, site: str | None) -> tuple[object, str
         devices = list(client.list_devices(states=[DeviceState.SILENT, DeviceState.NEVER_SEEN]))
     elif not (devices := list(client.list_devices(site))):
         raise InputError(f"no device is enrolled at the site {site!r}")
-    devices.sort(key=lambda device: (device.site, device.device_id))
+    devices.sort(key=_DEVICE_ORDER)
     return devices, _format_table(presentation.tabulate_devices(devices))
+
+
+def _list_quarantined_devices(client: OperatorClient) -> tuple[object, str]:
+    devices = sorted(client.list_devices(states=[DeviceState.QUARANTINED]), key=_DEVICE_ORDER)
+    return devices, _format_table(presentation.tabulate_quarantines(devices))
 
 
 def _format_totals(

@@ -7,11 +7,18 @@ import msgspec
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value
+from sparsefed.coordinator.state.records import (
+    LEASE_KEY,
+    MODEL_HEALTH_KEY,
+    Lease,
+    ModelHealth,
+    decode_value,
+)
 from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.node import NodeInterface, NodeStatus
+from sparsefed.operations.quality import get_last_good_version
 
 
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -36,6 +43,9 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     settings: Settings
     plan: Plan
+    is_worse_than_regression: bool = False
+    last_good_version: int | None = None
+    """A retained version. None until enough devices have compared one with their regression."""
 
     @property
     def phase(self) -> str:
@@ -45,7 +55,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) -> ClusterStatus:
-    view, (lease,) = await read_view_with(context, [LEASE_KEY])
+    view, (lease, health_entry) = await read_view_with(context, [LEASE_KEY, MODEL_HEALTH_KEY])
+    health = decode_value(ModelHealth, health_entry.value) if health_entry else None
     head = view.head
     nodes, segments, versions = await asyncio.gather(
         node.list_nodes(),
@@ -69,4 +80,6 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         nodes=nodes,
         settings=view.control.settings,
         plan=view.control.plan,
+        is_worse_than_regression=health is not None and health.is_worse,
+        last_good_version=get_last_good_version(health, head) if health else None,
     )

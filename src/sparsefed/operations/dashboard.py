@@ -7,7 +7,7 @@ import jinja2
 from aiohttp import web
 
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.state.records import VersionQuality, VersionRecord
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations import presentation
@@ -16,7 +16,7 @@ from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.fleet import BUDGET_BOUNDS, LAG_BOUNDS, FleetMonitor, FleetSummary
 from sparsefed.operations.node import NodeInterface
-from sparsefed.operations.quality import VersionQuality, pool_reports, read_quality
+from sparsefed.operations.quality import pool_reports, read_quality
 from sparsefed.operations.registry import find_devices
 from sparsefed.protocol.tiers import TIERS
 

@@ -4,9 +4,11 @@ from enum import StrEnum
 
 import msgspec
 
+from sparsefed.coordinator.gateway.quarantine import OPERATOR_CAUSE
 from sparsefed.coordinator.state.records import Contact, DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.registry import StoredDevice
+from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -33,6 +35,15 @@ _REASON_EXPLANATIONS = {
     Reason.ROUND_CLOSING: "It checked in too late in the round to train.",
     Reason.CANNOT_TRAIN: "It reports that it cannot train, because it has too few telemetry rows. "
     "Check its telemetry file with 'sparsefed check-telemetry'.",
+    Reason.IDENTITY_MISMATCH: "It has other model files than the cluster: copy those of its "
+    "enrollment again. Or the cluster runs on data directories from before a restore: use "
+    "'sparsefed backup' and 'sparsefed restore'. The device's log says which.",
+}
+_QUARANTINE_EXPLANATIONS = {
+    "unrelated": "Its updates kept changing weights that other devices' updates do not change.",
+    "opposed": "Its large updates kept pointing against those of the other devices.",
+    "repeated": "It kept sending nearly the same large update, unlike the other devices.",
+    OPERATOR_CAUSE: "An operator has quarantined it.",
 }
 
 
@@ -41,6 +52,7 @@ class DeviceState(StrEnum):
     SILENT = "silent"
     NEVER_SEEN = "never_seen"
     REVOKED = "revoked"
+    QUARANTINED = "quarantined"
 
 
 class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
@@ -70,11 +82,20 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     last_verdict: str | None
     last_verdict_reason: str | None
     last_verdict_version: int | None
+    regression_percent: int | None = None
+    faults: list[str] = []
+    """What the device reports about its telemetry and its host."""
+    quarantine_time: float | None = None
+    quarantine_cause: str | None = None
+    next_probe_time: float | None = None
+    """From this time on, a quarantined device is selected, to test whether it has recovered."""
 
 
 def get_device_state(record: DeviceRecord, view: ClusterView) -> DeviceState:
     if record.revoked:
         return DeviceState.REVOKED
+    if record.quarantine is not None:
+        return DeviceState.QUARANTINED
     if record.contact is None:
         return DeviceState.NEVER_SEEN
     expected_time = max(record.contact.next_check_in, record.contact.time)
@@ -102,7 +123,7 @@ def get_bytes_today(record: DeviceRecord, day: int) -> tuple[int, int]:
 
 def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
     record = device.record
-    contact, receipt = record.contact, record.receipt
+    contact, receipt, quarantine = record.contact, record.receipt, record.quarantine
     state = get_device_state(record, view)
     charged_bytes, metered_bytes = get_bytes_today(record, view.clock.day)
     return DeviceStatus(
@@ -126,6 +147,11 @@ def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
         last_verdict=_get_name(receipt.verdict),
         last_verdict_reason=_get_name(receipt.reason),
         last_verdict_version=receipt.base_version if receipt.verdict else None,
+        regression_percent=record.error_report.regression_percent if record.error_report else None,
+        faults=list_fault_names(record.faults),
+        quarantine_time=quarantine.start_time if quarantine else None,
+        quarantine_cause=quarantine.cause if quarantine else None,
+        next_probe_time=quarantine.probe_time if quarantine else None,
     )
 
 
@@ -136,6 +162,14 @@ def _get_name(code: Reason | Verdict | None) -> str | None:
 def _diagnose_device(record: DeviceRecord, state: DeviceState, view: ClusterView) -> str:
     if record.revoked:
         return "Its credential is revoked. 'sparsefed enroll --replace-revoked' issues a new one."
+    if quarantine := record.quarantine:
+        recovery = (
+            "" if quarantine.probe_time is None else "its probe updates are normal, or until "
+        )
+        return (
+            f"{_QUARANTINE_EXPLANATIONS.get(quarantine.cause, 'It is quarantined.')} It gets new "
+            f"versions, but no regular assignment until {recovery}'sparsefed release'."
+        )
     if record.contact is None:
         return (
             "It has never checked in. Check that the agent runs, that it has this cluster's "
@@ -154,6 +188,9 @@ def _diagnose_device(record: DeviceRecord, state: DeviceState, view: ClusterView
         )
     if view.control.settings.paused:
         return "Training is paused. 'sparsefed resume' continues it."
+    if record.contact.reason == Reason.CANNOT_TRAIN and record.faults:
+        names = ", ".join(list_fault_names(record.faults))
+        return f"It cannot train, and reports these faults: {names}. Its log has the details."
     if record.contact.reason in _REASON_EXPLANATIONS:
         return _REASON_EXPLANATIONS[record.contact.reason]
     if record.selected_version is not None:

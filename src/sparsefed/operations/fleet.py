@@ -3,14 +3,14 @@
 import asyncio
 import bisect
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 import msgspec
 import structlog
 
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.coordinator.state.records import DeviceRecord, ErrorReports
 from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.operations.device_status import (
     DeviceState,
@@ -18,8 +18,9 @@ from sparsefed.operations.device_status import (
     get_device_state,
     get_held_version,
 )
-from sparsefed.operations.quality import ErrorReports, store_quality
+from sparsefed.operations.quality import Comparison, store_quality, update_model_health
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
+from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -78,6 +79,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices that have checked in, per bucket of `LAG_BOUNDS`."""
     budget_counts: list[int]
     """The same for `BUDGET_BOUNDS`."""
+    fault_counts: dict[str, int] = {}
+    """Devices by the faults that they last reported."""
 
 
 class FleetMonitor:
@@ -121,6 +124,7 @@ class FleetMonitor:
             self._summary = aggregator.create_summary()
             self._expiry_time = start_time + _REUSE_FACTOR * (time.monotonic() - start_time)
             await store_quality(metadata, aggregator.reports)
+            await update_model_health(metadata, aggregator.comparisons)
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
 
@@ -131,6 +135,8 @@ class _FleetAggregator:
         self._groups: defaultdict[tuple[str, int], GroupSummary] = defaultdict(GroupSummary)
         self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
         self._budget_counts = [0] * (len(BUDGET_BOUNDS) + 1)
+        self._fault_counts: Counter[str] = Counter()
+        self.comparisons: list[Comparison] = []
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
             lambda: defaultdict(ErrorReports)
         )
@@ -149,12 +155,16 @@ class _FleetAggregator:
         self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
         lag = view.head.version - get_held_version(record, contact)
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
+        if record.faults:
+            self._fault_counts.update(list_fault_names(record.faults))
         if report := record.error_report:
             self.reports[report.version][record.tier].add(report.percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
             if report:
                 group.errors.add(report.percent)
+            if report and report.regression_percent is not None:
+                self.comparisons.append(Comparison(report.version, report.regression_percent > 100))
 
     def create_summary(self) -> FleetSummary:
         total = GroupSummary()
@@ -170,4 +180,5 @@ class _FleetAggregator:
             sites=dict(sites),
             lag_counts=self._lag_counts,
             budget_counts=self._budget_counts,
+            fault_counts=dict(self._fault_counts),
         )

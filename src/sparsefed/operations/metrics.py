@@ -73,6 +73,16 @@ def _create_round_metrics(status: ClusterStatus) -> Iterator[Metric]:
         ("cohort_size", "The mean number of devices selected per round.", plan.cohort_size),
         ("round_seconds", "The time from a round's start to its deadline.", plan.round_seconds),
         ("daily_budget_bytes", "Each device's wire bytes per UTC day.", plan.daily_bytes),
+        (
+            "model_worse_than_regression",
+            "Whether most devices report a larger error than that of their own regression.",
+            status.is_worse_than_regression,
+        ),
+        (
+            "last_good_version",
+            "The newest version that devices have confirmed as good, or 0.",
+            status.last_good_version or 0,
+        ),
     ]
     yield from (_create_gauge(*gauge) for gauge in gauges)
     yield CounterMetricFamily(
@@ -109,6 +119,12 @@ def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
         {(tier, state): count for tier, group in tiers for state, count in group.states.items()},
         "tier",
         "state",
+    )
+    yield _create_gauge_family(
+        "device_faults",
+        "Devices that reported the fault at their last check-in.",
+        {(name,): count for name, count in fleet.fault_counts.items()},
+        "fault",
     )
     yield _create_gauge_family(
         "error_ratio",

@@ -37,6 +37,17 @@ def format_time(time: float | None, now: float | None = None) -> str:
     return f"{text} (in {distance})" if time > now else f"{text} ({distance} ago)"
 
 
+def describe_model_health(status: ClusterStatus) -> str:
+    if status.last_good_version is None:
+        return "too few devices have compared the model with their regression"
+    if status.is_worse_than_regression:
+        return (
+            "ALERT: the model is worse than most devices' own regression. The last good version "
+            f"is {status.last_good_version}: 'sparsefed rollback {status.last_good_version}'"
+        )
+    return f"no alert; the last version confirmed as good is {status.last_good_version}"
+
+
 def list_round_fields(status: ClusterStatus) -> Fields:
     plan = status.plan
     return {
@@ -49,23 +60,33 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Rounds": f"{plan.round_seconds:,.0f} s each, cohort {plan.cohort_size:,.0f}, "
         f"{status.aborted_count:,} aborted",
         "Model": f"{status.parameter_count:,} parameters",
+        "Quality": describe_model_health(status),
         "Budget": f"{plan.daily_bytes:,} bytes per device and day",
     }
 
 
 def list_device_fields(device: DeviceStatus) -> Fields:
-    version = verdict = MISSING
+    version = verdict = quarantine = MISSING
     if device.version is not None:
         version = f"{device.version} (newest: {device.head_version})"
     if device.last_verdict:
         reason = f": {device.last_verdict_reason}" if device.last_verdict_reason else ""
         verdict = f"{device.last_verdict}{reason} (base version {device.last_verdict_version})"
+    if device.quarantine_cause:
+        quarantine = f"{device.quarantine_cause}, since {format_time(device.quarantine_time)}"
+        if device.next_probe_time is not None:
+            quarantine += f"; next probe from {format_time(device.next_probe_time)}"
     return {
         "Device": f"{device.device_id} (site {device.site}, {device.tier} MB)",
         "State": device.state,
         "Diagnosis": device.diagnosis,
         "Version": version,
         "Error ratio": format_number(device.error_percent and device.error_percent / 100),
+        "Vs regression": format_number(
+            device.regression_percent and device.regression_percent / 100
+        ),
+        "Faults": f"{', '.join(device.faults)} (see its log)" if device.faults else MISSING,
+        "Quarantine": quarantine,
         "Bytes today": f"{device.charged_bytes:,} charged, {device.metered_bytes:,} metered, "
         f"budget {device.daily_bytes:,}",
         "Last verdict": verdict,
@@ -100,6 +121,26 @@ def tabulate_devices(devices: Iterable[DeviceStatus]) -> TextTable:
         for device in devices
     ]
     return TextTable(("Device", "Site", "State", "Last contact"), rows)
+
+
+def tabulate_quarantines(devices: Iterable[DeviceStatus]) -> TextTable:
+    rows: list[tuple[str, ...]] = [
+        (
+            device.device_id,
+            device.site,
+            device.quarantine_cause or MISSING,
+            format_time(device.quarantine_time),
+        )
+        for device in devices
+    ]
+    return TextTable(("Device", "Site", "Cause", "Since"), rows)
+
+
+def tabulate_faults(fleet: FleetSummary) -> TextTable:
+    counts = sorted(fleet.fault_counts.items())
+    return TextTable(
+        ("Reported fault", "Devices"), [(name, f"{count:,}") for name, count in counts]
+    )
 
 
 def _format_node(node: NodeStatus, leader_name: str | None) -> tuple[str, ...]:

@@ -1,34 +1,91 @@
-"""The stored history of the error ratios that devices report, per version and tier."""
+"""The error ratios that devices report: their history, and the alert that follows from them."""
 
+import math
+import statistics
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
-import msgspec
+import structlog
+from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import Record, decode_value, encode_value
+from sparsefed.coordinator.state.records import (
+    MODEL_HEALTH_KEY,
+    ErrorReports,
+    Head,
+    ModelHealth,
+    VersionQuality,
+    decode_value,
+    encode_value,
+    get_quality_key,
+)
+from sparsefed.coordinator.state.versions import is_version_retained
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
 
 _HISTORY_LENGTH = 2000
-_QUALITY_PREFIX = "quality/"
+_MINIMUM_COMPARISON_COUNT = 5
+# The newest share of the comparisons decides, but at least this many if there are that many.
+_RECENT_COMPARISON_SHARE = 0.25
+_RECENT_COMPARISON_COUNT = 32
+_GOOD_COMPARISON_SHARE = 0.7
+
+_logger = structlog.get_logger()
 
 
-class ErrorReports(msgspec.Struct):
-    """Reports of model error in percent of persistence's error."""
+class Comparison(NamedTuple):
+    """Whether a device has reported a larger error for `version` than for its own regression."""
 
-    report_count: int = 0
-    percent_sum: int = 0
-
-    def add(self, percent_sum: int, report_count: int = 1) -> None:
-        self.percent_sum += percent_sum
-        self.report_count += report_count
-
-    @property
-    def mean_ratio(self) -> float | None:
-        return self.percent_sum / self.report_count / 100 if self.report_count else None
-
-
-class VersionQuality(Record, frozen=True):
     version: int
-    tiers: dict[int, ErrorReports]
+    is_worse: bool
+
+
+def assess_model(
+    comparisons: Sequence[Comparison], previous: ModelHealth | None
+) -> ModelHealth | None:
+    """Return the health that follows from each device's latest comparison."""
+    count = max(int(_RECENT_COMPARISON_SHARE * len(comparisons)), _RECENT_COMPARISON_COUNT)
+    recent = sorted(comparisons, key=lambda comparison: comparison.version)[-count:]
+    health = previous or ModelHealth(version=0, is_worse=False, last_good_version=0)
+    if len(recent) < _MINIMUM_COMPARISON_COUNT or recent[-1].version < health.version:
+        return previous
+    health = replace(health, version=recent[-1].version)
+    excess_count = sum(comparison.is_worse for comparison in recent) - len(recent) / 2
+    if excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
+        return replace(health, is_worse=True)
+    if excess_count >= 0:
+        return health
+    # The newer of these versions may already be bad, and after a rollback the older ones are.
+    older = recent[: len(recent) // 2]
+    good_versions = [comparison.version for comparison in older if not comparison.is_worse]
+    if len(good_versions) >= _GOOD_COMPARISON_SHARE * len(older):
+        good_version = statistics.median_low(good_versions)
+        health = replace(health, last_good_version=max(good_version, health.last_good_version))
+    return replace(health, is_worse=False)
+
+
+async def update_model_health(metadata: MetadataStore, comparisons: Sequence[Comparison]) -> None:
+    """Store the result of `assess_model`, and log the start and the end of an alert."""
+    [entry] = await metadata.read([MODEL_HEALTH_KEY])
+    previous = decode_value(ModelHealth, entry.value) if entry else None
+    health = assess_model(comparisons, previous)
+    if health is None or health == previous:
+        return
+    revisions = {MODEL_HEALTH_KEY: entry.revision if entry else 0}
+    if not await metadata.transact(revisions, {MODEL_HEALTH_KEY: encode_value(health)}):
+        return
+    was_worse = previous is not None and previous.is_worse
+    if health.is_worse and not was_worse:
+        _logger.error(
+            "model_worse_than_regression",
+            version=health.version,
+            last_good_version=health.last_good_version,
+        )
+    elif was_worse and not health.is_worse:
+        _logger.info("model_recovered", version=health.version)
+
+
+def get_last_good_version(health: ModelHealth, head: Head) -> int:
+    """Return a version that a rollback accepts."""
+    return health.last_good_version if is_version_retained(head, health.last_good_version) else 0
 
 
 async def store_quality(
@@ -40,7 +97,7 @@ async def store_quality(
     the largest sample of each version and tier never counts a report twice.
     """
     versions = sorted(reports)[-MAXIMUM_OPERATION_COUNT:]
-    keys = list(map(_get_quality_key, versions))
+    keys = list(map(get_quality_key, versions))
     comparisons, puts = {}, {}
     for version, key, entry in zip(versions, keys, await metadata.read(keys), strict=True):
         stored = decode_value(VersionQuality, entry.value).tiers if entry else {}
@@ -61,7 +118,7 @@ async def read_quality(metadata: MetadataStore, last_version: int) -> list[Versi
     """Return the history that ends with `last_version`, oldest first."""
     stop = last_version + 1
     entries = await metadata.read_range(
-        _get_quality_key(max(stop - _HISTORY_LENGTH, 0)), _get_quality_key(stop)
+        get_quality_key(max(stop - _HISTORY_LENGTH, 0)), get_quality_key(stop)
     )
     return [decode_value(VersionQuality, entry.value) for entry in entries]
 
@@ -85,7 +142,3 @@ def pool_reports(
         if pool.mean_ratio is not None and pool.report_count >= pool_size:
             points.append((version, pool.mean_ratio))
     return points[::-1]
-
-
-def _get_quality_key(version: int) -> str:
-    return f"{_QUALITY_PREFIX}{version:010}"

@@ -139,6 +139,12 @@ class TimedTrainer:
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
         return self._trainer.measure_error_ratio(weights, shell_count)
 
+    def measure_regression_ratio(
+        self, weights: NDArray[np.float32], shell_count: int
+    ) -> float | None:
+        measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
+        return None if measure_ratio is None else measure_ratio(weights, shell_count)
+
 
 class UnclippedAgent(Agent):
     """Ignores the coordinator's bound on the norm of an update."""

@@ -34,6 +34,8 @@ class DeviceTotals(msgspec.Struct, array_like=True):
     """Replies that refused all or part of a transfer because of the budget."""
     failure_count: int = 0
     reboot_count: int = 0
+    is_quarantined: bool = False
+    """At the run's end."""
 
 
 class HeldModel(msgspec.Struct, frozen=True, array_like=True):

@@ -47,6 +47,7 @@ def write_report(shard_directories: Sequence[Path], output_directory: Path) -> d
 def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[str, Any]:
     first = shards[0]
     devices = [device for shard in shards for device in shard.devices]
+    quarantined = [device for device in devices if device.is_quarantined]
     observations = [shard.cluster for shard in shards if shard.cluster]
     cluster = max(observations, key=lambda summary: len(summary.versions), default=None)
     versions = cluster.versions if cluster else []
@@ -91,6 +92,8 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             "failed_exchanges": sum(device.failure_count for device in devices),
             "reboots": sum(device.reboot_count for device in devices),
             "faulty_count": sum(device.is_faulty for device in devices),
+            "quarantined_faulty_count": sum(device.is_faulty for device in quarantined),
+            "quarantined_healthy_count": sum(not device.is_faulty for device in quarantined),
         },
         "faults": msgspec.to_builtins([fault for shard in shards for fault in shard.faults]),
         "violations": [

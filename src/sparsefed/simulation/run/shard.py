@@ -93,8 +93,11 @@ class Shard:
 
     def write_output(self, observes_cluster: bool) -> None:
         """End the run. Every shard of it must have run its last window."""
-        for device in self._devices:
+        numbers = [credential.device_number for credential in self._assignment.credentials]
+        records = self._client.get_device_records(numbers)
+        for device, record in zip(self._devices, records, strict=True):
             device.shut_down()
+            device.totals.is_quarantined = record.quarantine is not None
         collect_verdicts(self._history, self._client)
         cluster = self._observe_cluster() if observes_cluster else None
         self._history.close()

@@ -1,0 +1,19 @@
+"""`sparsefed quarantine`."""
+
+import argparse
+
+from sparsefed.cli.device_selection import add_device_arguments, list_selected_devices
+from sparsefed.cli.options import add_config_argument, connect_operator
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_config_argument(parser)
+    add_device_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    device_ids = list_selected_devices(arguments)
+    with connect_operator(arguments) as client:
+        client.quarantine_devices(device_ids)
+    print(f"Devices quarantined: {len(device_ids):,}.")
+    return 0
