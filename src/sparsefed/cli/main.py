@@ -22,6 +22,8 @@ COMMANDS = {
     "cluster": "Run several nodes on this machine, or change the membership.",
     "enroll": "Issue device credentials, singly or from an inventory CSV.",
     "revoke": "Revoke device credentials, singly or from an inventory CSV.",
+    "quarantine": "Stop selecting devices for training. They still get new versions.",
+    "release": "End the quarantine of devices.",
     "status": "Show the state of the cluster or of one device.",
     "configure": "Change the quorum, deadline, cohort size or budget without a restart.",
     "pause": "Stop training. Devices keep forecasting.",

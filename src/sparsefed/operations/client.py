@@ -10,7 +10,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
-from sparsefed.coordinator.state.records import Control, DeviceRecord, VersionRecord, Window
+from sparsefed.coordinator.state.records import (
+    Control,
+    DeviceRecord,
+    VersionQuality,
+    VersionRecord,
+    Window,
+)
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.connection import FailoverConnection
@@ -25,7 +31,6 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.fleet import FleetSummary
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
-from sparsefed.operations.quality import VersionQuality
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.protocol.credentials import Credential
 
@@ -131,10 +136,15 @@ class OperatorClient:
 
     def revoke_devices(self, device_ids: Iterable[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
-        batches = list(_split_batches(list(device_ids)))
-        for path in ("/v1/devices/status", "/v1/devices/revoke"):
-            for batch in batches:
-                self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
+        self._change_devices("/v1/devices/revoke", device_ids)
+
+    def quarantine_devices(self, device_ids: Iterable[str]) -> None:
+        """Stop selecting `device_ids` until they are released."""
+        self._change_devices("/v1/devices/quarantine", device_ids)
+
+    def release_devices(self, device_ids: Iterable[str], is_exempt: bool = False) -> None:
+        """End any quarantine of `device_ids`. Gateways never quarantine an exempt device."""
+        self._change_devices(f"/v1/devices/release?exempt={is_exempt:d}", device_ids)
 
     def get_device(self, device_id: str) -> DeviceStatus:
         return self.request("POST", "/v1/devices/status", [device_id], list[DeviceStatus])[0]
@@ -194,6 +204,13 @@ class OperatorClient:
             "POST", "/v1/simulation/finish-window", body, _TIMEOUT_SECONDS, self._list_addresses
         )
         return msgspec.json.decode(response, type=Window)
+
+    def _change_devices(self, change_path: str, device_ids: Iterable[str]) -> None:
+        """Change all of `device_ids`, or none if one is unknown."""
+        batches = list(_split_batches(list(device_ids)))
+        for path in ("/v1/devices/status", change_path):
+            for batch in batches:
+                self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
 
     def _list_addresses(self) -> list[str]:
         return [node.operator_address for node in self.get_status().nodes]

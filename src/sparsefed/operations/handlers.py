@@ -10,6 +10,7 @@ from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.gateway.quarantine import end_quarantine, impose_quarantine
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.records import CONTROL_KEY
@@ -29,7 +30,12 @@ from sparsefed.operations.messages import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import read_quality
-from sparsefed.operations.registry import read_device_page, read_devices, require_devices
+from sparsefed.operations.registry import (
+    change_devices,
+    read_device_page,
+    read_devices,
+    require_devices,
+)
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError
 
@@ -55,6 +61,8 @@ class OperatorHandlers:
             web.post("/v1/rollback", self.roll_back),
             web.post("/v1/devices/enroll", self.enroll_devices),
             web.post("/v1/devices/revoke", self.revoke_devices),
+            web.post("/v1/devices/quarantine", self.quarantine_devices),
+            web.post("/v1/devices/release", self.release_devices),
             web.post("/v1/devices/status", self.describe_devices),
             web.post("/v1/devices/records", self.get_device_records),
             web.get(r"/v1/devices/{first_number:\d{1,10}}", self.list_devices),
@@ -115,6 +123,27 @@ class OperatorHandlers:
         device_ids = await read_json_body(request, DeviceIds)
         await self._registrar.revoke(device_ids)
         _logger.info("devices_revoked", device_ids=device_ids, caller=request.remote)
+        return create_json_response(None)
+
+    async def quarantine_devices(self, request: web.Request) -> web.Response:
+        device_ids = await read_json_body(request, DeviceIds)
+        time = (await read_view(self._context)).time
+        await change_devices(
+            self._context.metadata, device_ids, lambda record: impose_quarantine(record, time)
+        )
+        _logger.info("devices_quarantined", device_ids=device_ids, caller=request.remote)
+        return create_json_response(None)
+
+    async def release_devices(self, request: web.Request) -> web.Response:
+        """The optional query parameter `exempt` also turns automatic quarantine off for them."""
+        device_ids = await read_json_body(request, DeviceIds)
+        is_exempt = msgspec.convert(request.query.get("exempt", False), bool, strict=False)
+        await change_devices(
+            self._context.metadata, device_ids, lambda record: end_quarantine(record, is_exempt)
+        )
+        _logger.info(
+            "devices_released", device_ids=device_ids, exempt=is_exempt, caller=request.remote
+        )
         return create_json_response(None)
 
     async def describe_devices(self, request: web.Request) -> web.Response:
