@@ -80,3 +80,19 @@ def test_directory_names_are_distinct_and_stay_in_the_output_directory(device_id
     names = set(map(get_directory_name, device_ids))
     assert len(names) == len(device_ids)
     assert not any("/" in name or name.startswith(".") for name in names)
+
+
+@pytest.mark.parametrize("name", ["Name", "AP name", "Host"])
+def test_id_beside_a_name_is_ambiguous(tmp_path, name):
+    path = tmp_path / "inventory.csv"
+    path.write_text(f"{name},Site,ID,Memory\nap-hall,Oslo,31,256\n")
+    for read_file in (read_inventory, read_device_ids):
+        with pytest.raises(InputError, match=f"inventory.csv: .*'ID' and '{name}'.*device_id"):
+            read_file(path)
+
+
+@pytest.mark.parametrize("header", ["device_id,ID", "hostname,ID", "ID,Rack"])
+def test_unambiguous_id_column_is_used(tmp_path, header):
+    path = tmp_path / "inventory.csv"
+    path.write_text(f"{header},Site name,Memory\nap-hall,31,Oslo,256\n")
+    assert [row.device_id for row in read_inventory(path)] == read_device_ids(path) == ["ap-hall"]

@@ -44,8 +44,8 @@ def follow_cells(tmp_path):
             file.write("timestamp,load\n")
             for cell in cells:
                 file.write(f"{cell},1\n")
-                telemetry = follower.poll()
-        return telemetry
+                follower.poll()
+            return follower.start()
 
     return follow
 
@@ -71,7 +71,7 @@ def test_year_first_dates_need_no_option(
 ):
     file = inspect_cells(format_cells(pattern, interval_seconds, row_count, start))
     assert get_grid(file.telemetry) == (start.timestamp(), interval_seconds, row_count)
-    assert "(timestamp_format)" in file.notes[-1]
+    assert any("(timestamp_format)" in note for note in file.notes)
 
 
 @pytest.mark.parametrize(
@@ -150,7 +150,7 @@ def test_unix_seconds_that_resemble_dates_need_no_option(
 
 def test_unit_of_an_unset_clock_is_a_reported_assumption(inspect_cells):
     cells = [0, 300_000, 600_000]
-    assert inspect_cells(cells).notes == [
+    assert list(inspect_cells(cells).notes) == [
         "Small timestamps are taken to be seconds since 1970 (timestamp_format)."
     ]
     telemetry = inspect_cells(cells, timestamp_format="unix_milliseconds").telemetry

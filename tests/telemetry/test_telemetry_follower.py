@@ -1,3 +1,4 @@
+import os
 import tracemalloc
 from contextlib import closing
 
@@ -5,6 +6,7 @@ import numpy as np
 import pytest
 
 from sparsefed.errors import InputError
+from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.follower import MAXIMUM_FOLLOWED_ROW_COUNT, TelemetryFollower
 
 HEADER = "timestamp,load\n"
@@ -45,22 +47,21 @@ def test_file_written_byte_by_byte_never_shows_a_partial_value(path, follower):
 
 
 @pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
-def test_every_line_break_counts_once_also_across_polls(path, follower, line_break, caplog):
+def test_every_line_break_counts_once_also_across_polls(path, follower, line_break):
     text = HEADER + format_rows(0, 2) + f"{START_TIME + 120},bad\fvalue\n" + format_rows(3, 4)
+    messages = set()
     for character in text.replace("\n", line_break):
         append_text(path, character)
         follower.poll()
+        messages.update(follower.faults.values())
     np.testing.assert_array_equal(poll_loads(follower), [0, 1, np.nan, 3])
-    assert "skipped 1 lines; line 4: load" in caplog.text
+    assert ["line 4: load" in message for message in messages] == [True]
 
 
-def test_rows_that_start_with_text_do_not_hide_a_missing_header(path, follower, caplog):
+def test_rows_that_start_with_text_do_not_hide_a_missing_header(path, follower):
     path.write_text(f"device,when,load\nap,{START_TIME},1\n")
-    follower.poll()
-    assert "no header row names the column 'timestamp'" in caplog.text
-    append_text(path, f"ap,{START_TIME},1\n" * 100)
-    with pytest.raises(InputError, match="no header row names the column 'timestamp'"):
-        follower.poll()
+    with pytest.raises(InputError, match=r"names the column 'timestamp'.*--timestamp-column"):
+        follower.start()
 
 
 def test_unchanged_file_returns_the_same_object(path, follower):
@@ -105,10 +106,14 @@ def test_restart_reads_the_rotated_file_first(path):
     [f"{START_TIME + 180},3{START_TIME + 190},3\n", '17,"\n', "\0" * 200_000 + "1\n"],
     ids=["joined_lines", "open_quote", "zeroed_blocks"],
 )
-def test_damaged_line_is_skipped_with_a_warning(path, follower, damage, caplog):
+def test_damaged_line_is_skipped_with_a_fault(path, follower, damage):
     path.write_text(HEADER + format_rows(0, 3) + damage + format_rows(4, 6))
     np.testing.assert_array_equal(poll_loads(follower), [0, 1, 2, np.nan, 4, 5])
-    assert "skipped 1 lines" in caplog.text
+    assert "line 5" in next(iter(follower.faults.values()))
+    assert follower.start().row_count == 6
+    append_text(path, format_rows(6, 7))
+    assert poll_loads(follower)[-1] == 6
+    assert follower.faults == {}
 
 
 @pytest.mark.parametrize(
@@ -119,11 +124,11 @@ def test_damaged_line_is_skipped_with_a_warning(path, follower, damage, caplog):
         (format_rows(0, 3), "no header row"),
     ],
 )
-def test_unreadable_file_is_an_error_at_every_poll(path, follower, content, message):
+def test_unreadable_file_is_an_error_at_the_start(path, follower, content, message):
     path.write_text(content)
     for _ in range(2):
         with pytest.raises(InputError, match=f"telemetry.csv.*{message}"):
-            follower.poll()
+            follower.start()
 
 
 @pytest.mark.parametrize("wrong_time", [60, 4_000_000_020])
@@ -147,15 +152,119 @@ def test_memory_does_not_grow_with_the_file(path, follower):
 
 
 @pytest.mark.parametrize("content", [format_rows(0, 3), "timestamp,clients\n0,1\n"])
-def test_unreadable_rotated_file_does_not_prevent_the_start(path, content, caplog):
+def test_unreadable_rotated_file_does_not_prevent_the_start(path, content):
     path.with_name("telemetry.csv.1").write_text(content)
     path.write_text(HEADER + format_rows(3, 5))
     with closing(TelemetryFollower(path, ["load"])) as follower:
         assert poll_loads(follower) == [3, 4]
-    assert "telemetry.csv.1 is ignored" in caplog.text
+        assert follower.faults == {}
 
 
 def test_header_may_change_within_the_file(path, follower):
     rows = f"timestamp,load,clients\n{START_TIME},0,9\n"
     path.write_text(f"{rows}timestamp,clients,load\n{START_TIME + 60},9,1\n")
     assert poll_loads(follower) == [0, 1]
+
+
+def append_rows(path, follower, rows, offset_seconds=0):
+    """Append and poll one row at a time. Return each end time's row, and all fault kinds."""
+    end_rows, kinds = [], set()
+    for row in rows:
+        append_text(path, f"{START_TIME + 60 * row + offset_seconds},{row}\n")
+        end_rows.append(round((follower.poll().end_time - START_TIME - offset_seconds) / 60))
+        kinds.update(follower.faults)
+    return end_rows, kinds
+
+
+@pytest.mark.parametrize("wrong_count", [1, 2, 20])
+@pytest.mark.parametrize(
+    "offset_seconds",
+    [7200, 7217, 86_400, 10**9, -3600, -3617, -86_400, -(10**7), 1000 - START_TIME],
+)
+def test_wrong_dates_neither_stop_new_rows_nor_destroy_the_history(
+    path, follower, offset_seconds, wrong_count
+):
+    path.write_text(HEADER + format_rows(0, 100))
+    follower.start()
+    _, wrong_kinds = append_rows(path, follower, range(100, 100 + wrong_count), offset_seconds)
+    later_rows = range(100 + wrong_count, 260)
+    end_rows, kinds = append_rows(path, follower, later_rows)
+    assert end_rows == list(later_rows)
+    assert kinds | wrong_kinds == {FileFault.WRONG_DATES}
+    assert follower.faults == {}
+
+    expected = [*range(100), *[np.nan] * wrong_count, *later_rows]
+    np.testing.assert_array_equal(poll_loads(follower), expected)
+    with closing(TelemetryFollower(path, ["load"])) as restarted:
+        np.testing.assert_array_equal(restarted.start().get_column("load"), expected)
+
+
+@pytest.mark.parametrize("offset_seconds", [-600, -617, -630, -645, -86_400, 86_400, 10**8])
+def test_lasting_correction_of_the_clock_is_followed(path, follower, offset_seconds):
+    path.write_text(HEADER + format_rows(0, 100))
+    follower.start()
+    append_rows(path, follower, [100], offset_seconds)
+    for row in range(101, 150):
+        append_rows(path, follower, [row], offset_seconds)
+        assert poll_loads(follower)[-1] == row
+
+
+def test_gap_keeps_the_history(path, follower):
+    path.write_text(HEADER + format_rows(0, 100))
+    assert append_rows(path, follower, [5000, 5001]) == ([5000, 5001], set())
+    assert poll_loads(follower)[:100] == list(range(100))
+
+
+def test_missing_column_is_a_fault_until_it_returns(path):
+    path.write_text(f"timestamp,load,clients\n{START_TIME},0,5\n")
+    with closing(TelemetryFollower(path, ["load", "clients"])) as follower:
+        follower.start()
+        path.write_text(HEADER + format_rows(1, 2))
+        assert append_rows(path, follower, [2]) == ([2], {FileFault.MISSING_COLUMN})
+        assert append_rows(path, follower, [3]) == ([3], {FileFault.MISSING_COLUMN})
+        path.write_text(f"timestamp,load,clients\n{START_TIME + 240},4,6\n")
+        expected = [[0, 5], [1, np.nan], [2, np.nan], [3, np.nan], [4, 6]]
+        np.testing.assert_array_equal(follower.poll().values, expected)
+        assert follower.faults == {}
+
+
+def test_rising_gauge_with_a_counter_name_is_read_unchanged(path):
+    path.write_text("timestamp,total_clients\n")
+    with closing(TelemetryFollower(path, ["total_clients"])) as follower:
+        follower.start()
+        assert append_rows(path, follower, range(40))[1] == {FileFault.COUNTER}
+        assert follower.poll().values[:, 0].tolist() == list(range(40))
+
+
+@pytest.mark.parametrize(
+    "replace_file",
+    [
+        lambda path: path.write_text("\0" * len(HEADER) + format_rows(2, 3)),
+        lambda path: path.write_text(HEADER + format_rows(3, 4), encoding="utf-16"),
+        lambda path: path.write_bytes(np.random.default_rng(0).bytes(100_000)),
+        lambda path: path.mkdir(),
+        lambda path: path.symlink_to(path),
+        os.mkfifo,
+    ],
+    ids=["zeroed_header", "utf_16", "random_bytes", "directory", "link_loop", "named_pipe"],
+)
+def test_follower_recovers_from_an_unreadable_file(path, follower, replace_file):
+    path.write_text(HEADER + format_rows(0, 3))
+    follower.start()
+    path.unlink()
+    replace_file(path)
+    assert poll_loads(follower) == [0, 1, 2]
+    assert FileFault.UNREADABLE in follower.faults
+    path.rename(path.with_suffix(".old"))
+    path.write_text(HEADER + format_rows(3, 5))
+    assert poll_loads(follower) == list(range(5))
+    assert follower.faults == {}
+
+
+def test_ambiguous_rows_are_read_once_a_later_row_decides(path, follower):
+    path.write_text(HEADER + "01/02/2026 23:58,0\n01/02/2026 23:59,1\n")
+    assert poll_loads(follower) == []
+    assert "--date-order" in follower.faults[FileFault.AMBIGUOUS]
+    append_text(path, "02/02/2026 00:00,2\n")
+    assert poll_loads(follower) == [0, 1, 2]
+    assert follower.faults == {}

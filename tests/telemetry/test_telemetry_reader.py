@@ -137,7 +137,7 @@ def test_ambiguous_number_needs_the_option(inspect_lines, header, rows, separato
 def test_three_fixed_decimal_places_are_reported_as_an_assumption(inspect_lines):
     file = inspect_lines(["0;1,250", "60;2,500"], header="timestamp;load")
     assert file.telemetry.values[:, 0].tolist() == [1.25, 2.5]
-    assert "decimal_separator" in file.notes[0]
+    assert any("decimal_separator" in note for note in file.notes)
 
 
 def test_title_unit_and_total_rows(inspect_lines):
@@ -187,7 +187,7 @@ def test_text_columns_are_ignored_unless_requested(inspect_lines):
     rows = [f"{row},10.0.0.1" for row in format_rows()]
     file = inspect_lines(rows, header="timestamp,load,noise,address")
     assert_equals_clean_file(file)
-    assert file.notes == ["The column address is not numeric and is ignored."]
+    assert list(file.notes) == ["The column address is not numeric and is ignored."]
     with pytest.raises(InputError, match=r"line 2: address '10\.0\.0\.1' is not a number"):
         inspect_lines(rows, header="timestamp,load,noise,address", columns=["address"])
 
@@ -195,7 +195,7 @@ def test_text_columns_are_ignored_unless_requested(inspect_lines):
 def test_half_written_last_line_is_ignored(inspect_lines):
     file = inspect_lines([*format_rows(), "2026-02-04T04:2"], end="")
     assert_equals_clean_file(file)
-    assert "incomplete last line" in file.notes[0]
+    assert "incomplete last line" in file.notes.pop()
 
 
 @pytest.mark.parametrize("modulus", [2**32, 2**64])
@@ -219,11 +219,11 @@ def test_counters_wrap_and_reset(inspect_lines, modulus):
 @pytest.mark.parametrize(
     ("last_row", "message"),
     [
-        ("1970-01-01T00:01:00Z,1,1", r"longest gap is from line 102 \(1970.* to line 2 "),
+        ("1970-01-01T00:01:00Z,1,1", r"contradict .* line 102 \(1970"),
         ("2026-02-30T00:00:00Z,1,1", "line 102: timestamp '2026-02-30T00:00:00Z' is invalid"),
         ("2026-02-04 04:20 CET,1,1", "line 102: timestamp .* numeric offset"),
         ("46057.1805,1,1", "line 102: .*spreadsheet"),
-        ("timestamp,noise,load", "line 102 is a header with other columns"),
+        ("2027-02-01T00:00:00Z,1,1", r"longest gap is from line 101 .* to line 102 \(2027"),
         ("2026-02-04 04.20,1,1", "line 102: timestamp .* hours:minutes"),
         (",1,1", "line 102: timestamp '' is invalid"),
         ("2026-02-04T04:20:00Z,12 Mbps,1", "line 102: load '12 Mbps' is not a number"),

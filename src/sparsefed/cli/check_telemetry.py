@@ -9,7 +9,8 @@ import numpy as np
 
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options, split_names
 from sparsefed.telemetry.measurements import format_timestamp
-from sparsefed.telemetry.reader import TelemetryFile, inspect_telemetry
+from sparsefed.telemetry.reader import inspect_telemetry
+from sparsefed.telemetry.resampling import TelemetryFile
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,6 +33,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _summarize_file(file: TelemetryFile) -> dict[str, Any]:
+    assert file.header is not None
     telemetry = file.telemetry
     means, missing_counts = {}, {}
     for name in sorted(telemetry.columns):
@@ -51,7 +53,7 @@ def _summarize_file(file: TelemetryFile) -> dict[str, Any]:
         "repeated_row_count": file.repeated_row_count,
         "header_line_number": file.header.line_number,
         "delimiter": file.header.delimiter,
-        "notes": file.notes,
+        "notes": sorted(file.notes),
     }
 
 

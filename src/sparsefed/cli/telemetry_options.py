@@ -53,6 +53,13 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="NAME,...",
         help="columns to read unchanged although they resemble counters",
     )
+    group.add_argument(
+        "--row-filter",
+        type=split_names,
+        default=(),
+        metavar="COLUMN=VALUE,...",
+        help="read only these rows of a file that has several series",
+    )
 
 
 def get_read_options(arguments: argparse.Namespace) -> ReadOptions:

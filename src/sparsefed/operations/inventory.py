@@ -1,12 +1,22 @@
 """Reads inventory CSV files."""
 
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow, check_inventory_row, deduplicate_inventory
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.telemetry.tables import RequiredColumns, Table, open_table
+from sparsefed.telemetry.tables import (
+    Header,
+    RequiredColumns,
+    describe_binary_line,
+    normalize_name,
+    parse_header,
+    read_blocks,
+    split_lines,
+)
 
 _ID_COLUMN: RequiredColumns = {"device_id": ("device", "device_name", "hostname", "id")}
 _ALL_COLUMNS: RequiredColumns = {
@@ -14,6 +24,8 @@ _ALL_COLUMNS: RequiredColumns = {
     "site": ("site_id", "site_name", "location"),
     "tier": ("tier_mb", "memory_tier", "memory_mb", "memory", "ram_mb", "ram"),
 }
+_DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
+_MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
 
@@ -27,29 +39,73 @@ def parse_tier(text: str) -> int:
 
 def read_inventory(path: Path) -> list[InventoryRow]:
     """Return the distinct devices of a file with the columns device_id, site and tier."""
-    with open_table(path, _ALL_COLUMNS) as table:
+    with _prefix_errors(str(path)):
         rows = []
-        for line_number, (device_id, site, tier) in _read_cells(table, _ALL_COLUMNS):
-            try:
+        for line_number, (device_id, site, tier) in read_cells(path, _ALL_COLUMNS):
+            with _prefix_errors(f"line {line_number}"):
                 rows.append(InventoryRow(device_id, site, parse_tier(tier)))
                 check_inventory_row(rows[-1])
-            except InputError as error:
-                raise InputError(f"line {line_number}: {error}") from error
         return deduplicate_inventory(rows)
 
 
 def read_device_ids(path: Path) -> list[str]:
     """Return the distinct values of a file's device_id column."""
-    with open_table(path, _ID_COLUMN) as table:
-        return list(dict.fromkeys(cells[0] for _, cells in _read_cells(table, _ID_COLUMN)))
+    with _prefix_errors(str(path)):
+        return list(dict.fromkeys(cells[0] for _, cells in read_cells(path, _ID_COLUMN)))
 
 
-def _read_cells(table: Table, columns: RequiredColumns) -> list[tuple[int, list[str]]]:
-    indices = [table.columns.index(name) for name in columns]
-    rows = [(number, [cells[index] for index in indices]) for number, cells in table.read_rows()]
-    if not rows:
-        raise InputError("the file has a header but no devices")
-    for line_number, cells in rows:
+@contextmanager
+def _prefix_errors(prefix: str) -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{prefix}: {error}") from error
+
+
+def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str]]]:
+    """Return the line number and the cells in `columns` of each row."""
+    lines: list[str] = []
+    header = None
+    for text in read_blocks(path):
+        if message := describe_binary_line(len(lines) + 1, block := split_lines(text)):
+            raise InputError(message)
+        lines += block
+        header = header or _find_header(lines[:_MAXIMUM_HEADER_LINE_NUMBER], columns)
+    if header is None:
+        raise InputError("the file is empty")
+    indices = [header.columns.index(name) for name in columns]
+    rows = []
+    for line_number, row in header.parse_rows(lines[header.line_number :], header.line_number + 1):
+        if isinstance(row, str):
+            raise InputError(row)
+        cells = [row[index] for index in indices]
         if not all(cells):
             raise InputError(f"line {line_number}: {list(columns)[cells.index('')]} is empty")
+        rows.append((line_number, cells))
+    if not rows:
+        raise InputError("the file has a header but no devices")
     return rows
+
+
+def _find_header(lines: list[str], columns: RequiredColumns) -> Header:
+    for line_number, line in enumerate(lines, start=1):
+        if header := parse_header(line, line_number, columns):
+            _check_id_column(header)
+            return header
+    if (first_line := next(filter(None, map(str.strip, lines)), None)) is None:
+        raise InputError("the file is empty")
+    raise InputError(
+        f"no header row names the columns {', '.join(map(repr, columns))}; add or rename them. "
+        f"The file starts with {first_line[:100]!r}"
+    )
+
+
+def _check_id_column(header: Header) -> None:
+    """Refuse a column `id` beside a name: it may be only the row's key in the exporting system."""
+    id_cell = header.cells[header.columns.index("device_id")]
+    names = [cell for cell in header.cells if _DEVICE_NAME.fullmatch(normalize_name(cell))]
+    if normalize_name(id_cell) == "id" and names:
+        raise InputError(
+            f"line {header.line_number}: both {id_cell!r} and {names[0]!r} may identify a device; "
+            "rename the intended column to device_id"
+        )

@@ -3,19 +3,24 @@
 import math
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.errors import InputError
+from sparsefed.telemetry.faults import AmbiguityError, Diagnostics
 from sparsefed.telemetry.read_options import DecimalSeparator
 
-_MISSING_VALUES = frozenset(
-    {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "na", "n/a", "#n/a", "nan", "null", "none"}
+_MISSING_VALUE = re.compile(
+    r"\W*(?:n/?a|nan|null|nil|none|undef|undefined|unknown|missing|no data|no value|u|\\n)?[)>\]]?",
+    re.IGNORECASE,
 )
 _MAXIMUM_MAGNITUDE = float(np.finfo(np.float32).max)
 _MINUS_SIGN = "\N{MINUS SIGN}"
-_GROUP_SEPARATORS = " '\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}\N{RIGHT SINGLE QUOTATION MARK}"
+_GROUP_SEPARATORS = " '\N{NARROW NO-BREAK SPACE}\N{RIGHT SINGLE QUOTATION MARK}"
+# Locales with a decimal comma delimit with semicolons for that reason.
+_SEPARATORS_BY_DELIMITER: dict[str, DecimalSeparator] = {",": ".", ";": ","}
 
 
 def _compile_number(decimal: str, group: str) -> re.Pattern[str]:
@@ -24,116 +29,94 @@ def _compile_number(decimal: str, group: str) -> re.Pattern[str]:
     return re.compile(rf"[-+{_MINUS_SIGN}]?(?:{mantissa})(?:[eE][-+]?\d+)?")
 
 
-def _build_translation(decimal: str, group: str) -> dict[int, int | None]:
-    return str.maketrans(decimal + _MINUS_SIGN, ".-", group + _GROUP_SEPARATORS)
-
-
 _PATTERNS: dict[DecimalSeparator, re.Pattern[str]] = {
     ".": _compile_number(".", ","),
     ",": _compile_number(",", "."),
 }
-_TRANSLATIONS = {".": _build_translation(".", ","), ",": _build_translation(",", ".")}
+_TRANSLATIONS = {
+    decimal: str.maketrans(decimal + _MINUS_SIGN, ".-", group + _GROUP_SEPARATORS)
+    for decimal, group in ((".", ","), (",", "."))
+}
 
 
 def is_text_column(cells: Sequence[str]) -> bool:
     """Return whether `cells` has a value, but no number, not even one such as `(5)` or `5%`."""
-    values = [cell.strip("()%+- ") for cell in cells if cell.lower() not in _MISSING_VALUES]
-    return bool(values) and not any(map(_list_separators, values))
+    has_number = any(_list_separators(cell.strip("()%+- ")) for cell in set(cells))
+    return not has_number and not all(map(_MISSING_VALUE.fullmatch, cells))
 
 
+@dataclass
 class NumberParser:
     """Parses the batches of one file, which has one decimal separator throughout."""
 
-    def __init__(self, delimiter: str, decimal_separator: DecimalSeparator | None) -> None:
-        self._delimiter = delimiter
-        self.decimal_separator = decimal_separator
-        self.is_separator_assumed = False
-        """Whether no value proved `decimal_separator`, because all had three decimal places."""
+    delimiter: str
+    separator: DecimalSeparator | None
+    diagnostics: Diagnostics
 
     def parse_columns(
         self, columns: Mapping[str, Sequence[str]], line_numbers: Sequence[int]
     ) -> NDArray[np.float64]:
-        """Return `values[row, column]`, with NaN for missing values."""
-        if self.decimal_separator is None:
-            self.decimal_separator = self._infer_separator(columns, line_numbers)
+        """Return `values[row, column]`, with NaN for missing and for reported, invalid values."""
+        self.separator = self.separator or self._infer_separator(columns)
         return np.column_stack(
             [self._parse_column(name, cells, line_numbers) for name, cells in columns.items()]
         )
 
-    def _infer_separator(
-        self, columns: Mapping[str, Sequence[str]], line_numbers: Sequence[int]
-    ) -> DecimalSeparator | None:
-        """Return the separator that the first unambiguous value has, or `None` for integers."""
-        ambiguous: list[tuple[str, int]] = []
+    def _infer_separator(self, columns: Mapping[str, Sequence[str]]) -> DecimalSeparator | None:
+        """Return the separator of the first value with one reading, or else the delimiter's."""
+        ambiguous_rows: dict[tuple[str, str], int] = {}
         for name, cells in columns.items():
             for row, cell in enumerate(cells):
-                if "." in cell or "," in cell:
-                    separators = _list_separators(cell)
+                if ("." in cell or "," in cell) and (separators := _list_separators(cell)):
                     if len(separators) == 1:
                         return separators[0]
-                    if separators:
-                        ambiguous.append((name, row))
+                    ambiguous_rows.setdefault((name, "." if "." in cell else ","), row)
 
-        separator = None
-        for name, row in ambiguous:
-            cell = columns[name][row]
-            assumed: DecimalSeparator = "." if "." in cell else ","
-            if separator is None and self._is_conventional(assumed, columns[name]):
-                separator = assumed
-            if separator != assumed:
-                raise InputError(
-                    f"line {line_numbers[row]}: in {name} {cell!r}, {assumed!r} may separate "
-                    "decimals or thousands; set decimal_separator to '.' or ','"
+        conventional = _SEPARATORS_BY_DELIMITER.get(self.delimiter)
+        for (name, separator), row in ambiguous_rows.items():
+            # Integers beside values such as 1,234 may be the values below a thousand.
+            has_integers = any(cell.lstrip("-+").isdigit() for cell in columns[name])
+            if separator != conventional or (separator == "," and has_integers):
+                raise AmbiguityError(
+                    f"in {name} {columns[name][row]!r}, {separator!r} "
+                    "may separate decimals or thousands; set decimal_separator to '.' or ','",
+                    row,
                 )
-        self.is_separator_assumed = separator is not None and self._delimiter != ","
-        return separator
-
-    def _is_conventional(self, separator: DecimalSeparator, cells: Sequence[str]) -> bool:
-        """Return whether a value such as `1.234` in `cells` can be taken for a decimal fraction."""
-        if self._delimiter == ",":
-            return separator == "."
-        # Thousands separators are absent from values below 1000; fixed decimal places never are.
-        has_fixed_places = not any(cell.lstrip("-+").isdigit() for cell in cells)
-        return has_fixed_places and (separator == "." or self._delimiter == ";")
+        if ambiguous_rows and conventional == ",":
+            self.diagnostics.notes.add("',' is taken to separate decimals (decimal_separator).")
+        return conventional if ambiguous_rows else None
 
     def _parse_column(
         self, name: str, cells: Sequence[str], line_numbers: Sequence[int]
     ) -> NDArray[np.float64]:
-        try:
-            values = np.array(self._parse_plain_cells(cells))
-        except ValueError:
-            rows = zip(line_numbers, cells, strict=True)
-            values = np.array([self._parse_cell(name, *row) for row in rows])
-        if (is_too_large := np.abs(values) > _MAXIMUM_MAGNITUDE).any():
-            row = int(is_too_large.argmax())
-            raise InputError(
-                f"line {line_numbers[row]}: {name} {cells[row]!r} exceeds "
-                f"{_MAXIMUM_MAGNITUDE:.1e}; correct it or leave the cell empty"
-            )
-        return values
-
-    def _parse_plain_cells(self, cells: Sequence[str]) -> list[float]:
-        """The fast path. Raises `ValueError` for thousands separators and missing-value markers."""
-        if self.decimal_separator == ",":
+        plain_cells = [cell or "nan" for cell in cells] if "" in cells else cells
+        if self.separator == ",":
             # `float` must not accept a point, which separates thousands here.
-            cells = [cell.replace(".", " ? ").replace(",", ".") for cell in cells]
-        return list(map(float, [cell or "nan" for cell in cells] if "" in cells else cells))
+            plain_cells = [cell.replace(".", " ? ").replace(",", ".") for cell in plain_cells]
+        with suppress(ValueError):  # The fast path.
+            values = np.fromiter(map(float, plain_cells), np.float64, len(cells))
+            if not (np.abs(values) > _MAXIMUM_MAGNITUDE).any():
+                return values
+        rows = zip(line_numbers, cells, strict=True)
+        return np.array([self._parse_cell(name, *row) for row in rows])
 
     def _parse_cell(self, name: str, line_number: int, cell: str) -> float:
-        if cell.lower() in _MISSING_VALUES:
-            return math.nan
-        separator = self.decimal_separator or "."
+        separator = self.separator or "."
         if _PATTERNS[separator].fullmatch(cell):
-            return float(cell.translate(_TRANSLATIONS[separator]))
-        if _list_separators(cell):
-            raise InputError(
-                f"line {line_number}: {name} {cell!r} does not have the file's decimal separator "
-                f"{separator!r}; correct it or set decimal_separator"
+            if abs(value := float(cell.translate(_TRANSLATIONS[separator]))) <= _MAXIMUM_MAGNITUDE:
+                return value
+            cause = f"exceeds {_MAXIMUM_MAGNITUDE:.1e}; correct it or leave the cell empty"
+        elif _MISSING_VALUE.fullmatch(cell):
+            return math.nan
+        elif _list_separators(cell):
+            cause = (
+                f"does not have the file's decimal separator {separator!r}; "
+                "correct it or set decimal_separator"
             )
-        raise InputError(
-            f"line {line_number}: {name} {cell!r} is not a number; "
-            "write it like -12.5, without a unit, or leave the cell empty"
-        )
+        else:
+            cause = "is not a number; write it like -12.5, without a unit, or leave the cell empty"
+        self.diagnostics.report_fault(f"line {line_number}: {name} {cell[:100]!r} {cause}")
+        return math.nan
 
 
 def _list_separators(cell: str) -> list[DecimalSeparator]:

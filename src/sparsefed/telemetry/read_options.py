@@ -1,8 +1,8 @@
 """Settings that resolve what a telemetry file leaves ambiguous."""
 
-import math
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import UTC, tzinfo
+from pathlib import Path
 from typing import Literal
 
 from sparsefed.errors import InputError
@@ -28,15 +28,21 @@ class ReadOptions:
     """Columns that are read unchanged although they resemble counters."""
     timestamp_format: str | None = None
     """How to read timestamps that are numbers: one of `NAMED_FORMATS`, or a pattern."""
+    row_filter: tuple[str, ...] = ()
+    """Conditions `COLUMN=VALUE` that select one series of a file that has several."""
 
     def __post_init__(self) -> None:
-        if self.interval_seconds is not None and not 0 < self.interval_seconds < math.inf:
-            raise InputError(f"interval_seconds must be positive, not {self.interval_seconds}")
+        if self.interval_seconds is not None and not 1e-3 <= self.interval_seconds <= 1e9:
+            raise InputError(
+                f"interval_seconds must be positive (0.001 to 1e9), not {self.interval_seconds}"
+            )
         if self.timestamp_format is not None and not is_valid_format(self.timestamp_format):
             raise InputError(
                 f"timestamp_format must be {', '.join(NAMED_FORMATS)} or a pattern without "
                 f"separators, such as %Y%m%d%H, not {self.timestamp_format!r}"
             )
+        if not all("=" in condition for condition in self.row_filter):
+            raise InputError(f"row_filter must list COLUMN=VALUE, not {self.row_filter}")
         self.load_time_zone()
 
     def load_time_zone(self) -> tzinfo:
@@ -54,3 +60,10 @@ class ReadOptions:
 
 
 DEFAULT_READ_OPTIONS = ReadOptions()
+
+
+def format_fault(path: Path, message: str) -> str:
+    """Add `path`, and the command-line spelling of each option that `message` names."""
+    names = [option.name for option in fields(ReadOptions) if option.name in message]
+    flags = ", ".join("--" + name.replace("_", "-") for name in names)
+    return f"{path}: {message} ({flags})" if flags else f"{path}: {message}"

@@ -1,84 +1,193 @@
-"""Puts samples on a regular time grid."""
+"""Puts a file's samples on a regular time grid, and reports what is wrong with them as a whole."""
+
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.errors import InputError
-from sparsefed.telemetry import counters, time_grid
+from sparsefed.telemetry import chronology, counters, time_grid
+from sparsefed.telemetry.faults import Diagnostics, FileFault
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
-from sparsefed.telemetry.read_options import ReadOptions
-from sparsefed.telemetry.samples import MAXIMUM_VALUE_COUNT, Samples
+from sparsefed.telemetry.sample_parser import SampleParser, Samples
 from sparsefed.telemetry.tables import find_column
+
+MAXIMUM_VALUE_COUNT = 50_000_000  # Of a file and of its grid.
 
 _MAXIMUM_ROWS_PER_SAMPLE = 100
 _ALWAYS_ACCEPTED_ROW_COUNT = 100_000
+_MINIMUM_CONFIRMING_ROW_COUNT = 12
 
 
-def build_telemetry(
-    samples: Samples, columns: tuple[str, ...], interval: float, options: ReadOptions
-) -> Telemetry:
-    """Put sorted `samples` with distinct times on a grid. Samples in one row are averaged."""
-    _check_grid_size(samples, interval)
-    start_time, rows = time_grid.assign_rows(samples.times, interval)
-    counter_indices = {find_column(columns, name) for name in options.counter_columns}
-    for name in list_undeclared_counters(samples, columns, options):
-        if counters.has_counter_name(name):
-            raise InputError(
-                f"from line {samples.line_numbers[0]} on, {name} resembles a cumulative counter; "
-                "list it in counter_columns if it is one, or else in gauge_columns"
+class TelemetryFile(Diagnostics):
+    """The lines that `parser` has seen, as telemetry that is limited to its most recent rows."""
+
+    def __init__(
+        self, parser: SampleParser, limit_seconds: float = math.inf, row_limit: float = math.inf
+    ) -> None:
+        super().__init__(dict(parser.diagnostics.faults), set(parser.diagnostics.notes))
+        self.header, self._columns, self._options = parser.header, parser.columns, parser.options
+        interval, no_values = self._options.interval_seconds, np.empty((0, len(parser.columns)))
+        self.telemetry = Telemetry(0, interval or 1, parser.columns, no_values.astype(np.float32))
+        self.row_count = self.repeated_row_count = 0
+        self.misdated_note: str | None = None
+        if not parser.batches:
+            return
+        samples = self._order_rows(parser, self._select_series(parser))
+        samples = _select_last_seconds(samples, limit_seconds)
+        self.row_count = len(samples)
+        if interval or len(samples) > 1:
+            interval = interval or self._estimate_interval(_select_reference_times(samples))
+            samples = _select_last_seconds(samples, interval * (row_limit - 1))
+            if message := _describe_oversized_grid(samples, interval):
+                self.report_fault(message, FileFault.AMBIGUOUS)
+            else:
+                self.telemetry = self._build_telemetry(samples, interval)
+
+    def _select_series(self, parser: SampleParser) -> Samples:
+        """Return the samples of one series, in the order of their measurement."""
+        samples = parser.merge_batches()
+        if chronology.is_newest_first(samples["time"]):
+            samples = samples[::-1]
+        if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
+            self.report_fault(
+                "the file holds several series for the same period; split it, or select one with "
+                f"row_filter, such as {','.join(series)[:200]!r}",
+                FileFault.AMBIGUOUS,
             )
+            samples = samples.compress(next(iter(series.values())))
+        if parser.timestamps.has_local_times:
+            zone = self._options.time_zone
+            self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
+            if zone != "UTC":
+                samples = samples.copy()
+                chronology.resolve_repeated_hour(samples["time"], self._options.load_time_zone())
+        return samples
 
-    values = np.empty((rows[-1] + 1, len(columns)), np.float32)
-    for index, column in enumerate(samples.values.T):
-        resample = _resample_counter if index in counter_indices else _resample_gauge
-        is_observed = ~np.isnan(column)
-        values[:, index] = resample(rows[is_observed], column[is_observed], len(values))
-    return Telemetry(start_time, interval, columns, values)
+    def _order_rows(self, parser: SampleParser, samples: Samples) -> Samples:
+        """Sort `samples`, without misdated rows. Of rows with the same time, the last counts."""
+        if not (is_sorted := (np.diff(samples["time"]) > 0).all()):
+            samples = self._drop_repeated_rows(samples)
+        is_misdated = chronology.find_misdated_rows(samples["time"], self._options.interval_seconds)
+        if count := is_misdated.sum():
+            cause = (
+                f"{count:,} of the rows, from {_describe_row(samples, is_misdated.argmax())} on, "
+                "have dates that contradict the rows written after them"
+            )
+            if _is_systematic(count, samples):
+                self.report_fault(
+                    f"{cause}, up to {_describe_row(samples, -1)}; remove the rows with wrong "
+                    "dates, or sort the file by time",
+                    FileFault.WRONG_DATES,
+                )
+            else:
+                self.misdated_note = f"{cause}, and are ignored."
+                self.notes.add(self.misdated_note)
+            samples = samples.compress(~is_misdated)
+            is_confirmed = is_misdated[::-1].argmax() > max(count, _MINIMUM_CONFIRMING_ROW_COUNT)
+            if is_confirmed and self.misdated_note:
+                parser.batches = [samples]  # A row dated ahead must not return on its date.
+        if is_sorted:
+            return samples
+        order = np.argsort(samples["time"], kind="stable")
+        return samples.take(order[np.diff(samples["time"][order], append=np.inf) > 0])
+
+    def _drop_repeated_rows(self, samples: Samples) -> Samples:
+        """Drop each copy of an earlier row, and report different values for one time."""
+        order = np.argsort(samples["time"], kind="stable")
+        positions = np.flatnonzero(np.diff(samples["time"][order]) == 0)
+        earlier, later, values = order[positions], order[positions + 1], samples["values"]
+        is_equal = np.isclose(values[earlier], values[later], 0, 0, equal_nan=True)
+        is_copy = is_equal.all(axis=1)
+        self.repeated_row_count = int(is_copy.sum())
+        if not is_copy.all():
+            pair, column = np.argwhere(~is_equal)[0]
+            first, second = samples[earlier[pair]], samples[later[pair]]
+            message = (
+                f"lines {first['line_number']} and {second['line_number']} have the same timestamp "
+                f"{format_timestamp(first['time'])}, but {self._columns[column]} is "
+                f"{first['values'][column]:g} and {second['values'][column]:g} (duplicates: "
+                f"{np.sum(~is_copy):,}); remove the duplicates or correct their timestamps"
+            )
+            if np.sum(samples["time"] == first["time"]) == 2 and self._options.time_zone == "UTC":
+                message += ", or set time_zone if the end of daylight saving time repeats them"
+            # A clock that steps back repeats a period, not the timestamp of the previous line.
+            is_clock = not _is_systematic(np.sum((later - earlier == 1) & ~is_copy), samples)
+            self.report_fault(message, FileFault.WRONG_DATES if is_clock else FileFault.AMBIGUOUS)
+        return np.delete(samples, later[is_copy])
+
+    def _estimate_interval(self, times: NDArray[np.float64]) -> float:
+        interval = time_grid.estimate_interval(times)
+        if not time_grid.is_regular(times, interval):
+            self.report_fault(
+                f"the timestamps have no regular interval (the best fit is {interval:g} s); "
+                "set interval_seconds to average the rows on a grid",
+                FileFault.AMBIGUOUS,
+            )
+        return interval
+
+    def _build_telemetry(self, samples: Samples, interval: float) -> Telemetry:
+        """Move each of the sorted `samples` to the nearest grid row, and average them there."""
+        columns, options = self._columns, self._options
+        phase = time_grid.estimate_phase(_select_reference_times(samples), interval)
+        start_time, all_rows = time_grid.assign_rows(samples["time"], interval, phase)
+        counter_indices = {find_column(columns, name) for name in options.counter_columns}
+        gauge_indices = {find_column(columns, name) for name in options.gauge_columns}
+        grid = np.empty((all_rows[-1] + 1, len(columns)), np.float32)
+        for index, column in enumerate(samples["values"].T):
+            is_observed = ~np.isnan(column)
+            rows, values, weights = all_rows[is_observed], column[is_observed], None
+            if index in counter_indices:
+                # An increase belongs to the time between its two samples, which can be uneven.
+                times = samples["time"][is_observed]
+                increases = counters.compute_increases(times, values)
+                is_known = ~np.isnan(increases) & (np.diff(rows) <= 1)
+                rows, values = rows[1:][is_known], increases[is_known]
+                weights = np.diff(times)[is_known].round(3) / interval
+            elif index not in gauge_indices and counters.resembles_counter(values):
+                self._report_counter(columns[index], values)
+            totals = np.bincount(rows, weights, len(grid))
+            grid[:, index] = np.bincount(rows, values, len(grid)) / np.where(totals, totals, np.nan)
+        return Telemetry(start_time, interval, columns, grid)
+
+    def _report_counter(self, name: str, values: NDArray[np.float64]) -> None:
+        cause = f"{name} resembles a cumulative counter"
+        if counters.counts_traffic(name, values):
+            message = f"{cause}; list it in counter_columns if it is one, or else in gauge_columns"
+            self.report_fault(message, FileFault.COUNTER)
+        else:
+            self.notes.add(f"The column {cause} but is read unchanged (counter_columns).")
 
 
-def list_undeclared_counters(
-    samples: Samples, columns: tuple[str, ...], options: ReadOptions
-) -> list[str]:
-    """Return the columns that resemble counters, and that `options` does not classify."""
-    declared = (*options.counter_columns, *options.gauge_columns)
-    declared_indices = {find_column(columns, name) for name in declared}
-    return [
-        name
-        for index, name in enumerate(columns)
-        if index not in declared_indices and counters.resembles_counter(samples.values[:, index])
-    ]
+def _is_systematic(row_count: int | np.integer, samples: Samples) -> bool:
+    return bool(row_count > max(2, len(samples) / 4))
 
 
-def _check_grid_size(samples: Samples, interval: float) -> None:
-    row_count = (samples.times[-1] - samples.times[0]) / interval + 1
+def _select_last_seconds(samples: Samples, seconds: float) -> Samples:
+    return samples[int(samples["time"].searchsorted(samples["time"][-1] - seconds)) :]
+
+
+def _select_reference_times(samples: Samples) -> NDArray[np.float64]:
+    """Return the times of the most complete column: joined columns have rows of their own."""
+    is_observed = max(~np.isnan(samples["values"].T), key=np.count_nonzero)
+    return samples["time"].compress(is_observed) if is_observed.sum() > 2 else samples["time"]
+
+
+def _describe_row(samples: Samples, row: int | np.integer) -> str:
+    return f"line {samples['line_number'][row]} ({format_timestamp(samples['time'][row])})"
+
+
+def _describe_oversized_grid(samples: Samples, interval: float) -> str | None:
+    row_count = (samples["time"][-1] - samples["time"][0]) / interval + 1
     row_limit = min(
         max(_ALWAYS_ACCEPTED_ROW_COUNT, _MAXIMUM_ROWS_PER_SAMPLE * len(samples)),
-        MAXIMUM_VALUE_COUNT // samples.values.shape[1],
+        MAXIMUM_VALUE_COUNT // samples["values"].shape[1],
     )
-    if row_count > row_limit:
-        before = int(np.diff(samples.times).argmax())
-        first, second = (
-            f"line {samples.line_numbers[row]} ({format_timestamp(samples.times[row])})"
-            for row in (before, before + 1)
-        )
-        raise InputError(
-            f"{len(samples):,} rows at an interval of {interval:g} s would need a grid of "
-            f"{row_count:,.0f} rows, above the limit of {row_limit:,}. The longest gap is from "
-            f"{first} to {second}; correct those timestamps or set interval_seconds"
-        )
-
-
-def _resample_gauge(
-    rows: NDArray[np.int64], values: NDArray[np.float64], row_count: int
-) -> NDArray[np.float64]:
-    counts = np.bincount(rows, minlength=row_count)
-    return np.bincount(rows, values, row_count) / np.where(counts > 0, counts, np.nan)
-
-
-def _resample_counter(
-    rows: NDArray[np.int64], values: NDArray[np.float64], row_count: int
-) -> NDArray[np.float64]:
-    is_last_in_row = np.diff(rows, append=row_count) > 0
-    counter = np.full(row_count, np.nan)
-    counter[rows[is_last_in_row]] = values[is_last_in_row]
-    return counters.compute_increases(counter)
+    if row_count <= row_limit:
+        return None
+    row = np.diff(samples["time"]).argmax()
+    return (
+        f"{len(samples):,} rows at an interval of {interval:g} s would need a grid of "
+        f"{row_count:,.0f} rows, above the limit of {row_limit:,}. The longest gap is from "
+        f"{_describe_row(samples, row)} to {_describe_row(samples, row + 1)}; "
+        "correct those timestamps or set interval_seconds"
+    )

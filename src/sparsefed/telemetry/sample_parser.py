@@ -1,121 +1,200 @@
-"""Converts the lines below a telemetry header to samples."""
+"""Converts the lines of a telemetry file to samples, for the reader and the follower alike."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import compress
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.errors import InputError
+from sparsefed.telemetry import tables
+from sparsefed.telemetry.faults import AmbiguityError, Diagnostics, FileFault
 from sparsefed.telemetry.number_parser import NumberParser, is_text_column
 from sparsefed.telemetry.read_options import ReadOptions
-from sparsefed.telemetry.samples import Samples
-from sparsefed.telemetry.tables import (
-    Header,
-    RequiredColumns,
-    find_column,
-    normalize_name,
-    parse_header,
-)
+from sparsefed.telemetry.series import LABEL_COLUMN_COUNT, LabelEncoder
+from sparsefed.telemetry.tables import Header, normalize_name
 from sparsefed.telemetry.timestamp_parser import TimestampParser
 
-_TIMESTAMP = "timestamp"
+Samples = NDArray[np.void]
+"""Rows with the fields `line_number`, `time`, `values` (64-bit, for counters) and `labels`."""
+_Cells = Sequence[Sequence[str]]  # By column, then by row.
+
+_MAXIMUM_PENDING_CELL_COUNT = 32_768
 _TIMESTAMP_ALIASES = (
     *("timestamp_utc", "datetime", "datetime_utc", "unix_time", "epoch", "ts"),
     *("time", "time_utc", "date"),
 )
-_SUMMARY_LABELS = frozenset({"total", "totals", "grand total", "sum", "average", "mean"})
+_SUMMARY_LABEL = re.compile(r"(?:grand )?(?:total|sum|average|mean)s?\b", re.IGNORECASE)
 _DIGIT = re.compile(r"\d")
-
-
-def get_required_columns(options: ReadOptions) -> RequiredColumns:
-    if options.timestamp_column is None:
-        return {_TIMESTAMP: _TIMESTAMP_ALIASES}
-    return {normalize_name(options.timestamp_column): ()}
+_TIMESTAMP_START = re.compile(r"\d|[\w ,.]{1,40} \d\d?:\d\d\b")
 
 
 class SampleParser:
-    """Parses batches of the rows below `header`. `columns=None` selects all numeric columns."""
+    """Collects the samples of consecutive lines. It skips what is invalid, and records a fault.
 
-    def __init__(self, header: Header, columns: Sequence[str] | None, options: ReadOptions) -> None:
-        self.header = header
-        self.timestamps = TimestampParser(options)
-        self.numbers = NumberParser(header.delimiter, options.decimal_separator)
-        self.ignored_columns: list[str] = []
-        self._required_columns = get_required_columns(options)
-        (timestamp_column,) = self._required_columns
-        self._time_indices = [self._get_index(timestamp_column)]
-        is_time_of_day = normalize_name(header.cells[self._time_indices[0]]) in ("time", "time_utc")
-        if is_time_of_day and "date" in header.columns:
-            self._time_indices.insert(0, self._get_index("date"))
-        for name in (*options.counter_columns, *options.gauge_columns):
-            self._get_index(name)
-        self._indices = {normalize_name(name): self._get_index(name) for name in columns or ()}
+    Every line that names the timestamp column is a header, and applies to the rows below it. A
+    title such as `Date,2026-01-05` is therefore replaced by the real header before it has a row.
+    """
 
-    @property
-    def columns(self) -> tuple[str, ...]:
-        return tuple(self._indices)
+    def __init__(self, columns: Sequence[str] | None, options: ReadOptions) -> None:
+        self._requested_columns = tuple(dict.fromkeys(map(normalize_name, columns or ())))
+        self.columns, self.options = self._requested_columns, options
+        self.diagnostics = Diagnostics()
+        self.batches: list[Samples] = []
+        self.header: Header | None = None
+        self._bound_header: Header | None = None
+        self._time_column = normalize_name(options.timestamp_column or "timestamp")
+        self._time_indices: list[int] = []
+        self._pending: tuple[Sequence[int], _Cells] | None = None
 
-    def parse_lines(self, lines: Sequence[str], previous_line_number: int) -> Samples | None:
-        """Parse a batch, column by column. Return `None` if it has no data row."""
-        line_numbers, cells = self._split_lines(lines, previous_line_number)
-        if not line_numbers:
-            return None
-        time_cells = zip(*(cells[index] for index in self._time_indices), strict=True)
-        times = self.timestamps.parse_cells(list(map(" ".join, time_cells)), line_numbers)
-        if not self._indices:
-            self._select_numeric_columns(cells, line_numbers[0])
-        columns = {name: cells[index] for name, index in self._indices.items()}
-        values = self.numbers.parse_columns(columns, line_numbers)
-        return Samples(np.array(line_numbers), times, values)
-
-    def _split_lines(
-        self, lines: Sequence[str], previous_line_number: int
-    ) -> tuple[Sequence[int], Sequence[Sequence[str]]]:
-        """Return the line numbers of the data rows, and their cells by column."""
-        time_index = self._time_indices[0]
-        columns = self.header.split_plain_lines(lines)
-        if columns and all(cell[:1].isdigit() for cell in columns[time_index]):
-            return range(previous_line_number + 1, previous_line_number + len(lines) + 1), columns
-        rows = {}
-        for line_number, cells in self.header.parse_rows(lines, previous_line_number):
-            if _is_annotation(cells[time_index], cells):
-                self._check_repeated_header(line_number, self.header.delimiter.join(cells))
-            else:
-                rows[line_number] = cells
-        return list(rows), list(zip(*rows.values(), strict=True))
-
-    def _check_repeated_header(self, line_number: int, line: str) -> None:
-        header = parse_header(line, line_number, self._required_columns)
-        if header and header.columns != self.header.columns:
-            raise InputError(
-                f"line {line_number} is a header with other columns than the one in line "
-                f"{self.header.line_number}; split the file there"
+    def add_lines(self, first_line_number: int, lines: list[str]) -> None:
+        if message := tables.describe_binary_line(first_line_number, lines):
+            self.diagnostics.report_fault(message, FileFault.UNREADABLE)
+        line_number, unread = first_line_number, lines
+        while unread and not self._add_plain_lines(line_number, unread):
+            line_count = self._add_lines_until_header(line_number, unread)
+            line_number, unread = line_number + line_count, unread[line_count:]
+        if self.header is None and any(_DIGIT.search(line.partition("#")[0]) for line in lines):
+            self.diagnostics.report_fault(
+                f"no header row names the column {self._time_column!r}; add one, or set "
+                f"timestamp_column. The lines start with {next(filter(None, lines))[:100]!r}"
             )
 
-    def _get_index(self, name: str) -> int:
-        index = find_column(self.header.columns, name)
-        if index is None:
-            raise InputError(
-                f"line {self.header.line_number}: the header has no column {name!r}; "
-                f"it has {', '.join(filter(None, self.header.columns))}"
+    def merge_batches(self) -> Samples:
+        """Return all samples in the file's order. There must be a batch."""
+        self.batches = [np.concatenate(self.batches)]
+        return self.batches[0]
+
+    def _add_lines_until_header(self, first_line_number: int, lines: list[str]) -> int:
+        """Consume `lines` up to and including the next new header, and return their count."""
+        rows: dict[int, list[str]] = {}
+        header, next_header = self.header, None
+        for line_number, cells in self._split_rows(first_line_number, lines):
+            time_cell = cells[self._time_indices[0]] if isinstance(cells, list) else ""
+            if not _TIMESTAMP_START.match(time_cell):
+                next_header = self._parse_header(
+                    line_number, lines[line_number - first_line_number]
+                )
+                if next_header:
+                    break
+                if _SUMMARY_LABEL.match(time_cell) or not _DIGIT.search("".join(cells)):
+                    continue  # A title, or a row of totals, names or units.
+            if isinstance(cells, list):
+                rows[line_number] = cells
+            else:
+                self.diagnostics.report_fault(cells)
+        if header and rows:
+            self._add_rows(header, list(rows), list(zip(*rows.values(), strict=True)))
+        if next_header is None:
+            return len(lines)
+        self._apply_header(next_header)
+        return next_header.line_number - first_line_number + 1
+
+    def _split_rows(self, first_line_number: int, lines: list[str]) -> Iterable[tables.Row]:
+        if self.header is None:
+            return enumerate([""] * len(lines), first_line_number)
+        return self.header.parse_rows(lines, first_line_number)
+
+    def _add_plain_lines(self, first_line_number: int, lines: list[str]) -> bool:
+        """The fast path. Return False unless each line is a row whose time starts with a digit."""
+        if not (self.header and (cells := self.header.split_plain_lines(lines))):
+            return False
+        time_cells = cells[self._time_indices[0]]
+        if not "0" <= min(time_cells)[:1] <= max(time_cells)[:1] <= "9":
+            return False
+        self._add_rows(self.header, range(first_line_number, first_line_number + len(lines)), cells)
+        return True
+
+    def _parse_header(self, line_number: int, line: str) -> Header | None:
+        aliases = () if self.options.timestamp_column else _TIMESTAMP_ALIASES
+        try:
+            return tables.parse_header(line, line_number, {self._time_column: aliases})
+        except InputError as error:
+            self.diagnostics.report_fault(f"line {line_number}: {error}")
+            return None
+
+    def _apply_header(self, header: Header) -> None:
+        self.header, index = header, header.columns.index(self._time_column)
+        self._time_indices = [index]
+        if normalize_name(header.cells[index]) in ("time", "time_utc") and "date" in header.columns:
+            self._time_indices.insert(0, header.columns.index("date"))
+        if not (self.batches or self._pending):  # The lines above were a title.
+            self.diagnostics.faults.pop(FileFault.INVALID_ROWS, None)
+            self.diagnostics.notes.clear()
+            self._bound_header, self.columns = None, self._requested_columns
+
+    def _bind_columns(self, header: Header, cells: _Cells) -> None:
+        """Start the inference of formats anew, for the first `cells` below a changed `header`."""
+        options, diagnostics = self.options, self.diagnostics
+        diagnostics.faults.pop(FileFault.MISSING_COLUMN, None)
+        names = header.columns
+        indices = [i for i, name in enumerate(names) if name and i not in self._time_indices]
+        text_indices = [index for index in indices if is_text_column(cells[index])]
+        if not self.columns:
+            self.columns = tuple(names[index] for index in indices if index not in text_indices)
+            for index in text_indices:
+                diagnostics.notes.add(f"The column {names[index]} is not numeric and is ignored.")
+        if not self.columns:
+            examples = ", ".join(f"{names[i]} is {cells[i][0][:100]!r}" for i in text_indices)
+            raise InputError(f"no column is numeric: {examples or 'there is only a timestamp'}")
+        self._indices = {name: self._find_column(header, name) for name in self.columns}
+        conditions = (condition.split("=", 1) for condition in options.row_filter)
+        self._conditions = [(self._find_column(header, name), value) for name, value in conditions]
+        for name in (*options.counter_columns, *options.gauge_columns):
+            self._find_column(header, name)
+        self.labels = LabelEncoder(names, text_indices)
+        self.timestamps = TimestampParser(options, diagnostics)
+        self._numbers = NumberParser(header.delimiter, options.decimal_separator, diagnostics)
+        self._bound_header, self._pending = header, None
+
+    def _find_column(self, header: Header, name: str) -> int | None:
+        if (index := tables.find_column(header.columns, name)) is None:
+            self.diagnostics.report_fault(
+                f"line {header.line_number}: the header has no column {name!r}; "
+                f"it has {', '.join(filter(None, header.columns))}",
+                FileFault.MISSING_COLUMN,
             )
         return index
 
-    def _select_numeric_columns(self, cells: Sequence[Sequence[str]], line_number: int) -> None:
-        examples = []
-        for index, name in enumerate(self.header.columns):
-            if not name or index in self._time_indices:
-                continue
-            if is_text_column(cells[index]):
-                self.ignored_columns.append(name)
-                examples.append(f"{name} is {cells[index][0]!r}")
+    def _add_rows(self, header: Header, line_numbers: Sequence[int], cells: _Cells) -> None:
+        """Add the valid rows. Rows with two readings wait for later rows to exclude one."""
+        try:
+            if header != self._bound_header:
+                self._bind_columns(header, cells)
+            if self._pending:
+                line_numbers = [*self._pending[0], *line_numbers]
+                cells = [[*old, *new] for old, new in zip(self._pending[1], cells, strict=True)]
+            for index, value in self._conditions:
+                is_match = [] if index is None else [cell == value.strip() for cell in cells[index]]
+                line_numbers = list(compress(line_numbers, is_match))
+                cells = [list(compress(column, is_match)) for column in cells]
+            self._pending = None
+            self.diagnostics.faults.pop(FileFault.AMBIGUOUS, None)
+            if line_numbers and len(samples := self._convert_cells(line_numbers, cells)):
+                self.batches.append(samples)
+        except AmbiguityError as error:
+            message = f"line {line_numbers[error.row]}: {error}"
+            self.diagnostics.report_fault(message, FileFault.AMBIGUOUS)
+            if len(cells) * len(line_numbers) <= _MAXIMUM_PENDING_CELL_COUNT:
+                self._pending = line_numbers, cells
             else:
-                self._indices[name] = self._get_index(name)
-        if not self._indices:
-            reason = ", ".join(examples) or "there is only a timestamp"
-            raise InputError(f"line {line_number}: no column is numeric: {reason}")
+                self.diagnostics.report_fault(message)
+        except InputError as error:
+            self.diagnostics.report_fault(f"line {line_numbers[0]}: {error}")
 
-
-def _is_annotation(label: str, cells: list[str]) -> bool:
-    """Return whether `cells` is a spreadsheet's row of totals, or only has names or units."""
-    return label.lower().rstrip(":") in _SUMMARY_LABELS or not _DIGIT.search("".join(cells))
+    def _convert_cells(self, line_numbers: Sequence[int], cells: _Cells) -> Samples:
+        time_cells, *time_of_day = (cells[index] for index in self._time_indices)
+        if time_of_day:
+            time_cells = list(map(" ".join, zip(time_cells, *time_of_day, strict=True)))
+        empty_cells = [""] * len(line_numbers)
+        columns = {
+            name: empty_cells if i is None else cells[i] for name, i in self._indices.items()
+        }
+        vectors = [("values", "f8", (len(columns),)), ("labels", "u1", (LABEL_COLUMN_COUNT,))]
+        samples = np.empty(len(line_numbers), [("line_number", "i8"), ("time", "f8"), *vectors])
+        samples["line_number"] = np.fromiter(line_numbers, np.int64)
+        samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)
+        samples["values"] = self._numbers.parse_columns(columns, line_numbers)
+        samples["labels"] = self.labels.encode_cells(cells)
+        return samples.compress(~np.isnan(samples["time"]))

@@ -1,31 +1,22 @@
-"""Reads CSV tables as people and spreadsheets save them.
-
-Accepts UTF-8 with or without a byte-order mark, any of `DELIMITERS`, title rows above the header,
-any letter case in column names, and empty, comment and repeated header rows.
-"""
+"""Splits CSV lines into a header and rows, for telemetry and inventories."""
 
 import csv
 import re
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
-from itertools import islice
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TextIO
 
 from sparsefed.errors import InputError
 
 DELIMITERS = (",", ";", "\t", "|")
 MAXIMUM_LINE_LENGTH = 65_536
-MAXIMUM_HEADER_LINE_NUMBER = 100
 
-Row = tuple[int, list[str]]
-"""A line number and one stripped cell for each column."""
+Row = tuple[int, list[str] | str]
+"""A line number, and one stripped cell for each column or else an error message."""
 RequiredColumns = Mapping[str, Sequence[str]]
 """Maps the name of each required column to its aliases, in order of preference."""
 
 _SEPARATORS = re.compile(r"[\W_]+")
-_DATE_OR_TIME = re.compile(r"\d+[-/.]\d+[-/.]\d+|\d:\d\d")
 
 
 def normalize_name(name: str) -> str:
@@ -42,31 +33,65 @@ def find_column(columns: Sequence[str], name: str) -> int | None:
     return indices[0] if indices else None
 
 
+def split_lines(text: str) -> list[str]:
+    """Split `text` at line feeds. No-break spaces, from pasted cells, become spaces."""
+    return text.replace("\N{NO-BREAK SPACE}", " ").removesuffix("\n").split("\n") if text else []
+
+
+def describe_binary_line(first_line_number: int, lines: list[str]) -> str | None:
+    """Return an error message if one of `lines`, decoded with replacement, is not a text line."""
+    text = "".join(lines)
+    if "\ufffd" in text or "\0" in text or max(map(len, lines), default=0) > MAXIMUM_LINE_LENGTH:
+        for number, line in enumerate(lines, first_line_number):
+            if "\ufffd" in line or "\0" in line:
+                return f"line {number} is not UTF-8 text; save the file as CSV in UTF-8"
+            if len(line) > MAXIMUM_LINE_LENGTH:
+                return f"line {number} exceeds {MAXIMUM_LINE_LENGTH} characters"
+    return None
+
+
+def read_blocks(path: Path) -> Iterator[str]:
+    """Yield the text of `path` in blocks of whole lines, unless a line is too long."""
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        while text := file.read(4 * MAXIMUM_LINE_LENGTH) + file.readline(MAXIMUM_LINE_LENGTH + 1):
+            yield text
+
+
 @dataclass(frozen=True)
 class Header:
     """A table's format. Required columns have their own name, also where the file uses an alias."""
 
-    line_number: int
+    line_number: int = field(compare=False)
     delimiter: str
     columns: tuple[str, ...]
     cells: list[str]
     """The header as the file spells it."""
 
-    def parse_rows(self, lines: Iterable[str], previous_line_number: int) -> Iterator[Row]:
-        """Yield the data rows in `lines`, which follow the line `previous_line_number`."""
-        reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True, strict=True)
-        line_number = previous_line_number
-        try:
-            for raw_cells in reader:
-                line_number = previous_line_number + reader.line_num
-                cells = list(map(str.strip, raw_cells))
-                if not any(cells) or cells == self.cells or _is_comment(cells):
-                    continue
-                if len(cells) != len(self.columns):
-                    cells = self._resize_row(line_number, cells)
-                yield line_number, cells
-        except csv.Error as error:
-            raise InputError(f"line {line_number + 1}: {error}; check its quotes") from error
+    def parse_rows(self, lines: Sequence[str], first_line_number: int) -> Iterator[Row]:
+        """Yield the rows of `lines`, without empty rows, comments and repeated headers."""
+        index, column_count = 0, len(self.columns)
+        while (start := index) < len(lines):
+            unread = (lines[index] + "\n" for index in range(start, len(lines)))
+            rows = csv.reader(unread, delimiter=self.delimiter, skipinitialspace=True, strict=True)
+            try:
+                for row in rows:
+                    number, index = first_line_number + index, start + rows.line_num
+                    cells = list(map(str.strip, row))
+                    if any(cells) and cells != self.cells and not _is_comment(cells):
+                        is_complete = len(cells) == column_count
+                        yield number, cells if is_complete else self._resize_row(number, cells)
+            except csv.Error as error:
+                number, index = first_line_number + index, index + 1
+                yield number, f"line {number}: {error}; check its quotes"
+
+    def _resize_row(self, line_number: int, cells: list[str]) -> list[str] | str:
+        column_count = len(self.columns)
+        if any(cells[column_count:]):
+            return (
+                f"line {line_number} has {len(cells)} cells, but the header has {column_count}; "
+                f"quote values that contain {self.delimiter!r}"
+            )
+        return cells[:column_count] + [""] * (column_count - len(cells))
 
     def split_plain_lines(self, lines: Sequence[str]) -> list[list[str]] | None:
         """Return the cells by column, or `None` unless every line is a complete, unquoted row.
@@ -81,73 +106,13 @@ class Header:
         cells = list(map(str.strip, text.split(self.delimiter)))
         return [cells[index::column_count] for index in range(column_count)]
 
-    def _resize_row(self, line_number: int, cells: list[str]) -> list[str]:
-        column_count = len(self.columns)
-        if any(cells[column_count:]):
-            raise InputError(
-                f"line {line_number} has {len(cells)} cells, but the header has {column_count}; "
-                f"quote values that contain {self.delimiter!r}"
-            )
-        return cells[:column_count] + [""] * (column_count - len(cells))
-
-
-@dataclass(frozen=True)
-class Table:
-    """An open table: its header, and the unread lines below it."""
-
-    header: Header
-    lines: Iterator[str]
-
-    @property
-    def columns(self) -> tuple[str, ...]:
-        return self.header.columns
-
-    def read_rows(self) -> Iterator[Row]:
-        return self.header.parse_rows(self.lines, self.header.line_number)
-
-
-@contextmanager
-def open_table(path: Path, required_columns: RequiredColumns) -> Iterator[Table]:
-    """Open the table whose header is the first line of `path` with all `required_columns`.
-
-    An `InputError` that is raised inside the `with` block gets `path` as its prefix.
-    """
-    try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            lines = _read_lines(file)
-            yield Table(read_header(lines, required_columns), lines)
-    except UnicodeDecodeError as error:
-        raise InputError(f"{path} is not UTF-8 text; save it as CSV in UTF-8") from error
-    except InputError as error:
-        raise InputError(f"{path}: {error}") from error
-
-
-def read_header(lines: Iterator[str], required_columns: RequiredColumns) -> Header:
-    """Consume `lines` up to and including the header."""
-    leading_lines = []
-    for line_number, line in enumerate(islice(lines, MAXIMUM_HEADER_LINE_NUMBER), start=1):
-        if header := parse_header(line, line_number, required_columns):
-            return header
-        leading_lines.append(line.strip())
-    first_line = next(filter(None, leading_lines), None)
-    if first_line is None:
-        raise InputError("the file is empty")
-    raise InputError(
-        f"no header row names the columns {', '.join(map(repr, required_columns))}; "
-        f"the file starts with {first_line[:100]!r}"
-    )
-
 
 def parse_header(line: str, line_number: int, required_columns: RequiredColumns) -> Header | None:
-    """Return the header in `line`, or `None` if it is a title or a data row."""
-    if _DATE_OR_TIME.search(line):  # A title such as "Date;2026-01-05" names a column too.
-        return None
+    """Return the header in `line`, or `None` unless it names all `required_columns`."""
     headers = []
-    for delimiter in DELIMITERS:
-        reader = csv.reader(
-            [" ".join(line.splitlines())], delimiter=delimiter, skipinitialspace=True
-        )
-        cells = [cell.strip() for cell in next(reader, [])]
+    for delimiter in [each for each in DELIMITERS if each in line] or [","]:
+        rows = csv.reader([line[:MAXIMUM_LINE_LENGTH]], delimiter=delimiter, skipinitialspace=True)
+        cells = [cell.strip() for cell in next(rows, [])]
         if columns := _name_columns(cells, required_columns):
             headers.append(Header(line_number, delimiter, columns, cells))
     return max(headers, key=lambda header: len(header.columns), default=None)
@@ -167,12 +132,3 @@ def _name_columns(cells: list[str], required_columns: RequiredColumns) -> tuple[
 def _is_comment(cells: list[str]) -> bool:
     """Tell a comment from a row whose first value is such as `#12` or `#N/A`."""
     return cells[0].startswith("#") and (cells[0].startswith("# ") or not any(cells[1:]))
-
-
-def _read_lines(file: TextIO) -> Iterator[str]:
-    line_number = 0
-    while line := file.readline(MAXIMUM_LINE_LENGTH + 1):
-        line_number += 1
-        if len(line) > MAXIMUM_LINE_LENGTH:
-            raise InputError(f"line {line_number} exceeds {MAXIMUM_LINE_LENGTH} characters")
-        yield line.replace("\N{NO-BREAK SPACE}", " ")  # From text that was pasted into a cell.

@@ -35,11 +35,10 @@ def is_regular(times: _Times, interval: float) -> bool:
     return len(steps) < _MINIMUM_REGULARITY_SAMPLE or bool(deviation <= _MAXIMUM_MEAN_DEVIATION)
 
 
-def assign_rows(times: _Times, interval: float) -> tuple[float, NDArray[np.int64]]:
+def assign_rows(times: _Times, interval: float, phase: float) -> tuple[float, NDArray[np.intp]]:
     """Return the grid's start time and the nearest grid row of each of `times`."""
-    phase = _estimate_phase(times, interval)
-    rows = np.floor((times - phase) / interval + 0.5).astype(np.int64)
-    return round(float(phase + rows[0] * interval), 6), rows - rows[0]
+    rows = np.floor((times - phase) / interval + 0.5)
+    return round(float(phase + rows[0] * interval), 6), (rows - rows[0]).astype(np.intp)
 
 
 def _is_sparse_grid(gaps: _Times) -> bool:
@@ -52,7 +51,7 @@ def _is_sparse_grid(gaps: _Times) -> bool:
     return is_divisor and bool(counts.max() <= min(len(gaps) / 2, 4 * counts[0]))
 
 
-def _estimate_phase(times: _Times, interval: float) -> float:
+def estimate_phase(times: _Times, interval: float) -> float:
     """Return the grid's offset from multiples of `interval`: a round one, if jitter allows it."""
     angles = times % interval * (2 * np.pi / interval)
     center = np.arctan2(np.sin(angles).sum(), np.cos(angles).sum()) * interval / (2 * np.pi)

@@ -1,24 +1,26 @@
 """Converts table cells to Unix times. The device has no date library, only the standard one."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
-from itertools import islice, pairwise
+from itertools import islice
 from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.errors import InputError
 from sparsefed.telemetry import numeric_timestamps
+from sparsefed.telemetry.faults import AmbiguityError, Diagnostics
+from sparsefed.telemetry.numeric_timestamps import UNIX_TIME
 from sparsefed.telemetry.read_options import DateOrder, ReadOptions
 
 _MINIMUM_UNIX_SECONDS = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_UNIX_SECONDS = 1e11  # In the year 5138.
 _PLAIN_UNIX_SECONDS = (1e8, 1e10)  # No finer unit, and no spreadsheet's day number.
 _SAMPLED_CELL_COUNT = 100
+_MAXIMUM_CELL_LENGTH = 100  # Bounds the time of a search with `_TIME`, which is quadratic.
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 _NUMBER = re.compile(r"\d+(?:[.,]\d*)?(?:[eE]\+?\d+)?")
@@ -35,6 +37,10 @@ _TIME = re.compile(
     (?:\s*(?P<sign>[-+])(?P<offset_hours>\d\d?)(?::?(?P<offset_minutes>\d\d))?\b(?:\sutc)?)?""",
     re.IGNORECASE | re.VERBOSE,
 )
+_RANGE = re.compile(
+    r"(?P<start>\d:\d\d(?: ?[ap]m|z)?) ?(?:[-/\N{EN DASH}]|to) ?(?P<end>.{0,30}\d:\d\d.*)", re.I
+)
+_NEGATIVE_OFFSET = re.compile(r"(?:0?\d|1[012]):[03]0(?![:\d]| ?[ap]m).*", re.IGNORECASE)
 _WEEKDAY = re.compile(r"^(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,?\s+")
 _ORDINAL_SUFFIX = re.compile(r"(?<=\d)(?:st|nd|rd|th)\b")
 _DATE_SEPARATOR = re.compile(r"[-/.,\s]+")
@@ -43,80 +49,70 @@ _DATE_SEPARATOR = re.compile(r"[-/.,\s]+")
 class TimestampParser:
     """Parses the batches of one file, which has one date order and one numeric format."""
 
-    def __init__(self, options: ReadOptions) -> None:
-        self.date_order = options.date_order
-        self.timestamp_format = options.timestamp_format
+    def __init__(self, options: ReadOptions, diagnostics: Diagnostics) -> None:
+        self._date_order, self._numeric_format = options.date_order, options.timestamp_format
+        self._time_zone, self._diagnostics = options.load_time_zone(), diagnostics
+        self._has_ranges: bool | None = None
+        self._has_text_times = False
         self.has_local_times = False
         """Whether a timestamp had no offset, so that `ReadOptions.time_zone` applied."""
-        self._time_zone = options.load_time_zone()
-        self._previous_local_time = -np.inf
-        self._has_text_times = False
-        self._sampled_line_numbers: dict[str, int] = {}
-        """The first distinct numeric cells, unless `ReadOptions.timestamp_format` is set."""
-
-    @property
-    def is_unit_assumed(self) -> bool:
-        """Whether the first number is so small that it is taken for seconds of an unset clock."""
-        first_cell = next(iter(self._sampled_line_numbers), None)
-        if self.timestamp_format or first_cell is None:
-            return False
-        return numeric_timestamps.parse_number(first_cell) < _PLAIN_UNIX_SECONDS[0]
 
     def parse_cells(self, cells: Sequence[str], line_numbers: Sequence[int]) -> NDArray[np.float64]:
-        """Return Unix times for ISO 8601, spelled dates, or numeric timestamps."""
-        if self.timestamp_format is None:
-            self._sample_numbers(cells, line_numbers)
+        """Return Unix times, with NaN for reported, invalid cells."""
+        if self._has_ranges is None:
+            self._has_ranges = _are_ranges(cells)
+        if self._has_ranges:
+            self._diagnostics.notes.add("A time range is read as its start.")
+            cells = [_RANGE.sub(r"\g<start>", cell) for cell in cells]
+        if self._numeric_format is None and not self._has_text_times:
+            self._infer_numeric_format(cells[:_SAMPLED_CELL_COUNT])
         with suppress(ValueError):
-            times = np.array(self._parse_uniform_cells(cells))
+            times = np.fromiter(self._parse_uniform_cells(cells), np.float64, len(cells))
             if ((times >= _PLAIN_UNIX_SECONDS[0]) & (times < _PLAIN_UNIX_SECONDS[1])).all():
                 return times.round(3)
 
-        if self.date_order is None:
-            self.date_order = _infer_date_order(cells, line_numbers)
-        times = np.empty(len(cells))
+        if self._date_order is None and (date_order := _infer_date_order(cells)):
+            self._date_order = date_order
+            self._diagnostics.notes.add(f"Dates are read as {date_order} (date_order).")
+        times = np.full(len(cells), np.nan)
         for row, cell in enumerate(cells):
             try:
-                times[row] = time = self._parse_cell(cell)
+                time = self._parse_cell(cell)
                 if not _MINIMUM_UNIX_SECONDS <= time < _MAXIMUM_UNIX_SECONDS:
                     raise ValueError("year out of range")
+                times[row] = time
             except (ValueError, OverflowError) as error:
-                raise InputError(
-                    f"line {line_numbers[row]}: timestamp {cell!r} is invalid ({error}); "
+                self._diagnostics.report_fault(
+                    f"line {line_numbers[row]}: timestamp {cell[:100]!r} is invalid ({error}); "
                     "write ISO 8601, such as 2026-01-05T08:00:00Z, or Unix seconds"
-                ) from error
+                )
         return times.round(3)
 
-    def check_unix_times(self) -> None:
-        """Raise `InputError` if the numbers that were read as Unix times may be dates.
-
-        One batch cannot show this: a growing file is read one row at a time.
-        """
-        if self.timestamp_format or self._has_text_times or not self._sampled_line_numbers:
+    def _infer_numeric_format(self, cells: Sequence[str]) -> None:
+        numbers = list(filter(_NUMBER.fullmatch, cells))
+        if 2 * len(numbers) < len(cells):
             return
-        if alternative := numeric_timestamps.find_alternative_format(self._sampled_line_numbers):
-            cell, line_number = next(iter(self._sampled_line_numbers.items()))
-            raise InputError(
-                f"line {line_number}: timestamps such as {cell!r} are ambiguous; set "
-                f"timestamp_format to {alternative} if they are such dates, or else to their unit, "
-                "such as unix_seconds"
+        name, *alternatives = numeric_timestamps.list_formats(set(numbers))
+        if alternatives:
+            raise AmbiguityError(
+                f"timestamps such as {numbers[0]!r} are ambiguous; set timestamp_format to {name} "
+                "if they are such dates, or else to their unit, such as unix_seconds"
             )
+        self._numeric_format = name
+        if name != UNIX_TIME:
+            self._diagnostics.notes.add(
+                f"Numeric timestamps are read as {name} (timestamp_format)."
+            )
+        elif numeric_timestamps.parse_number(numbers[0]) < _PLAIN_UNIX_SECONDS[0]:
+            note = "Small timestamps are taken to be seconds since 1970 (timestamp_format)."
+            self._diagnostics.notes.add(note)
 
-    def _sample_numbers(self, cells: Sequence[str], line_numbers: Sequence[int]) -> None:
-        """Extend the sample of numeric cells. The first batch that has any can decide a pattern."""
-        sample = self._sampled_line_numbers
-        is_first_batch = not sample
-        for cell, line_number in islice(zip(cells, line_numbers, strict=True), _SAMPLED_CELL_COUNT):
-            if len(sample) < _SAMPLED_CELL_COUNT and _NUMBER.fullmatch(cell):
-                sample.setdefault(cell, line_number)
-        if is_first_batch and sample and not self._has_text_times:
-            self.timestamp_format = numeric_timestamps.infer_pattern(sample)
-
-    def _parse_uniform_cells(self, cells: Sequence[str]) -> list[float]:
+    def _parse_uniform_cells(self, cells: Sequence[str]) -> Iterator[float]:
         """The fast path. Raises `ValueError` unless all cells are numbers, or all are ISO 8601."""
         if _NUMBER.fullmatch(cells[0]):
-            if self.timestamp_format not in (None, "unix_seconds"):
+            if self._numeric_format not in (UNIX_TIME, "unix_seconds"):
                 raise ValueError("the numbers are not Unix seconds")
-            return list(map(float, cells))
+            return map(float, cells)
         if not _ISO_TIMESTAMP.fullmatch(cells[0]):
             raise ValueError("the first timestamp is not in ISO 8601")
         if datetime.fromisoformat(cells[0]).tzinfo is None and self._time_zone is UTC:
@@ -126,38 +122,41 @@ class TimestampParser:
         if not all(moment.tzinfo for moment in moments):
             raise ValueError("a timestamp is in local time")
         self._has_text_times = True
-        return list(map(datetime.timestamp, moments))
+        return map(datetime.timestamp, moments)
 
     def _parse_cell(self, cell: str) -> float:
         if _NUMBER.fullmatch(cell):
-            return self._parse_numeric_cell(cell)
-        if _ISO_TIMESTAMP.fullmatch(cell):
-            moment = datetime.fromisoformat(cell)
-        else:
-            moment = _parse_spelled_timestamp(cell, self.date_order)
-        self._has_text_times = True
-        return moment.timestamp() if moment.tzinfo else self._convert_local_time(moment)
-
-    def _parse_numeric_cell(self, cell: str) -> float:
-        number = numeric_timestamps.parse_number(cell)
-        if self.timestamp_format is None:
-            if self._has_text_times and numeric_timestamps.is_spreadsheet_day(number):
+            number, name = numeric_timestamps.parse_number(cell), self._numeric_format
+            if name is None and numeric_timestamps.is_spreadsheet_day(number):
                 raise ValueError("it may be a spreadsheet's day number; set timestamp_format")
-            return numeric_timestamps.infer_unix_seconds(number)
-        if unit_count := numeric_timestamps.UNITS_PER_SECOND.get(self.timestamp_format):
-            return number / unit_count
-        moment = numeric_timestamps.parse_local_time(cell, self.timestamp_format)
-        return self._convert_local_time(moment)
+            if name is None or name == UNIX_TIME:
+                return numeric_timestamps.infer_unix_seconds(number)
+            if unit_count := numeric_timestamps.UNITS_PER_SECOND.get(name):
+                return number / unit_count
+            moment = numeric_timestamps.parse_local_time(cell, name)
+        else:
+            if _ISO_TIMESTAMP.fullmatch(cell):
+                moment = datetime.fromisoformat(cell)
+            else:
+                moment = _parse_spelled_timestamp(cell[:_MAXIMUM_CELL_LENGTH], self._date_order)
+            self._has_text_times = True
+        if moment.tzinfo is None:
+            self.has_local_times = True
+            moment = datetime.combine(moment.date(), moment.time(), self._time_zone)
+        return moment.timestamp()
 
-    def _convert_local_time(self, moment: datetime) -> float:
-        self.has_local_times = True
-        moment = datetime.combine(moment.date(), moment.time(), self._time_zone)
-        time = moment.timestamp()
-        if time <= self._previous_local_time:
-            # The second pass through the hour that the end of daylight saving time repeats.
-            time = moment.replace(fold=1).timestamp()
-        self._previous_local_time = time
-        return time
+
+def _are_ranges(cells: Sequence[str]) -> bool:
+    """Tell `08:00-09:00` from a UTC offset: the end of a range differs in each row."""
+    matches = map(_RANGE.search, dict.fromkeys(cells[:_SAMPLED_CELL_COUNT]))
+    ends = [match["end"] for match in islice(matches, 3) if match]
+    if not all(map(_NEGATIVE_OFFSET.fullmatch, ends)):
+        return True
+    if len(ends) == 1 and not re.search(r"T|:\d\d:", cells[0]):
+        raise AmbiguityError(
+            f"{cells[0]!r} may be a time range or have a UTC offset; add rows or write ISO 8601"
+        )
+    return len(set(ends)) == len(ends) > 1
 
 
 def _parse_spelled_timestamp(cell: str, date_order: DateOrder | None) -> datetime:
@@ -216,33 +215,26 @@ def _parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
     return date(int(year) + 2000 * (len(year) <= 2), month_number, int(day))
 
 
-def _infer_date_order(cells: Sequence[str], line_numbers: Sequence[int]) -> DateOrder | None:
-    """Return the only order that fits all dates in `cells`, or `None` if they need none."""
-    if not _needs_date_order(_split_date(cells[0])):
+def _infer_date_order(cells: Sequence[str]) -> DateOrder | None:
+    """Return the order with more valid dates, or else more consecutive days, if one is needed."""
+    cells = [cell[:_MAXIMUM_CELL_LENGTH] for cell in cells]
+    if not any(_needs_date_order(_split_date(cell)) for cell in cells[:3]):
         return None
-    distinct_fields = set(filter(_needs_date_order, map(_split_date, cells)))
-    days: dict[DateOrder, list[date]] = {}
+    dates = set(filter(_needs_date_order, set(map(_split_date, cells))))
+    scores = {}
     for order in get_args(DateOrder):
-        try:
-            days[order] = [_parse_date(fields, order) for fields in distinct_fields]
-        except ValueError:
-            continue
-    if len(days) == 2 and days["day_first"] == days["month_first"]:
-        candidates = []  # A date such as 03/03/2026 says nothing about the following ones.
-    elif len(days) == 2:
-        # Rows from 01/02 23:55 to 02/02 00:00 are regular in only one of the orders.
-        candidates = [order for order in days if _are_consecutive(days[order])]
-    else:
-        candidates = list(days)
-    if len(candidates) == 1:
-        return candidates[0]
-    if "day_first" in days and re.match(r"\d+\.\s?\d+\.", cells[0]):
+        days = set()
+        for fields in dates:
+            with suppress(ValueError, OverflowError):
+                days.add(_parse_date(fields, order).toordinal())
+        scores[order] = len(days), sum(day + 1 in days for day in days)
+    if scores["day_first"] != scores["month_first"]:
+        return "day_first" if scores["day_first"] > scores["month_first"] else "month_first"
+    if not days:
+        return None  # Each of these cells is reported as invalid.
+    if re.match(r"\d+\.\s?\d+\.", cells[0]):
         return "day_first"  # No locale writes month.day.year.
-    raise InputError(
-        f"line {line_numbers[0]}: the order of day and month in {cells[0]!r} is ambiguous; "
+    raise AmbiguityError(
+        f"the order of day and month in {cells[0]!r} is ambiguous; "
         "set date_order to day_first or month_first"
     )
-
-
-def _are_consecutive(days: list[date]) -> bool:
-    return all((later - earlier).days <= 1 for earlier, later in pairwise(sorted(days)))

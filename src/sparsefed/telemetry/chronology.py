@@ -1,0 +1,85 @@
+"""What the order of a file's rows says about their timestamps."""
+
+from bisect import bisect_left
+from datetime import datetime, tzinfo
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.units import SECONDS_PER_DAY
+
+_MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
+_MAXIMUM_BACKWARD_SHARE = 0.25  # Above it, a file's order says nothing about its clock.
+
+_Times = NDArray[np.float64]
+
+
+def is_newest_first(times: _Times) -> bool:
+    return bool(np.sign(np.diff(times)).sum() < -len(times) / 3)
+
+
+def resolve_repeated_hour(times: _Times, time_zone: tzinfo) -> None:
+    """Give the `times` that recur at the end of daylight saving time their second meaning."""
+    for first_row in np.flatnonzero(np.diff(times) <= 0) + 1:
+        for row in range(first_row, len(times)):
+            time = datetime.fromtimestamp(times[row], time_zone).replace(fold=1).timestamp()
+            if not times[row] <= times[row - 1] < round(time, 3):
+                break
+            times[row] = time
+
+
+def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool_]:
+    """Return which of `times`, in the order of measurement, contradict the last row's clock."""
+    is_misdated = np.zeros(len(times), bool)
+    steps, sorted_times = np.diff(times), np.sort(times, kind="stable")
+    gaps = np.diff(sorted_times)
+    if 0 < np.sum(steps < 0) <= max(2, _MAXIMUM_BACKWARD_SHARE * len(steps)):
+        typical_gap = float(np.quantile(gaps[gaps > 0], 0.5, method="lower"))
+        if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
+            is_misdated = _find_displaced_rows(times, typical_gap)
+    period_starts = sorted_times[1:][gaps > _MAXIMUM_GAP_SECONDS]
+    periods = np.searchsorted(period_starts, times, side="right")
+    is_misdated |= periods != periods[-1]
+    return is_misdated
+
+
+def _find_displaced_rows(times: _Times, interval: float) -> NDArray[np.bool_]:
+    """Return the runs of rows that are out of order, and that sorting does not explain.
+
+    A run was only written out of order if it fills a gap or continues other rows. One that
+    overlaps the ordered rows, or lies apart before or after them, has wrong dates.
+    """
+    is_displaced = ~_find_longest_increasing_rows(times)
+    ordered, rows = times[~is_displaced], np.flatnonzero(is_displaced)
+    displaced, sorted_times = times[rows], np.sort(times)
+    is_start = (np.diff(rows, prepend=-2) > 1) | (np.diff(displaced, prepend=np.inf) <= 0)
+    starts = np.flatnonzero(is_start)
+    first, last = displaced[starts], np.maximum.reduceat(displaced, starts)
+
+    is_overlapping = _has_time_between(ordered, displaced - interval / 2, displaced + interval / 2)
+    is_connected = (
+        ((first > ordered[0]) & (last < ordered[-1]))
+        | _has_time_between(sorted_times, first - 1.5 * interval, first - interval / 2)
+        | _has_time_between(sorted_times, last + interval / 2, last + 1.5 * interval)
+    )
+    is_wrong = np.logical_or.reduceat(is_overlapping, starts) | ~is_connected
+    is_displaced[rows] = is_wrong[is_start.cumsum() - 1]
+    return is_displaced
+
+
+def _has_time_between(sorted_times: _Times, lows: _Times, highs: _Times) -> NDArray[np.bool_]:
+    return sorted_times.searchsorted(highs, "right") > sorted_times.searchsorted(lows, "right")
+
+
+def _find_longest_increasing_rows(times: _Times) -> NDArray[np.bool_]:
+    """Return the longest strictly increasing subsequence that ends with the last row."""
+    lowest_ends: list[float] = []
+    lengths = np.empty(len(times), np.intp)
+    for row, time in enumerate(times.tolist()):
+        lengths[row] = length = bisect_left(lowest_ends, time)
+        lowest_ends[length : length + 1] = [time]
+    is_member, length = np.zeros(len(times), bool), lengths[-1]
+    for row in reversed(range(len(times))):
+        if lengths[row] == length:
+            is_member[row], length = True, length - 1
+    return is_member

@@ -1,0 +1,200 @@
+"""Files as monitoring systems export them. Each is read by the reader and by a follower."""
+
+from contextlib import closing
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+
+from sparsefed.errors import InputError
+from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.reader import read_telemetry
+
+START_TIME = 1_771_574_400  # 2026-02-20T08:00:00Z
+LOADS = np.random.default_rng(0).integers(10, 90, 60).tolist()
+
+
+def format_time(row, pattern="%F %T", interval_seconds=300, zone=UTC):
+    return datetime.fromtimestamp(START_TIME + interval_seconds * row, zone).strftime(pattern)
+
+
+@pytest.fixture(params=["reader", "follower"])
+def read_lines(request, tmp_path):
+    def read(header, lines, columns=("load",), encoding="utf-8", **options):
+        path = tmp_path / "export.csv"
+        path.write_text("\n".join([header, *lines, ""]), encoding=encoding)
+        if request.param == "reader":
+            return read_telemetry(path, columns, ReadOptions(**options))
+        with closing(TelemetryFollower(path, columns, ReadOptions(**options))) as follower:
+            return follower.start()
+
+    return read
+
+
+def assert_has_loads(telemetry, interval_seconds=300, start_time=START_TIME):
+    assert (telemetry.start_time, telemetry.interval_seconds) == (start_time, interval_seconds)
+    assert telemetry.values[:, 0].tolist() == LOADS
+
+
+def format_rows(template):
+    return [
+        template.format(time=START_TIME + 300 * row, load=load) for row, load in enumerate(LOADS)
+    ]
+
+
+@pytest.mark.parametrize("offset_seconds", [0.25, 1, 100])
+@pytest.mark.parametrize("columns", [["load"], ["load", "clients"]])
+def test_joined_columns_with_an_offset_share_rows(read_lines, offset_seconds, columns):
+    clients = [f"{START_TIME + 300 * row + offset_seconds},,4" for row in range(60)]
+    lines = sorted(format_rows("{time},{load},") + clients)
+    telemetry = read_lines("time,load,clients", lines, columns)
+    assert_has_loads(telemetry)
+    assert not np.isnan(telemetry.values).any()
+
+
+@pytest.mark.parametrize("arrange", [sorted, list], ids=["interleaved", "stacked"])
+@pytest.mark.parametrize(
+    ("name", "labels", "offset_seconds", "row_step"),
+    [
+        ("itemid", ["7001", "7002"], 1, 1),
+        ("itemid", ["7001", "7002"], 150, 1),
+        ("ifIndex", ["3", "4"], 7, 5),
+        ("ssid", ["guest", "lab", "staff"], 0, 1),
+        ("direction", ["down", "up"], 0, 1),
+        ("metric", ["traffic", "clients"], 40, 1),
+    ],
+)
+def test_several_series_need_a_filter(read_lines, arrange, name, labels, offset_seconds, row_step):
+    lines = format_rows(f"{{time}},wifi,{labels[0]},{{load}}")
+    for label in labels[1:]:
+        times = range(START_TIME + offset_seconds, START_TIME + 18_000, 300 * row_step)
+        lines += [f"{time},wifi,{label},1" for time in times]
+    header, condition = f"time,kind,{name},load", f"{name.lower()}={labels[0]}"
+    with pytest.raises(InputError, match=f"several series.*'{condition}'.*--row-filter"):
+        read_lines(header, arrange(lines), interval_seconds=300)
+    assert_has_loads(read_lines(header, arrange(lines), row_filter=(condition,)))
+
+
+@pytest.mark.parametrize(
+    ("name", "labels"),
+    [
+        ("channel", [36] * 20 + [44] * 20 + [36] * 10 + [44] * 10),
+        ("channel", [36 + load % 2 for load in LOADS]),
+        ("id", range(60)),
+        ("shift", ["early", "late"] * 30),
+    ],
+)
+def test_changing_label_of_one_series_is_accepted(read_lines, name, labels):
+    lines = [f"{a},{b}" for a, b in zip(format_rows("{time},{load}"), labels, strict=True)]
+    assert_has_loads(read_lines(f"time,load,{name}", lines))
+
+
+@pytest.mark.parametrize("name", ["rx", "value", "downlink_mbps"])
+def test_traffic_counter_needs_an_option_whatever_its_name(read_lines, name):
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(np.cumsum(LOADS))]
+    with pytest.raises(InputError, match=f"{name} resembles .*--counter-columns"):
+        read_lines(f"epoch,{name}", lines, [name])
+    telemetry = read_lines(f"epoch,{name}", lines, [name], counter_columns=(name,))
+    assert telemetry.values[1:, 0].tolist() == LOADS[1:]
+
+
+def test_reset_of_a_counter_is_not_a_wrap(read_lines):
+    totals = [14, 20, 26, 32, 2, 8]
+    lines = [f"{START_TIME + 300 * row},{total}e8" for row, total in enumerate(totals)]
+    telemetry = read_lines("time,load", lines, counter_columns=("load",))
+    np.testing.assert_array_equal(telemetry.values[:, 0], [np.nan, 6e8, 6e8, 6e8, np.nan, 6e8])
+
+
+def test_counter_with_uneven_steps_has_a_constant_rate(read_lines):
+    lines = [f"{START_TIME + seconds},{50 * seconds}" for seconds in np.cumsum(LOADS)]
+    telemetry = read_lines("time,load", lines, counter_columns=("load",), interval_seconds=120)
+    assert set(telemetry.values[1:, 0]) == {6000}
+
+
+@pytest.mark.parametrize("delimiter", ";\t|")
+def test_point_before_three_digits_needs_an_option(read_lines, delimiter):
+    header, lines = f"time{delimiter}load", format_rows(f"{{time}}{delimiter}{{load}}.500")
+    with pytest.raises(InputError, match=r"decimals or thousands.*--decimal-separator"):
+        read_lines(header, lines)
+    assert read_lines(header, lines, decimal_separator=",").values[0, 0] == 1000 * LOADS[0] + 500
+
+
+@pytest.mark.parametrize("interval_seconds", [300, 1800, 3600])
+@pytest.mark.parametrize(
+    ("start_pattern", "end_pattern"),
+    [
+        ("%F %R", "-%R"),
+        ("%d.%m.%Y %T", " - %T"),
+        ("%m/%d/%Y %I:%M:%S %p", " - %I:%M:%S %p"),
+        ("%F %R", " \N{EN DASH} %F %R"),
+        ("%FT%TZ", "/%FT%TZ"),
+    ],
+)
+def test_time_range_is_read_as_its_start(read_lines, start_pattern, end_pattern, interval_seconds):
+    lines = [
+        format_time(row, start_pattern, interval_seconds)
+        + format_time(row + 1, f"{end_pattern},{load}", interval_seconds)
+        for row, load in enumerate(LOADS)
+    ]
+    assert_has_loads(read_lines("Date Time,load", lines), interval_seconds)
+
+
+@pytest.mark.parametrize("pattern", ["%F %R-09:00", "%FT%T-09:00", "%d %b %Y %R -09:00"])
+def test_negative_offset_is_not_a_range(read_lines, pattern):
+    lines = [f"{format_time(row, pattern)},{load}" for row, load in enumerate(LOADS)]
+    assert_has_loads(read_lines("time,load", lines), start_time=START_TIME + 9 * 3600)
+
+
+@pytest.mark.parametrize(
+    "name", ["{instance=198.51.100.4:9100}", "Gi1/0/24 load", "02:00:5e:10:00:01", "load 08:00"]
+)
+def test_column_name_may_resemble_a_date(read_lines, name):
+    assert_has_loads(read_lines(f"Time,{name}", format_rows("{time},{load}"), [name]))
+
+
+@pytest.mark.parametrize("title", ["#datatype double,dateTime", "Date;5 May 2026\n2.4 GHz;1"])
+def test_last_header_above_the_rows_counts(read_lines, title):
+    assert_has_loads(read_lines(f"{title}\nload,time", format_rows("{load},{time}")))
+
+
+@pytest.mark.parametrize("marker", ["undefined", "<nil>", "No data", "\\N", "-nan"])
+def test_markers_of_missing_values(read_lines, marker):
+    lines = [*format_rows("{time},{load}"), f"{START_TIME + 18_000},{marker}"]
+    np.testing.assert_array_equal(read_lines("time,load", lines).values[:, 0], [*LOADS, np.nan])
+
+
+@pytest.mark.parametrize("interval_seconds", [600, 1800, 3600])
+@pytest.mark.parametrize("arrange", [list, reversed])
+def test_repeated_hour_in_both_directions(read_lines, arrange, interval_seconds):
+    start_time = int(datetime(2026, 11, 1, 2, tzinfo=UTC).timestamp())
+    zone = ZoneInfo("America/New_York")
+    lines = [
+        f"{datetime.fromtimestamp(start_time + interval_seconds * row, zone):%F %T},{load}"
+        for row, load in enumerate(LOADS)
+    ]
+    telemetry = read_lines("time,load", arrange(lines), time_zone=zone.key)
+    assert_has_loads(telemetry, interval_seconds, start_time)
+
+
+@pytest.mark.parametrize("block_starts", [(20, 40, 0), (40, 20, 0), (0, 40, 20), (0, 20, 10, 40)])
+def test_exports_may_be_concatenated_in_any_order(read_lines, block_starts):
+    rows = format_rows("{time},{load}")
+    lines = [line for start in block_starts for line in ["time,load", *rows[start : start + 20]]]
+    assert_has_loads(read_lines("", lines))
+
+
+def test_rows_from_before_the_clock_was_set_are_ignored(read_lines):
+    assert_has_loads(read_lines("time,load", ["40,1", "340,1", *format_rows("{time},{load}")]))
+
+
+def test_errors_name_the_cause_and_the_fix(read_lines):
+    rows = format_rows("{time},{load}")
+    with pytest.raises(InputError, match=r"'when,load'.*--timestamp-column"):
+        read_lines("when,load", rows)
+    for encoding in ("utf-16", "utf-16-be", "utf-32"):
+        with pytest.raises(InputError, match="line 1 is not UTF-8 text; save"):
+            read_lines("time,load", rows, encoding=encoding)
+    with pytest.raises(InputError, match=r"same timestamp.*correct their timestamps$"):
+        read_lines("time,load", format_rows(f"{format_time(0)},{{load}}"))
