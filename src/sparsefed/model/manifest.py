@@ -14,6 +14,7 @@ from typing import Any, Self
 
 import numpy as np
 
+from sparsefed.documents import parse_json
 from sparsefed.errors import InputError
 
 FORMAT_VERSION = 1
@@ -21,6 +22,9 @@ MAXIMUM_SHELL_COUNT = 3
 MAXIMUM_PARAMETER_COUNT = 2**31 - 1
 # The difference between any two lattice indices must fit in an int32.
 MAXIMUM_INDEX_LIMIT = 2**30 - 1
+MAXIMUM_AXIS_COUNT = 16
+# With any index, a weight stays within the range of a float32.
+MAXIMUM_SCALE = 1e20
 
 
 def _is_integer(value: object, minimum: int, maximum: float = math.inf) -> bool:
@@ -60,6 +64,9 @@ class TensorSpec:
             f"shape {self.shape} must hold positive integers": all(
                 _is_integer(length, 1, MAXIMUM_PARAMETER_COUNT) for length in self.shape
             ),
+            f"shape has {len(self.shape)} axes, more than {MAXIMUM_AXIS_COUNT}": (
+                len(self.shape) <= MAXIMUM_AXIS_COUNT
+            ),
             f"scaled_axes {self.scaled_axes} must be distinct axes of shape {self.shape}": (
                 all(_is_integer(axis, 0, len(self.shape) - 1) for axis in self.scaled_axes)
                 and len(set(self.scaled_axes)) == len(self.scaled_axes)
@@ -68,11 +75,13 @@ class TensorSpec:
                 self.first_shell, 0
             ),
             f"local {self.local!r} must be true or false": isinstance(self.local, bool),
-            f"initial_scale {self.initial_scale!r} must be a non-negative number": (
-                _is_finite(self.initial_scale) and self.initial_scale >= 0
+            f"initial_scale {self.initial_scale!r} must be a non-negative number"
+            f" up to {MAXIMUM_SCALE:g}": (
+                _is_finite(self.initial_scale) and 0 <= self.initial_scale <= MAXIMUM_SCALE
             ),
-            f"lattice_step {self.lattice_step!r} must be a positive number": (
-                _is_finite(self.lattice_step) and self.lattice_step > 0
+            f"lattice_step {self.lattice_step!r} must be a positive number"
+            f" up to {MAXIMUM_SCALE:g}": (
+                _is_finite(self.lattice_step) and 0 < self.lattice_step <= MAXIMUM_SCALE
             ),
         }
         _check_rules(f"tensor {self.name!r}", rules)
@@ -195,8 +204,8 @@ class Manifest:
     def from_json(cls, text: str | bytes) -> Self:
         """Parse and validate a manifest. Raises InputError."""
         try:
-            fields = json.loads(text)
-        except (ValueError, RecursionError) as error:
+            fields = parse_json(text)
+        except InputError as error:
             raise InputError(f"manifest: not valid JSON: {error}") from error
         if not isinstance(fields, dict) or not isinstance(fields.get("tensors"), list):
             raise InputError('manifest: expected a JSON object with a list of "tensors"')
