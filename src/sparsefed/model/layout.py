@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.errors import InputError
-from sparsefed.model.manifest import Manifest, Span
+from sparsefed.model.manifest import Manifest, Span, TensorSpec
 
 
 def get_slice_spans(manifest: Manifest, shell_count: int) -> list[Span]:
@@ -32,7 +32,7 @@ def unflatten_slice(
         if name not in tensors:
             tensors[name] = np.empty(shape, flat.dtype)
         for box, values in _iterate_boxes(manifest, span, flat):
-            tensors[name][box] = values
+            _split_blocks(span.tensor, tensors[name])[box] = values
     return tensors
 
 
@@ -48,14 +48,24 @@ def flatten_slice(
         if tensors[name].shape != shape:
             raise InputError(f"tensor {name!r} has shape {tensors[name].shape}, expected {shape}")
         for box, values in _iterate_boxes(manifest, span, flat):
-            values[...] = tensors[name][box]
+            values[...] = _split_blocks(span.tensor, tensors[name])[box]
     return flat
+
+
+def _split_blocks(tensor: TensorSpec, values: NDArray[Any]) -> NDArray[Any]:
+    """Return a view of `values` in which each stacked axis is two: the block, and its elements."""
+    if not tensor.block_counts:
+        return values
+    shape: list[int] = []
+    for count, length in zip(tensor.block_counts, values.shape, strict=True):
+        shape += (count, length // count) if count > 1 else (length,)
+    return values.reshape(shape)
 
 
 def _iterate_boxes(
     manifest: Manifest, span: Span, flat: NDArray[Any]
 ) -> Iterator[tuple[tuple[slice, ...], NDArray[Any]]]:
-    """Yield each rectangular part of `span`: its index in the tensor, and its view of `flat`."""
+    """Yield each rectangular part of `span`: its index in the blocks, and its view of `flat`."""
     start = span.start
     for box in _list_boxes(manifest, span):
         shape = [part.stop - part.start for part in box]
@@ -66,11 +76,17 @@ def _iterate_boxes(
 
 def _list_boxes(manifest: Manifest, span: Span) -> list[tuple[slice, ...]]:
     """Partition the elements that a shell adds by the first axis on which they are new."""
-    outer = [slice(0, length) for length in span.tensor.get_shape(manifest.widths[span.shell])]
-    if span.shell == span.tensor.first_shell:
-        return [tuple(outer)]
-    inner = [slice(0, length) for length in span.tensor.get_shape(manifest.widths[span.shell - 1])]
-    return [
-        (*inner[:axis], slice(inner[axis].stop, outer[axis].stop), *outer[axis + 1 :])
-        for axis in sorted(span.tensor.scaled_axes)
-    ]
+    blocks = span.tensor.get_blocks(manifest.widths[span.shell])
+    outer = [slice(0, length) for _, length in blocks]
+    boxes = [outer]
+    if span.shell > span.tensor.first_shell:
+        inner_blocks = span.tensor.get_blocks(manifest.widths[span.shell - 1])
+        inner = [slice(0, length) for _, length in inner_blocks]
+        boxes = [
+            [*inner[:axis], slice(inner[axis].stop, outer[axis].stop), *outer[axis + 1 :]]
+            for axis in sorted(span.tensor.scaled_axes)
+        ]
+    for axis, (count, _) in reversed(list(enumerate(blocks))):
+        if count > 1:
+            boxes = [[*box[:axis], slice(0, count), *box[axis:]] for box in boxes]
+    return list(map(tuple, boxes))

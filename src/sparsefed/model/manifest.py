@@ -46,6 +46,9 @@ class TensorSpec:
         local: The tensor stays on the device and has no index in the flat vector.
         initial_scale: The standard deviation of the seeded uniform values of version 0.
         lattice_step: The distance between two adjacent published values of a weight.
+        block_counts: For each axis, the number of equal blocks that are stacked along it, such as
+            an LSTM's four gates. Each block is sliced by itself. Empty means one for each axis.
+        initial_value: The mean of the seeded values of version 0. `None` means 0.
     """
 
     name: str
@@ -55,10 +58,13 @@ class TensorSpec:
     local: bool = False
     initial_scale: float = 0.0
     lattice_step: float = 2.0**-8
+    block_counts: tuple[int, ...] = ()
+    initial_value: float | None = None
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "shape", tuple(self.shape))
         object.__setattr__(self, "scaled_axes", tuple(self.scaled_axes))
+        object.__setattr__(self, "block_counts", tuple(self.block_counts))
         rules = {
             "name must be a non-empty string": isinstance(self.name, str) and self.name != "",
             f"shape {self.shape} must hold positive integers": all(
@@ -83,15 +89,31 @@ class TensorSpec:
             f" up to {MAXIMUM_SCALE:g}": (
                 _is_finite(self.lattice_step) and 0 < self.lattice_step <= MAXIMUM_SCALE
             ),
+            f"block_counts {self.block_counts} must divide the lengths in {self.shape}": (
+                len(self.block_counts) in (0, len(self.shape))
+                and all(
+                    _is_integer(count, 1) and _is_integer(length, 1) and length % count == 0
+                    for count, length in zip(self.block_counts, self.shape, strict=False)
+                )
+            ),
+            f"initial_value {self.initial_value!r} must be a number from -1e6 to 1e6": (
+                self.initial_value is None
+                or (_is_finite(self.initial_value) and abs(self.initial_value) <= 1e6)
+            ),
         }
         _check_rules(f"tensor {self.name!r}", rules)
 
     def get_shape(self, width: float) -> tuple[int, ...]:
         """Return the shape in a slice of the given `width`."""
-        return tuple(
-            math.ceil(length * width) if axis in self.scaled_axes else length
-            for axis, length in enumerate(self.shape)
-        )
+        return tuple(count * length for count, length in self.get_blocks(width))
+
+    def get_blocks(self, width: float) -> list[tuple[int, int]]:
+        """Return each axis's block count, and its block length in a slice of the given `width`."""
+        counts = self.block_counts or (1,) * len(self.shape)
+        return [
+            (count, math.ceil(length // count * (width if axis in self.scaled_axes else 1)))
+            for axis, (count, length) in enumerate(zip(counts, self.shape, strict=True))
+        ]
 
 
 @dataclass(frozen=True)
@@ -198,7 +220,13 @@ class Manifest:
         return math.prod(tensor.get_shape(self.widths[widest_shell]))
 
     def to_json(self) -> str:
-        return json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}, indent=2)
+        fields = asdict(self)
+        for tensor in fields["tensors"]:
+            # Earlier releases refuse these keys, rightly so only if a model uses them.
+            for name in ("block_counts", "initial_value"):
+                if tensor[name] == getattr(TensorSpec, name):
+                    del tensor[name]
+        return json.dumps({"format_version": FORMAT_VERSION, **fields}, indent=2)
 
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:

@@ -1,0 +1,51 @@
+"""Refuses a new model whose manifest misdescribes a standard PyTorch layer.
+
+Loading a manifest never applies these checks: a running cluster's model must keep its meaning.
+"""
+
+import re
+
+from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest, TensorSpec
+
+_RECURRENT_TENSOR = re.compile(r"(?:weight|bias)_[ih]h(?=_|$)")
+_ATTENTION_TENSOR = re.compile(r"(?:in_proj_|qkv\.)(?:weight|bias)$")
+_NORMALIZATION_SCALE = re.compile(r"(?:norm|(?:^|[._])[bgl]n)[^.]{0,2}\.weight$", re.IGNORECASE)
+_INTEGER_BUFFERS = ("num_batches_tracked", "position_ids")
+
+
+def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None:
+    """Raise `InputError` for a tensor that would be sliced, initialized or trained wrongly."""
+    shapes = {tensor.name: tensor.shape for tensor in manifest.tensors}
+    for tensor in manifest.tensors:
+        if tensor.local:
+            continue
+        is_sliced = 0 in tensor.scaled_axes and manifest.widths[tensor.first_shell] < 1
+        is_zero = not (has_initial_weights or tensor.initial_scale) and tensor.initial_value is None
+        if is_sliced and not tensor.block_counts and (count := _count_blocks(tensor, shapes)) > 1:
+            cause = (
+                f"stacks {count} gates or projections, and a narrow slice would hold only the "
+                f"first; set block_counts to {[count, *[1] * (len(tensor.shape) - 1)]}"
+            )
+        elif is_zero and _is_normalization_scale(tensor, shapes):
+            cause = "is a scale that would start at 0; set initial_value to 1, or explicitly to 0"
+        elif tensor.name.endswith(_INTEGER_BUFFERS):
+            cause = "is an integer buffer, which cannot be trained; set local to true"
+        else:
+            continue
+        raise InputError(f"manifest: tensor {tensor.name!r} {cause}")
+
+
+def _count_blocks(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> int:
+    if _RECURRENT_TENSOR.search(tensor.name):
+        shape = shapes.get(_RECURRENT_TENSOR.sub("weight_hh", tensor.name), ())
+        return shape[0] // shape[1] if len(shape) == 2 else 1
+    return 3 if _ATTENTION_TENSOR.search(tensor.name) else 1
+
+
+def _is_normalization_scale(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> bool:
+    """In other layers, the weight has more axes than the bias."""
+    prefix, _, name = tensor.name.rpartition(".")
+    sibling_shapes = [shapes.get(f"{prefix}.{sibling}") for sibling in ("bias", "running_var")]
+    has_name = len(tensor.shape) == 1 and bool(_NORMALIZATION_SCALE.search(tensor.name))
+    return has_name or (name == "weight" and tensor.shape in sibling_shapes)
