@@ -118,11 +118,10 @@ def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly |
         return "unrelated"
     # Error feedback makes a healthy device's next update differ from its last one. They are alike
     # if its residual keeps growing in one direction, which is normal only if the fleet's does too.
-    if measurement.similarity < typical.similarity + _SIMILARITY_MARGIN:
-        return None
     if measurement.agreement < _OPPOSITION_LIMIT:
         return "opposed" if measurement.similarity >= _OPPOSED_SIMILARITY_LIMIT else None
-    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= _SIMILARITY_LIMIT:
+    similarity_limit = max(_SIMILARITY_LIMIT, typical.similarity + _SIMILARITY_MARGIN)
+    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= similarity_limit:
         return "repeated"
     return None
 

@@ -1,0 +1,84 @@
+import numpy as np
+import pytest
+
+from sparsefed.aggregation.screening import UpdateScreen
+from sparsefed.compression.codec import encode_sparse
+
+SLICE_SIZE = 16_000
+VALUE_COUNT = 160
+COMMON_INDICES = np.arange(1000)
+DEVICE_COUNT = 20
+FAULTY_COUNT = 7
+
+
+def create_payload(generator, candidates=COMMON_INDICES, positive_share=0.5):
+    indices = np.sort(generator.choice(candidates, VALUE_COUNT, replace=False))
+    return encode_sparse(indices, np.where(generator.random(VALUE_COUNT) < positive_share, 9, -9))
+
+
+def list_anomalies(create_faulty, create_healthy, round_count=30):
+    """Return the anomalies of the faulty and of the healthy devices, from the fourth round on."""
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    sketches, faulty, healthy = [b""] * DEVICE_COUNT, set(), set()
+    for round_index in range(round_count):
+        for device in generator.permutation(DEVICE_COUNT):
+            is_faulty = device < FAULTY_COUNT
+            payload, norm_share = (create_faulty if is_faulty else create_healthy)(generator)
+            assessment = screen.assess_update(payload, norm_share, sketches[device])
+            sketches[device] = assessment.sketch if assessment else b""
+            if round_index >= 3:
+                (faulty if is_faulty else healthy).add(assessment.anomaly)
+    return faulty, healthy
+
+
+def create_small_update(generator):
+    return create_payload(generator), generator.uniform(0.05, 0.15)
+
+
+def create_stuck_update(_, norm_share=1.0):
+    return create_payload(np.random.default_rng(0)), norm_share
+
+
+@pytest.mark.parametrize("norm_share", [0.4, 1.0])
+def test_noise_is_unrelated_also_below_the_norm_bound(norm_share):
+    def create_noise(generator):
+        return create_payload(generator, SLICE_SIZE), norm_share
+
+    assert list_anomalies(create_noise, create_small_update) == ({"unrelated"}, {None})
+
+
+@pytest.mark.parametrize("norm_share", [0.4, 1.0])
+def test_stuck_update_is_repeated_also_below_the_norm_bound(norm_share):
+    anomalies = list_anomalies(lambda _: create_stuck_update(_, norm_share), create_small_update)
+    assert anomalies == ({"repeated"}, {None})
+
+
+def test_minority_against_a_common_direction_is_opposed():
+    anomalies = list_anomalies(
+        lambda generator: (create_payload(generator, 200, positive_share=0), 1.0),
+        lambda generator: (create_payload(generator, 200, positive_share=1), 1.0),
+    )
+    assert anomalies == ({"opposed"}, {None})
+
+
+def test_large_norm_alone_is_no_anomaly():
+    anomalies = list_anomalies(
+        lambda generator: (create_payload(generator), 1.0), create_small_update
+    )
+    assert anomalies == ({None}, {None})
+
+
+def test_repetition_is_no_anomaly_if_every_device_repeats_its_own_update():
+    screen, sketches = UpdateScreen(SLICE_SIZE), {}
+    for round_index in range(6):
+        for device in range(DEVICE_COUNT):
+            payload = create_payload(np.random.default_rng(device), SLICE_SIZE)
+            if assessment := screen.assess_update(payload, 1.0, sketches.get(device, b"")):
+                sketches[device] = assessment.sketch
+                assert round_index < 4 or assessment.anomaly is None
+
+
+@pytest.mark.parametrize("indices", [[], [3], range(SLICE_SIZE, SLICE_SIZE + 100)])
+def test_update_with_few_values_in_the_narrowest_slice_is_no_anomaly(indices):
+    payload = encode_sparse(np.array(indices, int), np.ones(len(indices), int))
+    assert UpdateScreen(SLICE_SIZE).assess_update(payload, 1.0, b"") == (None, b"")

@@ -1,0 +1,93 @@
+import pytest
+
+from sparsefed.coordinator.state.records import ModelHealth
+from sparsefed.operations.quality import Comparison, assess_model
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.messages import Verdict
+from tests.support.polling import wait_until
+
+
+def test_operator_quarantines_lists_and_releases_a_device(cluster, devices):
+    training, staged, healthy = devices
+    assignment = training.check_in().assignment
+    staged.contribute()
+    healthy.contribute()
+    assert "not enrolled" in cluster.read_error("quarantine", "--device", "c", "--device", "x")
+    cluster.read_output("quarantine", "--device", "a", "--device", "b")
+    assert training.upload(assignment).verdict is Verdict.REFUSED
+    cluster.start_next_round()
+
+    assert cluster.client.list_versions()[0].update_counts[0] == 2
+    listed = cluster.read_status("--quarantined")
+    assert {item["device_id"]: item["quarantine_cause"] for item in listed} == {
+        "a": "operator",
+        "b": "operator",
+    }
+    assert "operator" in cluster.read_output("status", "--quarantined")
+    assert "sparsefed release" in cluster.read_output("status", "--device", "a")
+    reply = training.check_in()
+    assert reply.parts
+    assert reply.assignment is None
+
+    cluster.read_output("release", "--device", "a")
+    cluster.read_output("release", "--device", "b", "--exempt")
+    cluster.start_next_round()
+    assert training.contribute().verdict is Verdict.ACKNOWLEDGED
+    assert cluster.read_status("--quarantined") == []
+    numbers = [device.credential.device_number for device in (training, staged)]
+    records = cluster.client.get_device_records(numbers)
+    assert [record.screening.is_exempt for record in records] == [False, True]
+
+
+def test_alert_names_a_version_that_rollback_accepts(cluster):
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])
+    cluster.start_next_round()
+    assert cluster.read_status()["last_good_version"] is None
+
+    def run_round(regression_percent):
+        for device in devices:
+            device.contribute(error_percent=80, regression_percent=regression_percent)
+        cluster.start_next_round()
+
+    for regression_percent in (None, None, 95):
+        run_round(regression_percent)
+    wait_until(lambda: cluster.read_status()["last_good_version"] == 1)
+    run_round(110)
+    wait_until(lambda: cluster.read_status()["is_worse_than_regression"])
+
+    assert "sparsefed rollback 1'" in cluster.read_output("status")
+    token = cluster.read_output("metrics-token").strip()
+    metrics = cluster.send_request("GET", "/metrics", f"Bearer {token}")[2].decode()
+    assert "sparsefed_model_worse_than_regression 1.0" in metrics
+    assert "sparsefed_last_good_version 1.0" in metrics
+    cluster.read_output("rollback", 1)
+    run_round(95)
+    wait_until(lambda: not cluster.read_status()["is_worse_than_regression"])
+
+
+def test_status_names_the_faults_that_a_device_reports(cluster, devices):
+    devices[0].check_in(can_train=False, faults=DeviceFault.SPIKE | DeviceFault.STALE)
+    status = cluster.read_status("--device", "a")
+    assert status["faults"] == ["spike", "stale"]
+    assert "spike, stale" in status["diagnosis"]
+    wait_until(lambda: "Reported fault" in cluster.read_output("status"))
+    assert cluster.read_status()["fleet"]["fault_counts"] == {"spike": 1, "stale": 1}
+
+
+@pytest.mark.parametrize(
+    ("versions", "worse_versions", "expected"),
+    [
+        (range(100, 104), range(100, 104), ModelHealth(50, False, 40)),
+        (range(10, 30), range(10, 30), ModelHealth(50, False, 40)),
+        (range(100, 200), range(100, 200, 4), ModelHealth(199, False, 175)),
+        (range(100, 200), range(100, 200, 2), ModelHealth(199, False, 40)),
+        (range(100, 200), range(190, 200), ModelHealth(199, False, 175)),
+        (range(100, 200), range(175, 200), ModelHealth(199, True, 40)),
+    ],
+    ids=["few reports", "outdated scan", "minority", "half", "beginning", "newest majority"],
+)
+def test_only_a_clear_majority_of_recent_reports_raises_the_alert(
+    versions, worse_versions, expected
+):
+    comparisons = [Comparison(version, version in worse_versions) for version in versions]
+    assert assess_model(comparisons, ModelHealth(50, False, 40)) == expected
