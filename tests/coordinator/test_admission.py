@@ -22,7 +22,10 @@ async def count_staged(harness, version=0):
 async def test_concurrent_duplicates_on_several_gateways_are_staged_once(harness):
     header, payload = await harness.devices[0].train()
     gateways = [Admission(harness.context) for _ in range(3)] * 3
-    replies = await asyncio.gather(*(item.handle_upload(0, header, payload) for item in gateways))
+    sender = harness.get_sender(0)
+    replies = await asyncio.gather(
+        *(item.handle_upload(sender, header, payload) for item in gateways)
+    )
     assert {reply.verdict for reply in replies} == {Verdict.ACKNOWLEDGED}
     assert len({reply.charged_bytes for reply in replies}) == 1
     assert await count_staged(harness) == 1

@@ -1,8 +1,10 @@
 """The agent of an enrollment directory, on a file system that fails."""
 
+import dataclasses
 import errno
 import os
 import random
+import socket
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,6 +16,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
+from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.support.device_coordinator import ThreadedCoordinator
 from tests.support.device_doubles import (
@@ -31,6 +34,7 @@ SETTINGS = Settings(
     # Differences this small are appended to a shell's log.
     recipe=Recipe(server_rate=64.0, downlink_shares=(1e-4, 1e-4, 1e-4)),
 )
+MODEL_FILE_NAMES = ("owner", "epoch", "shell-0", "shell-1")
 WRITE_METHODS = ("replace", "append", "delete")
 
 
@@ -39,7 +43,7 @@ class RunFinishedError(Exception):
 
 
 class Device(ManualHost):
-    """Runs `run_agent` in virtual time, and records the active version at each poll."""
+    """Runs `run_agent` in virtual time, and records the usable version at each poll."""
 
     def __init__(self, directory, coordinator):
         super().__init__(coordinator.time)
@@ -57,7 +61,8 @@ class Device(ManualHost):
             run_agent(self.agent, NoiseTrainer(), self)
 
     def poll(self):
-        self.polled_versions.add(self.agent.model.version)
+        model = self.agent.model
+        self.polled_versions.add(model.version if model.is_trained else None)
 
     def sleep(self, seconds):
         self.time += 30
@@ -120,7 +125,7 @@ def test_boot_without_writes_uses_the_model_despite_a_torn_log(device, monkeypat
 
 
 @pytest.mark.parametrize(
-    "name", ["owner", "shell-0", "shell-1", "update", "verdict", "transfer", "meter", "schedule"]
+    "name", [*MODEL_FILE_NAMES, "update", "verdict", "transfer", "meter", "schedule"]
 )
 def test_unreadable_file_is_kept_and_used_once_it_can_be_read(device, monkeypatch, name):
     device.run(2.5)
@@ -129,7 +134,7 @@ def test_unreadable_file_is_kept_and_used_once_it_can_be_read(device, monkeypatc
     inject_errors(monkeypatch, ["open"], errno.EIO, lambda file_name: file_name == name)
 
     def repair_storage():
-        assert device.polled_versions == {0 if name in ("owner", "shell-0") else version}
+        assert device.polled_versions == {None if name in MODEL_FILE_NAMES else version}
         assert len(device.observer.exchanges) == exchange_count
         assert device.read_state_files() == files
         monkeypatch.undo()
@@ -164,6 +169,63 @@ def test_errors_before_and_after_writes_lose_nothing(device, monkeypatch, seed):
 
     device.run(12, [repair_storage])
     assert device.agent.model.version >= device.coordinator.view.head.version - 1
+    device.assert_nothing_is_lost()
+
+
+def change_manifest(directory):
+    (directory / "manifest.json").write_text(dataclasses.replace(MANIFEST, seed=1).to_json())
+
+
+def add_initial_weights(directory):
+    np.save(directory / "initial_weights.npy", np.ones(MANIFEST.parameter_count, np.float32))
+
+
+@pytest.mark.parametrize("change_model", [change_manifest, add_initial_weights])
+@pytest.mark.parametrize("has_stored_digest", [True, False])
+def test_another_model_is_neither_used_nor_trained(device, change_model, has_stored_digest):
+    device.run(2.5)
+    exchange_count = len(device.observer.exchanges)
+    change_model(device.directory)
+    if not has_stored_digest:
+        (device.directory / "state/epoch").unlink()
+        device.run(2)
+    device.run(2)
+    assert device.polled_versions == {None}
+    assert len(device.observer.exchanges) == exchange_count
+    assert "model digest" in str(device.observer.failures[-1])
+    assert device.coordinator.read_record(0).contact.reason is Reason.IDENTITY_MISMATCH
+
+    (device.directory / "initial_weights.npy").unlink(missing_ok=True)
+    (device.directory / "manifest.json").write_text(MANIFEST.to_json())
+    device.run(3)
+    assert len(device.observer.exchanges) > exchange_count
+    device.assert_nothing_is_lost()
+
+
+def test_short_tcp_info_stops_only_the_training(device, monkeypatch):
+    get_option = socket.socket.getsockopt
+
+    def get_truncated_option(self, level, option, *size):
+        value = get_option(self, level, option, *size)
+        return value[:104] if (level, option) == (socket.IPPROTO_TCP, socket.TCP_INFO) else value
+
+    monkeypatch.setattr(socket.socket, "getsockopt", get_truncated_option)
+    device.run(1)
+    assert "Linux 5.4" in str(device.observer.failures[-1])
+    assert device.coordinator.read_record(0).contact is None
+
+
+@pytest.mark.parametrize("method_name", ["train", "measure_error_ratio"])
+def test_error_in_the_trainer_does_not_end_the_agent(device, monkeypatch, caplog, method_name):
+    def exhaust_memory(*_):
+        raise MemoryError
+
+    device.run(2.5)
+    version = device.agent.model.version
+    monkeypatch.setattr(NoiseTrainer, method_name, exhaust_memory)
+    device.run(3, [monkeypatch.undo])
+    assert "MemoryError" in caplog.text
+    assert device.agent.model.version > version + 1
     device.assert_nothing_is_lost()
 
 

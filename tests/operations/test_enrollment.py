@@ -65,7 +65,7 @@ def test_pretrained_weights_reach_every_directory(tmp_path):
 
 def test_repeated_enrollment_does_not_renew_the_wire_meter(cluster, tmp_path):
     enroll_one(cluster, tmp_path / "ap")
-    (meter_path,) = (tmp_path / "ap" / "state").iterdir()
+    meter_path = tmp_path / "ap" / "state" / "meter"
     meter_path.unlink()
     assert enroll_one(cluster, tmp_path / "ap")[0] == 0
     assert not meter_path.exists()

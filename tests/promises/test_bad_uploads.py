@@ -99,7 +99,7 @@ def test_forged_and_cut_uploads_write_no_verdict(fleet):
         "long_body": (body + b"\0", 400),
         "empty_body": (b"", 400),
         "oversized": (sign_upload(victim.credential, b"", size=2**40), 413),
-        "other_protocol_version": (b"\x02" + body[1:], 426),
+        "other_protocol_version": (b"\x01" + body[1:], 426),
     }
     record = fleet.client.get_device_records([victim.number])
 

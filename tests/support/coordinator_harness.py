@@ -8,16 +8,19 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_sparse
-from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.gateway.admission import Admission, Sender
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
+from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
+from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import (
     Action,
     CheckIn,
@@ -59,14 +62,19 @@ class CoordinatorHarness:
             b"cluster secret",
             directory / "cache",
         )
+        await register_model(self.context.metadata, compute_model_digest(self.manifest))
         await initialize_cluster(self.context, settings, START_TIME)
         rows = [InventoryRow(f"ap{index}", "site", tier) for index, tier in enumerate(tiers)]
-        await Registrar(self.context).enroll(EnrollmentRequest(rows))
+        issued = await Registrar(self.context).enroll(EnrollmentRequest(rows))
+        self.secrets = [issued[row.device_id].secret for row in rows]
         self.admission = Admission(self.context)
         self.publisher = Publisher(self.context)
         self.devices = [ScriptedDevice(self, number, tier) for number, tier in enumerate(tiers)]
         await self.advance_time(0)
         return self
+
+    def get_sender(self, device_number):
+        return Sender(device_number, get_enrollment_id(self.secrets[device_number]))
 
     async def read_view(self):
         return await read_view(self.context)
@@ -104,7 +112,7 @@ class ScriptedDevice:
     """A protocol client whose every step a test calls itself."""
 
     def __init__(self, harness, number, tier):
-        self.harness, self.number = harness, number
+        self.harness, self.number, self.sender = harness, number, harness.get_sender(number)
         bounds = harness.manifest.shell_bounds[: get_shell_count(tier, harness.manifest) + 1]
         self.lattice = np.zeros(bounds[-1], harness.manifest.index_dtype)
         self.shells = np.split(self.lattice, bounds[1:-1])
@@ -117,7 +125,7 @@ class ScriptedDevice:
         """Send a check-in, and return the response without acting on it."""
         message = CheckIn(self.sequence, None, self.transfer_number, 0, 0, 0, tuple(self.progress))
         message = dataclasses.replace(message, **changes)
-        return await self.harness.admission.handle_check_in(self.number, message)
+        return await self.harness.admission.handle_check_in(self.sender, message)
 
     async def check_in(self, **changes):
         reply, chunks = await self.request(**changes)
@@ -160,7 +168,7 @@ class ScriptedDevice:
         return self.create_update(reply)
 
     async def upload(self, header, payload):
-        return await self.harness.admission.handle_upload(self.number, header, payload)
+        return await self.harness.admission.handle_upload(self.sender, header, payload)
 
     async def contribute(self):
         update = await self.train()

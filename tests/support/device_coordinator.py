@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import threading
 
 import numpy as np
@@ -10,12 +11,17 @@ from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.epochs import create_epoch
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.local_cluster.launcher import create_local_node
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
-from sparsefed.protocol.credentials import Credential, derive_device_secret
+from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import CheckIn
+from sparsefed.storage.metadata import get_key_range
 from tests.support.coordinator_harness import START_TIME, CoordinatorHarness
 
 
@@ -31,13 +37,15 @@ class ThreadedCoordinator:
         config = create_cluster(directory, [create_local_node("node")], manifest, settings=settings)
         self._harness = self._run(CoordinatorHarness.create(directory, tiers, settings, manifest))
         self._context = self._harness.context
-        port = self._run(self._start_gateway(host, config.get_identity_path("node", "device")))
+        self._identity_path = config.get_identity_path("node", "device")
+        port = self._run(self._start_gateway(host, 0))
+        self._address = host, port
         self.credentials = [
             Credential(
                 f"ap{number}",
                 number,
                 tier,
-                derive_device_secret(self._context.device_secret, number),
+                self._harness.secrets[number],
                 (f"{host}:{port}",),
                 config.get_authority_path("device").read_text(),
                 self.view.clock.day,
@@ -66,11 +74,11 @@ class ThreadedCoordinator:
 
     def handle_message(self, device_number, message, payload=b""):
         """Return the reply of the admission core and the bytes of each of its parts."""
-        admission = self._harness.admission
+        admission, sender = self._harness.admission, self._harness.get_sender(device_number)
         if isinstance(message, CheckIn):
-            reply, parts = self._run(admission.handle_check_in(device_number, message))
+            reply, parts = self._run(admission.handle_check_in(sender, message))
             return reply, [bytes(part) for part in parts]
-        return self._run(admission.handle_upload(device_number, message, payload)), []
+        return self._run(admission.handle_upload(sender, message, payload)), []
 
     def read_lattice(self, version):
         if version == 0:
@@ -80,14 +88,38 @@ class ThreadedCoordinator:
     def read_versions(self):
         return self._run(read_versions(self._context.metadata, 1, self.view.head.version))
 
+    def read_record(self, device_number):
+        return self._run(self._harness.read_record(self._harness.devices[device_number]))
+
+    def copy_metadata(self):
+        """Return every value but the clock's. No blob is ever deleted here."""
+        entries = self._run(self._context.metadata.read_range("", "~"))
+        return {entry.key: entry.value for entry in entries if entry.key != records.CLOCK_KEY}
+
+    def restore_metadata(self, values, is_new_epoch=True):
+        """Restore `values` under the running gateway, or as old files that it restarts on."""
+        deleted_ranges = [get_key_range(key) for key in self.copy_metadata().keys() - values]
+        if is_new_epoch:
+            head = records.decode_value(records.Head, values[records.HEAD_KEY])
+            epoch = create_epoch(compute_model_digest(self.manifest), head.version)
+            values = values | {records.EPOCH_KEY: records.encode_value(epoch)}
+        self._run(self._context.metadata.transact({}, values, deleted_ranges))
+        self._harness.publisher = Publisher(self._context)
+        if not is_new_epoch:
+            self._run(self._server.aclose())
+            shutil.rmtree(self._context.cache_directory)
+            self._run(self._start_gateway(*self._address))
+
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    async def _start_gateway(self, host, identity_path):
-        server_socket = create_server_socket(host, 0)
+    async def _start_gateway(self, host, port):
+        server_socket = create_server_socket(host, port)
         self._server = contextlib.AsyncExitStack()
         await self._server.enter_async_context(
-            serve_devices(Gateway(self._context), server_socket, create_tls_context(identity_path))
+            serve_devices(
+                Gateway(self._context), server_socket, create_tls_context(self._identity_path)
+            )
         )
         return server_socket.getsockname()[1]
 

@@ -61,13 +61,13 @@ class _ContactObserver(Observer):
         self._measurements.download_bytes += sum(part.length for part in reply.parts)
         self._measurements.acknowledged = reply.verdict is Verdict.ACKNOWLEDGED
         if isinstance(message, CheckIn) and reply.action is not Action.TRAIN:
-            raise RuntimeError(f"the device got no assignment: {reply.reason.name}")
+            raise SystemExit(f"the device got no assignment: {reply.reason.name}")
 
     def record_activation(self, *_: object) -> None:
         self._measurements.catch_up_seconds = self._finish_phase()
 
     def record_failure(self, message: CheckIn | UpdateHeader | None, error: Exception) -> None:
-        raise RuntimeError("the contact failed") from error
+        raise SystemExit(f"the contact failed: {error!r}")
 
     def _finish_phase(self) -> float:
         start, self._phase_start = self._phase_start, time.perf_counter()

@@ -6,10 +6,7 @@ its writes is the last before a crash.
 
 import contextlib
 from collections.abc import Callable
-from dataclasses import dataclass
-
-import numpy as np
-from numpy.typing import NDArray
+from dataclasses import dataclass, replace
 
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
@@ -18,8 +15,9 @@ from sparsefed.device.storage import StateStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.updates import UpdateStore
 from sparsefed.model.manifest import Manifest
+from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import CheckIn, Reply
+from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_fingerprint
 from sparsefed.protocol.tiers import get_shell_count
 
 _TRANSFER_FILE_NAME = "transfer"
@@ -43,7 +41,7 @@ class Agent:
         manifest: Manifest,
         storage: StateStorage,
         observer: Observer | None = None,
-        initial_weights: NDArray[np.float32] | None = None,
+        initial_weights: FlatWeights | None = None,
         prepare_storage: Callable[[], None] | None = None,
     ) -> None:
         self.credential = credential
@@ -96,9 +94,15 @@ class Agent:
             shells=self.model.get_progress(),
             can_train=can_train,
             error_percent=error_percent,
+            fingerprint=compute_fingerprint(self.model.get_identity()),
             faults=faults,
             regression_percent=regression_percent,
         )
+
+    def create_upload_header(self) -> UpdateHeader | None:
+        """Return the message that precedes the payload of the pending update, if there is one."""
+        fingerprint = compute_fingerprint(replace(self.model.get_identity(), checksums=()))
+        return self.updates.pending and replace(self.updates.pending, fingerprint=fingerprint)
 
     def receive_verdict(self, reply: Reply) -> None:
         """Act on the verdict of any reply, if it has one."""
@@ -110,10 +114,11 @@ class Agent:
         record = _TransferRecord(max(reply.transfer_number + 1, self._transfer_number))
         write_state(self.storage, _TRANSFER_FILE_NAME, record)
         self._transfer_number = record.number
+        self.model.confirm_digest()
 
     def report_activation(self) -> None:
         """Tell the observer about the active slice, if it has changed."""
-        activation = self.model.version, self.model.shell_count
+        activation = self.model.published_version, self.model.shell_count
         if activation != self._reported_activation:
             self._reported_activation = activation
             self.observer.record_activation(*activation, self.model.get_lattice())
@@ -123,7 +128,7 @@ class Agent:
         return (
             reply.assignment is not None
             and self.updates.pending is None
-            and self.model.version == reply.head_version
+            and self.model.published_version == reply.head_version
             and 1 <= reply.assignment.shell_count <= self.model.shell_count
         )
 

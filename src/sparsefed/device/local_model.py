@@ -8,12 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.device.allocation import allocate_weights
+from sparsefed.device.epochs import EpochStore, IdentityError
 from sparsefed.device.observer import Observer
 from sparsefed.device.shell import Lattice, Shell
 from sparsefed.device.storage import StateStorage
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
-from sparsefed.model.weights import compute_weights, generate_weight_chunks
-from sparsefed.protocol.messages import Part, ShellProgress
+from sparsefed.model.weights import FlatWeights, compute_weights, generate_weight_chunks
+from sparsefed.protocol.messages import Identity, Part, ShellProgress
 
 
 class LocalModel:
@@ -25,10 +27,12 @@ class LocalModel:
         tier_shell_count: int,
         storage: StateStorage,
         observer: Observer,
-        initial_weights: NDArray[np.float32] | None,
+        initial_weights: FlatWeights | None,
     ) -> None:
         self._manifest = manifest
         self._initial_weights = initial_weights
+        self._digest = compute_model_digest(manifest, initial_weights)
+        self._epochs = EpochStore(storage, observer)
         bounds = manifest.shell_bounds[: tier_shell_count + 1]
         self._lattice: Lattice = np.zeros(bounds[-1], manifest.index_dtype)
         self._shells = [
@@ -40,22 +44,71 @@ class LocalModel:
 
     def load(self) -> None:
         """Read the shells that are not yet in memory, narrowest first."""
+        self._epochs.load()
         for shell in self._shells:
             shell.load()
 
     @property
+    def is_loaded(self) -> bool:
+        """False while a state file is unreadable. The version and the weights are then unknown."""
+        return all(shell.is_loaded for shell in self._shells)
+
+    @property
     def version(self) -> int:
+        """The number of the active weights. It only increases, even if the cluster is restored."""
+        return self.published_version + self._epochs.record.version_offset
+
+    @property
+    def published_version(self) -> int:
+        """The cluster's number for `version`. It is lower after a restore has undone versions."""
         return self._shells[0].version
 
     @property
     def shell_count(self) -> int:
         """The number of shells in the active slice."""
-        inactive = (i for i, shell in enumerate(self._shells) if shell.version != self.version)
+        version = self.published_version
+        inactive = (i for i, shell in enumerate(self._shells) if shell.version != version)
         return next(inactive, len(self._shells))
 
     @property
     def is_trained(self) -> bool:
-        return self.version > 0 or self._initial_weights is not None
+        """Whether the active weights are the cluster's, and are more than a random start."""
+        has_weights = self.published_version > 0 or self._initial_weights is not None
+        return has_weights and self.is_loaded and self._has_cluster_digest()
+
+    def check_digest(self) -> None:
+        """Raise IdentityError if the model files are known to differ from the cluster's."""
+        if not self._has_cluster_digest():
+            raise IdentityError(
+                f"manifest.json and initial_weights.npy have the model digest "
+                f"{self._digest.hex()}, which is not the cluster's: one of them is changed, "
+                "damaged or missing. The model is neither used nor trained. Copy both files to "
+                "the device again, and restart the agent"
+            )
+
+    def confirm_digest(self) -> None:
+        """Record that a gateway has accepted the model's digest."""
+        self._epochs.set_model_digest(self._digest)
+
+    def get_identity(self) -> Identity:
+        checksums = tuple(shell.checksum for shell in self._shells)
+        return Identity(self._digest, self._epochs.record.epoch_id, checksums)
+
+    def adopt_identity(self, identity: Identity) -> None:
+        """Join the coordinator's epoch and drop the versions it lacks, or raise IdentityError."""
+        self._epochs.join_epoch(identity.epoch_id)
+        self._epochs.set_model_digest(identity.model_digest)
+        self.check_digest()
+        for shell in self._shells:
+            shell.discard_download()  # The identity does not cover the version that it leads to.
+        pairs = zip(self._shells, identity.checksums, strict=False)
+        if undone_shells := [shell for shell, checksum in pairs if shell.checksum != checksum]:
+            self._epochs.set_version_offset(self.version + 1)
+        for shell in undone_shells:
+            shell.discard_version()
+
+    def _has_cluster_digest(self) -> bool:
+        return self._epochs.record.model_digest in (None, self._digest)
 
     def get_lattice(self) -> Lattice:
         """Return a view of the active slice's lattice, which the next download changes."""

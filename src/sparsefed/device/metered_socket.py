@@ -68,6 +68,12 @@ class MeteredSocket:
         timeout_seconds: float,
         poll: Callable[[], None],
     ) -> None:
+        info_size = len(raw_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+        if info_size < _TCP_INFO.size:
+            raise OSError(
+                f"the kernel's TCP_INFO has {info_size} bytes, not {_TCP_INFO.size}, so wire bytes "
+                "cannot be counted; training needs Linux 5.4 or later, without user-mode emulation"
+            )
         self._socket = raw_socket
         self._meter = meter
         self._timeout_seconds = timeout_seconds

@@ -39,6 +39,9 @@ class Observer:
     ) -> None:
         """The device now forecasts and trains with the first `shell_count` shells of `version`."""
 
+    def record_epoch(self, epoch_id: int) -> None:
+        """Later events belong to `epoch_id`. Before the first call, they belong to epoch 0."""
+
     def record_state_loss(self, name: str, cause: str) -> None:
         """The device discarded the content of the state file `name`."""
 
@@ -74,6 +77,9 @@ class LoggingObserver(Observer):
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
         _logger.info("activated version %d with %d shells", version, shell_count)
+
+    def record_epoch(self, epoch_id: int) -> None:
+        _logger.info("the cluster is in epoch %d", epoch_id)
 
     def record_state_loss(self, name: str, cause: str) -> None:
         _logger.warning("lost the state file %r: %s", name, cause)

@@ -7,6 +7,7 @@ from collections.abc import Callable, Generator, Iterator
 from http import HTTPStatus
 
 from sparsefed.device.agent import Agent
+from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
@@ -44,7 +45,7 @@ _ERROR_RATIO_SECONDS = 6.0 * SECONDS_PER_HOUR
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _PERMANENT_STATUS_SECONDS = 900.0
 _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
-_EXCHANGE_ERRORS = (OSError, DecodeError, StatusError, BudgetExhaustedError)
+_EXCHANGE_ERRORS = (OSError, DecodeError, StatusError, BudgetExhaustedError, IdentityError)
 
 
 class Runner:
@@ -75,7 +76,8 @@ class Runner:
     def run(self) -> Iterator[float]:
         """Run forever, with blocking I/O. Yield each uptime at which to be resumed.
 
-        An OSError from the storage can end the iterator. A new one continues correctly.
+        An error of the storage, the trainer or the host can end the iterator. A new one continues
+        correctly.
         """
         save_seconds = _FIRST_SAVE_SECONDS
         while True:
@@ -96,8 +98,10 @@ class Runner:
                 continue
             try:
                 yield from self._run_contact()
-            except _EXCHANGE_ERRORS as error:
+            except Exception as error:
                 self._recover(error)
+                if not isinstance(error, _EXCHANGE_ERRORS):
+                    raise
 
     def _run_contact(self) -> Iterator[float]:
         reply: Reply | None = self._check_in()
@@ -151,13 +155,15 @@ class Runner:
                 self._download_part(response, part)
         finally:
             self._agent.report_activation()
+        if reply.identity is not None:
+            return reply
         self._agent.finish_transfer(reply)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
         self._seconds_per_byte = (self._host.get_uptime() - start) / size
         return reply
 
     def _upload(self) -> Reply | None:
-        header = self._agent.updates.pending
+        header = self._agent.create_upload_header()
         if header is None:
             return None
         return self._exchange(header, self._agent.updates.read_payload())[0]
@@ -175,7 +181,10 @@ class Runner:
         reply = framing.decode_reply(response.read(size))
         if response.remaining_bytes != sum(part.length for part in reply.parts):
             raise DecodeError(f"the parts do not add up to {response.remaining_bytes} bytes")
-        agent.observer.record_reply(message, reply)
+        if reply.identity is None:
+            agent.observer.record_reply(message, reply)
+        else:
+            agent.model.adopt_identity(reply.identity)
         self._schedule.follow(reply)
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)
@@ -237,7 +246,7 @@ class Runner:
         if isinstance(error, BudgetExhaustedError):
             self._schedule.wait_for_budget(self.meter.get_wait_seconds(self.meter.daily_bytes // 2))
             return
-        minimum_seconds = 0.0
+        minimum_seconds = _PERMANENT_STATUS_SECONDS if isinstance(error, IdentityError) else 0.0
         if isinstance(error, StatusError):
             is_permanent = error.status in _PERMANENT_STATUSES
             minimum_seconds = _PERMANENT_STATUS_SECONDS if is_permanent else error.retry_seconds

@@ -3,24 +3,23 @@
 import fcntl
 import functools
 import logging
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
-import numpy as np
-from numpy.typing import NDArray
-
 from sparsefed.device.agent import Agent
+from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
-from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.runner import Runner
-from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.state_files import check_format, load_record, write_state
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
+from sparsefed.device.weights_file import WeightsFile
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
@@ -34,6 +33,8 @@ from sparsefed.protocol.credentials import (
 from sparsefed.protocol.messages import compute_digest
 
 _OWNER_FILE_NAME = "owner"
+# The other files are about the device, whichever cluster it trains with.
+_ENROLLMENT_FILE_NAME = re.compile(r"(shell|download)-\d+|update|verdict|transfer|schedule|epoch")
 _POLL_SECONDS = 1.0
 _RETRY_SECONDS = 60.0
 
@@ -58,15 +59,24 @@ def open_agent(enrollment_directory: Path, observer: Observer | None = None) -> 
         except BlockingIOError:
             raise InputError(f"another agent is running on {enrollment_directory}") from None
         manifest = Manifest.from_json((enrollment_directory / MANIFEST_FILE_NAME).read_bytes())
-        weights = _load_initial_weights(enrollment_directory / INITIAL_WEIGHTS_FILE_NAME, manifest)
         credential, observer = load_credential(enrollment_directory), observer or LoggingObserver()
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
         prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)
-        yield Agent(credential, manifest, storage, observer, weights, prepare_storage)
+        weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
+        with _open_initial_weights(weights_path, manifest) as weights:
+            agent = Agent(credential, manifest, storage, observer, weights, prepare_storage)
+            try:
+                agent.model.check_digest()
+            except IdentityError as error:
+                _logger.error("%s", error)
+            yield agent
 
 
 def run_agent(agent: Agent, trainer: Trainer, host: Host | None = None) -> NoReturn:
-    """Take part in training until an exception ends it. `host.poll` runs about once a second."""
+    """Take part in training until `host.poll` or `host.sleep` raises between two contacts.
+
+    `host.poll` runs about once a second. Any other error is logged, and training is tried again.
+    """
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
     transport = Transport(agent.credential.addresses, context)
@@ -76,7 +86,7 @@ def run_agent(agent: Agent, trainer: Trainer, host: Host | None = None) -> NoRet
 
 
 def _generate_steps(create_runner: Callable[[], Runner], host: Host) -> Iterator[float]:
-    """Yield the runner's uptimes, and a delay after each storage error. Nothing is sent then."""
+    """Yield the runner's uptimes, and a delay after each error. Nothing is sent then."""
     runner = None
     while True:
         try:
@@ -84,7 +94,9 @@ def _generate_steps(create_runner: Callable[[], Runner], host: Host) -> Iterator
             yield from runner.run()
         except OSError as error:
             _logger.error("a state file failed; training stops for %g s: %s", _RETRY_SECONDS, error)
-            yield host.get_uptime() + _RETRY_SECONDS
+        except Exception:
+            _logger.exception("training failed, and stops for %g s", _RETRY_SECONDS)
+        yield host.get_uptime() + _RETRY_SECONDS
 
 
 def _discard_foreign_state(
@@ -94,7 +106,10 @@ def _discard_foreign_state(
     owner = _OwnerRecord(compute_digest(credential.secret))
     stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
     if stored_owner not in (None, owner):
-        for name in sorted(set(storage.list_names()) - {METER_FILE_NAME, _OWNER_FILE_NAME}):
+        names = sorted(filter(_ENROLLMENT_FILE_NAME.fullmatch, storage.list_names()))
+        for name in names:
+            check_format(storage, name)
+        for name in names:
             observer.record_state_loss(name, "it belongs to an earlier enrollment")
             storage.delete(name)
     if stored_owner != owner:
@@ -108,14 +123,11 @@ def _wait_until(host: Host, uptime: float) -> None:
         host.poll()
 
 
-def _load_initial_weights(path: Path, manifest: Manifest) -> NDArray[np.float32] | None:
+@contextmanager
+def _open_initial_weights(path: Path, manifest: Manifest) -> Iterator[WeightsFile | None]:
     # A dangling link is an error: version 0 from the seed would be another model.
-    if not path.exists() and not path.is_symlink():
-        return None
-    try:
-        weights: NDArray[np.float32] = np.load(path, mmap_mode="r")
-    except (ValueError, EOFError) as error:
-        raise InputError(f"{path} is not a NumPy array file: {error}") from error
-    if weights.shape != (manifest.parameter_count,):
-        raise InputError(f"{path} has shape {weights.shape}, not ({manifest.parameter_count},)")
-    return weights
+    if path.exists() or path.is_symlink():
+        with path.open("rb") as file:
+            yield WeightsFile(file, manifest.parameter_count)
+    else:
+        yield None

@@ -42,7 +42,7 @@ class Shell:
     def __init__(
         self, index: int, lattice: Lattice, storage: StateStorage, observer: Observer
     ) -> None:
-        self.version = 0
+        self.version = self.checksum = 0
         self._lattice = lattice
         self._storage = storage
         self._observer = observer
@@ -50,15 +50,16 @@ class Shell:
         self._download = Download(f"download-{index}", storage)
         # None unless the file is known to end at `version`. The next write is then a snapshot.
         self._log_sizes: list[int] | None = None
-        self._is_loaded = False
+        self.is_loaded = False
 
     def load(self) -> None:
         """Read the files, unless that has succeeded. It works on a read-only file system."""
-        if self._is_loaded:
+        if self.is_loaded:
             return
         self._load_lattice()
+        self.checksum = compute_shell_checksum(self._lattice) if self.version else 0
         self._download.load()
-        self._is_loaded = True
+        self.is_loaded = True
 
     def get_progress(self) -> ShellProgress:
         partial = self._download.progress
@@ -80,9 +81,20 @@ class Shell:
             except (CodecError, DecodeError) as error:
                 self._observer.record_state_loss(self._download.file_name, str(error))
                 # If the fault is a flipped bit in memory, every later download would fail too.
-                self._is_loaded = False
+                self.is_loaded = False
             self._download.discard()
             self.load()
+
+    def discard_download(self) -> None:
+        self._download.discard()
+
+    def discard_version(self) -> None:
+        """Return to version 0, because the cluster does not have the shell's version."""
+        cause = f"the cluster was restored to a state without its version {self.version}"
+        self._observer.record_state_loss(self._file_name, cause)
+        self.is_loaded = False
+        self._storage.delete(self._file_name)
+        self.load()
 
     def _can_apply(self, from_version: int, to_version: int) -> bool:
         return to_version > self.version and from_version in (0, self.version)
@@ -94,7 +106,7 @@ class Shell:
             raise DecodeError(f"the shell's checksum is {checksum}, not {part.checksum}")
         self._save_version(part, difference, lattice)
         self._lattice[:] = lattice
-        self.version = part.to_version
+        self.version, self.checksum = part.to_version, checksum
 
     def _save_version(self, part: Part, difference: bytes, lattice: Lattice) -> None:
         log_sizes, self._log_sizes = self._log_sizes, None

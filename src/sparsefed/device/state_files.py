@@ -6,6 +6,7 @@ Its CRC starts at the format version minus 1, so that it covers the version. Eve
 begin in the same way, which distinguishes it from a corrupt file.
 """
 
+import contextlib
 import io
 import struct
 import zlib
@@ -63,11 +64,6 @@ def read_state(
     if (prefix := next(frames, None)) is None:
         return None, frames
     first_frame, version = next(frames), int.from_bytes(prefix)
-    if version > _FORMAT_VERSION:
-        raise NewerFormatError(
-            f"the state file {name!r} has format version {version}, and this agent reads up to "
-            f"{_FORMAT_VERSION}; upgrade the agent, or delete the file to give up its content"
-        )
     decode = decode_version_1_record if version == 1 else decode_record
     return decode(record_type, first_frame), frames
 
@@ -81,6 +77,12 @@ def load_record(
     except DecodeError as error:
         observer.record_state_loss(name, str(error))
         return None
+
+
+def check_format(storage: StateStorage, name: str) -> None:
+    """Raise NewerFormatError if a later release wrote the file `name`."""
+    with contextlib.suppress(DecodeError):
+        next(_read_frames(storage, name), None)
 
 
 def _encode_frame_header(frame: bytes | memoryview, initial_checksum: int = 0) -> bytes:
@@ -101,6 +103,11 @@ def _read_frames(storage: StateStorage, name: str) -> Iterator[bytes]:
         version = next((v for v in versions if v and zlib.crc32(frame, v - 1) == checksum), None)
         if version is None:
             raise DecodeError("the first frame fails its checksum")
+        if version > _FORMAT_VERSION:
+            raise NewerFormatError(
+                f"the state file {name!r} has format version {version}, and this agent reads up "
+                f"to {_FORMAT_VERSION}; upgrade the agent, or delete the file and lose its content"
+            )
         yield bytes([version])
         yield frame
         while (offset := file.tell()) < file_size:

@@ -23,6 +23,10 @@ _TLS_RECORD_BYTES = 16_384
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
 _NAME_LOOKUP_BYTES = 600
+_STATUS_REMEDIES: dict[int, str] = {
+    HTTPStatus.UNAUTHORIZED: ": the cluster does not know this credential; enroll the device again",
+    HTTPStatus.UPGRADE_REQUIRED: ": the agent and the cluster have different protocol versions",
+}
 
 
 class _Endpoint(NamedTuple):
@@ -36,7 +40,8 @@ class StatusError(Exception):
     """The response has another HTTP status than 200, so it carries no verdict."""
 
     def __init__(self, status: int, retry_seconds: float) -> None:
-        super().__init__(f"the gateway answered with HTTP status {status}")
+        remedy = _STATUS_REMEDIES.get(status, "")
+        super().__init__(f"the gateway answered with HTTP status {status}{remedy}")
         self.status = status
         self.retry_seconds = retry_seconds
 
@@ -137,9 +142,12 @@ class Transport:
         self.close()
         meter.require_bytes(wire_bytes)
         family, address = self._resolve_address(meter)
-        self._socket = MeteredSocket(
-            self._create_socket(family), meter, self._timeout_seconds, poll
-        )
+        raw_socket = self._create_socket(family)
+        try:
+            self._socket = MeteredSocket(raw_socket, meter, self._timeout_seconds, poll)
+        except OSError:
+            raw_socket.close()
+            raise
         self._socket.connect(address, wire_bytes)
         self._stream = _TlsStream(self._context, self._socket)
         self._stream.perform_handshake()

@@ -3,7 +3,7 @@
 import math
 import zlib
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,10 +17,18 @@ _SAMPLES_PER_DRAW = 4
 _SAMPLE_DEVIATION = 2**15 / math.sqrt(3)
 
 
+class FlatWeights(Protocol):
+    """A flat vector of weights: an array, or a file that is read in parts."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, part: slice, /) -> NDArray[np.float32]: ...
+
+
 def compute_weights(
     manifest: Manifest,
     lattice: NDArray[np.signedinteger[Any]],
-    initial_weights: NDArray[np.float32] | None = None,
+    initial_weights: FlatWeights | None = None,
     out: NDArray[np.float32] | None = None,
 ) -> NDArray[np.float32]:
     """Return the weights for `lattice`, which is a prefix of the model's lattice indices.
@@ -37,7 +45,7 @@ def compute_weights(
 def generate_weight_chunks(
     manifest: Manifest,
     lattice: NDArray[np.signedinteger[Any]],
-    initial_weights: NDArray[np.float32] | None = None,
+    initial_weights: FlatWeights | None = None,
 ) -> Iterator[tuple[slice, NDArray[np.float32]]]:
     """Yield the result of `compute_weights` in small consecutive parts."""
     generator = np.random.PCG64(manifest.seed)

@@ -1,6 +1,7 @@
 """Enrollment and revocation of devices."""
 
 import asyncio
+import secrets
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
@@ -25,7 +26,7 @@ from sparsefed.operations.registry import (
     change_devices,
     find_devices,
 )
-from sparsefed.protocol.credentials import derive_device_secret
+from sparsefed.protocol.credentials import MAXIMUM_ENROLLMENT_ID, derive_device_secret
 from sparsefed.protocol.tiers import TIERS
 
 BATCH_SIZE = 1000
@@ -108,14 +109,9 @@ class Registrar:
         """Enroll unknown devices, update the site of known ones, and return their secrets."""
         rows = deduplicate_inventory(request.devices)
         async with self._lock:
-            while (numbers := await self._try_enroll(rows, request.replace_revoked)) is None:
+            while (issued := await self._try_enroll(rows, request.replace_revoked)) is None:
                 pass
-        return {
-            device_id: IssuedSecret(
-                number, derive_device_secret(self._context.device_secret, number)
-            )
-            for device_id, number in numbers.items()
-        }
+        return issued
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
@@ -125,12 +121,12 @@ class Registrar:
 
     async def _try_enroll(
         self, rows: Sequence[InventoryRow], replace_revoked: bool
-    ) -> dict[str, int] | None:
-        """Return device numbers by ID, or None after a conflict with another transaction."""
+    ) -> dict[str, IssuedSecret] | None:
+        """Return the secrets by device ID, or None after a conflict with another transaction."""
         # The view is read first, so its revision also guards the absence of the IDs.
         view = await read_view(self._context)
         known = await find_devices(self._context.metadata, [row.device_id for row in rows])
-        batch = _EnrollmentBatch(view)
+        batch = _EnrollmentBatch(view, self._context.device_secret)
         for row in rows:
             device = known.get(row.device_id)
             if device is None or (device.record.revoked and replace_revoked):
@@ -143,25 +139,32 @@ class Registrar:
             batch.puts[CONTROL_KEY] = encode_value(control)
         if batch.puts and not await self._context.metadata.transact(batch.comparisons, batch.puts):
             return None
-        return batch.numbers
+        return batch.secrets
 
 
 class _EnrollmentBatch:
     """One enrollment transaction."""
 
-    def __init__(self, view: ClusterView) -> None:
+    def __init__(self, view: ClusterView, cluster_secret: bytes) -> None:
+        self._cluster_secret = cluster_secret
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
-        self.numbers: dict[str, int] = {}
+        self.secrets: dict[str, IssuedSecret] = {}
 
     def add_new_device(self, row: InventoryRow) -> None:
         number = sum(self.device_counts.values())
-        record = DeviceRecord(row.device_id, row.site, row.tier, rank=self.device_counts[row.tier])
+        record = DeviceRecord(
+            row.device_id,
+            row.site,
+            row.tier,
+            rank=self.device_counts[row.tier],
+            enrollment_id=1 + secrets.randbelow(MAXIMUM_ENROLLMENT_ID),
+        )
         self.device_counts[row.tier] += 1
         self.puts[get_device_key(number)] = encode_value(record)
         self.puts[get_device_id_key(row.device_id)] = encode_value(DeviceNumber(number))
-        self.numbers[row.device_id] = number
+        self._issue_secret(number, record)
 
     def add_known_device(self, row: InventoryRow, device: StoredDevice) -> None:
         if row.tier != device.record.tier:
@@ -173,4 +176,8 @@ class _EnrollmentBatch:
             key = get_device_key(device.number)
             self.comparisons[key] = device.revision
             self.puts[key] = encode_value(replace(device.record, site=row.site))
-        self.numbers[row.device_id] = device.number
+        self._issue_secret(device.number, device.record)
+
+    def _issue_secret(self, number: int, record: DeviceRecord) -> None:
+        secret = derive_device_secret(self._cluster_secret, number, record.enrollment_id)
+        self.secrets[record.device_id] = IssuedSecret(number, secret)

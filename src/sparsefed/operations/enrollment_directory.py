@@ -12,8 +12,10 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.device.epochs import write_first_epoch
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.storage import MemoryStorage
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
     CREDENTIAL_FILE_NAME,
@@ -42,7 +44,8 @@ def write_enrollment_directory(
     initial_weights: NDArray[np.float32] | None = None,
 ) -> None:
     """Write one device's files into `directory`."""
-    _write_device_files(directory, credential, manifest.to_json())
+    model_digest = compute_model_digest(manifest, initial_weights)
+    _write_device_files(directory, credential, manifest.to_json(), model_digest)
     if initial_weights is not None:
         np.save(directory / INITIAL_WEIGHTS_FILE_NAME, initial_weights)
 
@@ -62,7 +65,11 @@ def write_enrollment_directories(
     if initial_weights is not None:
         np.save(output_directory / _SHARED_WEIGHTS_FILE_NAME, initial_weights)
     write_chunk = functools.partial(
-        _write_subdirectories, output_directory, manifest.to_json(), initial_weights is not None
+        _write_subdirectories,
+        output_directory,
+        manifest.to_json(),
+        compute_model_digest(manifest, initial_weights),
+        initial_weights is not None,
     )
     starts = range(0, len(credentials), CHUNK_SIZE)
     list(map_function(write_chunk, [credentials[start : start + CHUNK_SIZE] for start in starts]))
@@ -71,19 +78,22 @@ def write_enrollment_directories(
 def _write_subdirectories(
     output_directory: Path,
     manifest_text: str,
+    model_digest: bytes,
     has_initial_weights: bool,
     credentials: Sequence[Credential],
 ) -> None:
     for credential in credentials:
         directory = output_directory / get_directory_name(credential.device_id)
-        _write_device_files(directory, credential, manifest_text)
+        _write_device_files(directory, credential, manifest_text, model_digest)
         if has_initial_weights:
             link = directory / INITIAL_WEIGHTS_FILE_NAME
             link.unlink(missing_ok=True)
             link.symlink_to(Path("..", _SHARED_WEIGHTS_FILE_NAME))
 
 
-def _write_device_files(directory: Path, credential: Credential, manifest_text: str) -> None:
+def _write_device_files(
+    directory: Path, credential: Credential, manifest_text: str, model_digest: bytes
+) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     credential_path = directory / CREDENTIAL_FILE_NAME
     # An agent may already have run here, and its meter must not be reset.
@@ -91,6 +101,7 @@ def _write_device_files(directory: Path, credential: Credential, manifest_text: 
         state_directory, state = directory / STATE_DIRECTORY_NAME, MemoryStorage()
         state_directory.mkdir(mode=0o700, exist_ok=True)
         write_first_meter(state, credential)
+        write_first_epoch(state, model_digest)
         for name, content in state.files.items():
             _write_private_file(state_directory / name, content)
     _write_private_file(directory / MANIFEST_FILE_NAME, manifest_text.encode())

@@ -16,7 +16,7 @@ charge. A lower number than the ledger's moves no bytes. A transfer expires with
 """
 
 import hashlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from sparsefed.compression.update import Compression
@@ -90,7 +90,7 @@ class UpdateHeader:
     shell_count: int
     size: int
     digest: bytes
-    fingerprint: int | None = None
+    fingerprint: int | None = field(default=None, compare=False)
     """In an upload: `compute_fingerprint` of the device's model and epoch, without checksums."""
 
 

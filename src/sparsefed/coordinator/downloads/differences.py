@@ -48,9 +48,10 @@ class _ShellMoves(NamedTuple):
 
 
 class DifferenceStore:
-    """Published versions are immutable, so nothing here is ever invalidated."""
+    """An instance serves one epoch, whose versions are immutable: nothing is ever invalidated."""
 
-    def __init__(self, context: CoordinatorContext) -> None:
+    def __init__(self, context: CoordinatorContext, epoch_id: int = 0) -> None:
+        self._epoch_id = epoch_id
         self._context = context
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
@@ -66,19 +67,26 @@ class DifferenceStore:
         """Return a difference between two retained versions."""
         return await self._differences.get(key)
 
+    async def read_checksum(self, shell: int, version: int) -> int:
+        """Return a shell's checksum at a published version, or 0 at version 0."""
+        if version == 0:
+            return 0
+        [record] = await self._read_records(version, version)
+        return record.checksums[shell]
+
     async def read_lattice(self, version: int) -> Lattice:
         """Return the whole lattice of a retained version."""
         shells = range(self._context.manifest.shell_count)
         return np.concatenate([await self._read_shell(shell, version) for shell in shells])
 
     async def _load_difference(self, key: DifferenceKey) -> Difference:
-        [record] = await self._read_records(key.to_version, key.to_version)
+        checksum = await self.read_checksum(key.shell, key.to_version)
         if self._shell_sizes[key.shell] < _MINIMUM_SHARED_SHELL_SIZE:
             payload = await self._compute_difference(key)
         else:
-            name = "-".join(map(str, key))
+            name = "-".join(map(str, (self._epoch_id, *key)))
             payload = await self._files.read_or_compute(name, lambda: self._compute_difference(key))
-        return Difference(payload, record.checksums[key.shell])
+        return Difference(payload, checksum)
 
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key

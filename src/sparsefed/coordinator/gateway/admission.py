@@ -4,6 +4,7 @@ import asyncio
 import functools
 from typing import NamedTuple
 
+import structlog
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
@@ -11,8 +12,9 @@ from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, Requ
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher, ItemT, Pacer
-from sparsefed.coordinator.gateway.check_in import decide_check_in
+from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_identity
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
+from sparsefed.coordinator.gateway.identity import find_identity_mismatch
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
 from sparsefed.coordinator.state.commits import (
@@ -22,11 +24,19 @@ from sparsefed.coordinator.state.commits import (
     commit_updates,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import HEAD_KEY, DeviceRecord, decode_value, get_device_key
+from sparsefed.coordinator.state.epochs import decode_epoch
+from sparsefed.coordinator.state.records import (
+    EPOCH_KEY,
+    HEAD_KEY,
+    DeviceRecord,
+    Epoch,
+    decode_value,
+    get_device_key,
+)
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import AuthenticationError
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
+from sparsefed.protocol.messages import CheckIn, Identity, Reply, UpdateHeader, compute_digest
 from sparsefed.storage.metadata import Entry, FailoverError
 
 _RECORD_BATCH_SIZE = 256
@@ -36,15 +46,31 @@ _MAXIMUM_ATTEMPT_COUNT = 16
 _PUBLISH_POLL_SECONDS = 0.1
 _PUBLISH_POLL_COUNT = 30
 
+_logger = structlog.get_logger()
+
 
 class RetryLaterError(Exception):
     """The request cannot be decided or committed now. This is not a verdict."""
+
+
+class Sender(NamedTuple):
+    """The enrollment whose secret signed a request."""
+
+    device_number: int
+    enrollment_id: int
+
+
+class _EpochCache(NamedTuple):
+    epoch: Epoch
+    differences: DifferenceStore
 
 
 class _Read(NamedTuple):
     context: RequestContext
     record: DeviceRecord
     revision: int
+    epoch: Epoch
+    differences: DifferenceStore
 
 
 class Admission:
@@ -52,7 +78,7 @@ class Admission:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        self._differences = DifferenceStore(context)
+        self._epoch_cache: _EpochCache | None = None
         self._screen = UpdateScreen(context.manifest.shell_bounds[1])
         self._upload_limit = 0
         self.pacer = pacer = Pacer()
@@ -65,23 +91,27 @@ class Admission:
         )
 
     async def handle_check_in(
-        self, device_number: int, check_in: CheckIn, clock: RequestClock = DEFAULT_REQUEST_CLOCK
+        self, sender: Sender, check_in: CheckIn, clock: RequestClock = DEFAULT_REQUEST_CLOCK
     ) -> tuple[Reply, list[memoryview]]:
         """Return the reply and the bytes of its parts, which the ledger has been charged for."""
         if not check_in.shells:
             raise DecodeError("the check-in names no shell")
+        device_number = sender.device_number
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read_after_publish(device_number, clock)
-            decision = await decide_check_in(
-                read.context, read.record, check_in, self._differences.read_difference
-            )
+            read = await self._read_after_publish(sender, clock)
+            if identity := await _find_mismatch(read, check_in):
+                decision = refuse_identity(read.context, read.record, check_in, identity)
+            else:
+                decision = await decide_check_in(
+                    read.context, read.record, check_in, read.differences.read_difference
+                )
             if await self._commit_record(device_number, read, decision):
-                return decision.reply, await self._read_parts(decision.reply)
+                return decision.reply, await _read_parts(read.differences, decision.reply)
         raise RetryLaterError(f"the record of device {device_number} keeps changing")
 
     async def handle_upload(
         self,
-        device_number: int,
+        sender: Sender,
         header: UpdateHeader,
         payload: bytes,
         clock: RequestClock = DEFAULT_REQUEST_CLOCK,
@@ -89,8 +119,11 @@ class Admission:
         """Return the verdict. An acknowledged payload is durable on a write quorum."""
         if len(payload) != header.size or compute_digest(payload) != header.digest:
             raise DecodeError("the payload does not have the declared size and digest")
+        device_number = sender.device_number
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read(device_number, clock)
+            read = await self._read(sender, clock)
+            if identity := await _find_mismatch(read, header):
+                return refuse_identity(read.context, read.record, header, identity).reply
             decision = decide_upload(read.context, read.record, header, payload, self._screen)
             if decision.stages_update and decision.record is not None:
                 write = RecordWrite(device_number, read.revision, decision.record)
@@ -117,40 +150,65 @@ class Admission:
         write = RecordWrite(device_number, read.revision, decision.record)
         return await _submit_write(self._record_writes, write)
 
-    async def _read_after_publish(self, device_number: int, clock: RequestClock) -> _Read:
+    async def _read_after_publish(self, sender: Sender, clock: RequestClock) -> _Read:
         for _ in range(_PUBLISH_POLL_COUNT):
-            read = await self._read(device_number, clock)
+            read = await self._read(sender, clock)
             if not read.context.view.head.sealed:
                 break
             await asyncio.sleep(_PUBLISH_POLL_SECONDS)
         return read
 
-    async def _read(self, device_number: int, clock: RequestClock) -> _Read:
-        view, entry = await self._reads.submit(device_number)
-        if entry is None:
-            raise AuthenticationError(f"device {device_number} is not enrolled")
-        record = decode_value(DeviceRecord, entry.value)
+    async def _read(self, sender: Sender, clock: RequestClock) -> _Read:
+        view, cache, entry = await self._reads.submit(sender.device_number)
+        record, revision = _decode_enrolled_record(view, sender, entry)
         record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
         if (time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
         context = RequestContext(self._context.manifest, view, time)
-        return _Read(context, record, entry.revision)
+        return _Read(context, record, revision, *cache)
 
-    async def _read_records(self, numbers: list[int]) -> list[tuple[ClusterView, Entry | None]]:
-        view, entries = await read_view_with(self._context, list(map(get_device_key, numbers)))
+    async def _read_records(
+        self, numbers: list[int]
+    ) -> list[tuple[ClusterView, _EpochCache, Entry | None]]:
+        keys = [EPOCH_KEY, *map(get_device_key, numbers)]
+        view, (epoch_entry, *entries) = await read_view_with(self._context, keys)
+        epoch = decode_epoch(epoch_entry)
+        if self._epoch_cache is None or self._epoch_cache.epoch != epoch:
+            self._epoch_cache = _EpochCache(epoch, DifferenceStore(self._context, epoch.epoch_id))
         self._update_upload_limit(view)
-        return [(view, entry) for entry in entries]
-
-    async def _read_parts(self, reply: Reply) -> list[memoryview]:
-        chunks = []
-        for part in reply.parts:
-            key = DifferenceKey(part.shell, part.from_version, part.to_version)
-            payload, _ = await self._differences.read_difference(key)
-            chunks.append(memoryview(payload)[part.offset : part.offset + part.length])
-        return chunks
+        return [(view, self._epoch_cache, entry) for entry in entries]
 
     def _update_upload_limit(self, view: ClusterView) -> None:
         self._upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)
+
+
+def _decode_enrolled_record(
+    view: ClusterView, sender: Sender, entry: Entry | None
+) -> tuple[DeviceRecord, int]:
+    """Return the record of `sender` and its revision."""
+    if entry is not None:
+        record = decode_value(DeviceRecord, entry.value)
+        if record.enrollment_id == sender.enrollment_id:
+            return record, entry.revision
+    # The signature proves that this cluster issued the secret, so it has lost the record.
+    cause = f"the metadata has lost the enrollment of device {sender.device_number}"
+    if not any(view.control.device_counts.values()):
+        raise RetryLaterError(f"{cause}, and has no devices: run 'sparsefed restore'")
+    _logger.error("enrollment_lost", error=cause, remedy="enroll the device again")
+    raise AuthenticationError(cause)
+
+
+async def _find_mismatch(read: _Read, message: CheckIn | UpdateHeader) -> Identity | None:
+    return await find_identity_mismatch(read.context, read.epoch, message, read.differences)
+
+
+async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memoryview]:
+    chunks = []
+    for part in reply.parts:
+        key = DifferenceKey(part.shell, part.from_version, part.to_version)
+        payload, _ = await differences.read_difference(key)
+        chunks.append(memoryview(payload)[part.offset : part.offset + part.length])
+    return chunks
 
 
 async def _submit_write(batcher: Batcher[ItemT, bool], write: ItemT) -> bool:

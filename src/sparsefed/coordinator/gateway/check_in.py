@@ -14,7 +14,16 @@ from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
-from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT, Action, CheckIn, Reason, Verdict
+from sparsefed.protocol.messages import (
+    MAXIMUM_ERROR_PERCENT,
+    Action,
+    CheckIn,
+    Identity,
+    Reason,
+    Reply,
+    UpdateHeader,
+    Verdict,
+)
 
 
 async def decide_check_in(
@@ -57,14 +66,7 @@ async def _decide_reply(
     changed_record = decision.record or query.record
     if changed_record is None:
         return Decision(reply)
-    contact = Contact(
-        time=context.time,
-        version=check_in.shells[0].version,
-        shell_count=count_leading_shells(check_in.shells, check_in.shells[0].version),
-        spent_bytes=ledger.get_spent_bytes(record.ledger, check_in),
-        reason=reply.reason,
-        next_check_in=reply.next_check_in,
-    )
+    contact = _create_contact(context, record, check_in, reply)
     error_report = record.error_report
     if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
         is_valid = 0 <= (check_in.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
@@ -74,6 +76,34 @@ async def _decide_reply(
         changed_record, contact=contact, error_report=error_report, faults=check_in.faults
     )
     return Decision(reply, changed_record)
+
+
+def refuse_identity(
+    context: RequestContext,
+    record: DeviceRecord,
+    message: CheckIn | UpdateHeader,
+    identity: Identity,
+) -> Decision:
+    """Answer a request that has another fingerprint than `identity`: no verdict and no charge."""
+    reason = Reason.IDENTITY_MISMATCH
+    reply = context.create_reply(record, action=Action.CHECK_IN, reason=reason, identity=identity)
+    if isinstance(message, UpdateHeader):
+        return Decision(reply)
+    contact = replace(_create_contact(context, record, message, reply), version=0)
+    return Decision(reply, replace(record, contact=contact))
+
+
+def _create_contact(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
+) -> Contact:
+    return Contact(
+        time=context.time,
+        version=check_in.shells[0].version,
+        shell_count=count_leading_shells(check_in.shells, check_in.shells[0].version),
+        spent_bytes=ledger.get_spent_bytes(record.ledger, check_in),
+        reason=reply.reason,
+        next_check_in=reply.next_check_in,
+    )
 
 
 async def _decide_transfer(

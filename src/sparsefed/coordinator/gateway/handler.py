@@ -10,7 +10,7 @@ from typing import NamedTuple
 import structlog
 
 from sparsefed.coordinator.clock.request_time import RequestClock
-from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError
+from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError, Sender
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -35,7 +35,7 @@ class _RejectionError(Exception):
 
 
 class _Request(NamedTuple):
-    device_number: int
+    sender: Sender
     message: CheckIn | UpdateHeader
     signed_size: int
     """The bytes of the body that precede the payload."""
@@ -54,14 +54,14 @@ class Gateway:
         return self._admission.pacer.call_count
 
     async def handle_request(
-        self, connection: HttpConnection, on_authenticated: Callable[[], None]
+        self, connection: HttpConnection, on_authenticated: Callable[[int], None]
     ) -> bool:
         """Answer the next request, and return whether the connection may carry another."""
         start_time = time.monotonic()
         try:
             head = await connection.read_head()
             request = await self._authenticate_request(connection, head)
-            on_authenticated()
+            on_authenticated(request.sender.device_number)
             reply, parts = await self._admit_request(connection, head, request)
         except _RejectionError as error:
             status = error.status
@@ -96,37 +96,44 @@ class Gateway:
             raise _RejectionError(HTTPStatus.NOT_FOUND)
         encoded_prefix = await connection.read_body(framing.REQUEST_PREFIX_BYTES)
         prefix = framing.decode_request_prefix(encoded_prefix)
-        secret = derive_device_secret(self._device_secret, prefix.device_number)
+        sender = Sender(prefix.device_number, prefix.enrollment_id)
+        secret = derive_device_secret(self._device_secret, *sender)
         encoded = await connection.read_body(prefix.message_size)
         message = framing.decode_request_message(prefix, secret, encoded)
-        return _Request(prefix.device_number, message, len(encoded_prefix) + len(encoded))
+        return _Request(sender, message, len(encoded_prefix) + len(encoded))
 
     async def _admit_request(
         self, connection: HttpConnection, head: RequestHead, request: _Request
     ) -> tuple[Reply, list[memoryview]]:
-        number, message, signed_size = request
+        sender, message, signed_size = request
         payload_size = 0 if isinstance(message, CheckIn) else message.size
         if not await self._admission.is_upload_size_allowed(payload_size):
             raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
         if head.content_length != signed_size + payload_size:
             raise DecodeError(f"Content-Length {head.content_length} does not fit the message")
         clock = RequestClock(head.headers)
-        with self._reserve_capacity(payload_size):
-            if isinstance(message, CheckIn):
-                return await self._admission.handle_check_in(number, message, clock)
+        self._check_capacity(payload_size)
+        # A request counts only once it has arrived, so that slow uploads delay no other request.
+        with self._reserve_capacity(upload_bytes=payload_size):
             payload = await connection.read_body(payload_size)
-            return await self._admission.handle_upload(number, message, payload, clock), []
+            with self._reserve_capacity(request_count=1):
+                if isinstance(message, CheckIn):
+                    return await self._admission.handle_check_in(sender, message, clock)
+                return await self._admission.handle_upload(sender, message, payload, clock), []
 
-    @contextlib.contextmanager
-    def _reserve_capacity(self, payload_size: int) -> Iterator[None]:
+    def _check_capacity(self, payload_size: int) -> None:
         # Uploads finish work that is already paid for, so check-ins are shed first.
         limit = MAXIMUM_REQUEST_COUNT if payload_size else MAXIMUM_REQUEST_COUNT // 2
-        if self._request_count >= limit or self._upload_bytes >= MAXIMUM_BUFFERED_UPLOAD_BYTES:
+        is_buffer_full = payload_size and self._upload_bytes >= MAXIMUM_BUFFERED_UPLOAD_BYTES
+        if self._request_count >= limit or is_buffer_full:
             raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
-        self._request_count += 1
-        self._upload_bytes += payload_size
+
+    @contextlib.contextmanager
+    def _reserve_capacity(self, request_count: int = 0, upload_bytes: int = 0) -> Iterator[None]:
+        self._request_count += request_count
+        self._upload_bytes += upload_bytes
         try:
             yield
         finally:
-            self._request_count -= 1
-            self._upload_bytes -= payload_size
+            self._request_count -= request_count
+            self._upload_bytes -= upload_bytes

@@ -1,0 +1,75 @@
+"""The epoch and the model that a device's state belongs to."""
+
+import dataclasses
+from dataclasses import dataclass
+
+from sparsefed.device.observer import Observer
+from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.storage import StateStorage
+
+EPOCH_FILE_NAME = "epoch"
+
+
+class IdentityError(Exception):
+    """The device cannot train with the coordinator that answered. The message has the remedy."""
+
+
+@dataclass(frozen=True, slots=True)
+class EpochRecord:
+    model_digest: bytes | None = None
+    """That of the cluster's model, from the enrollment or the last contact."""
+    epoch_id: int = 0
+    earlier_epoch_ids: tuple[int, ...] = ()
+    version_offset: int = 0
+    """Added to a published version, so that the host sees no decrease after a restore."""
+
+
+def write_first_epoch(storage: StateStorage, model_digest: bytes) -> None:
+    """Let a newly enrolled device check its model files before its first contact."""
+    write_state(storage, EPOCH_FILE_NAME, EpochRecord(model_digest))
+
+
+class EpochStore:
+    def __init__(self, storage: StateStorage, observer: Observer) -> None:
+        self.record = EpochRecord()
+        self.is_loaded = False
+        self._storage = storage
+        self._observer = observer
+
+    def load(self) -> None:
+        """Read the file, unless that has succeeded."""
+        if self.is_loaded:
+            return
+        record = load_record(self._storage, EPOCH_FILE_NAME, EpochRecord, self._observer)
+        self.record, self.is_loaded = record or self.record, True
+        if self.record.epoch_id:
+            self._observer.record_epoch(self.record.epoch_id)
+
+    def join_epoch(self, epoch_id: int) -> None:
+        """Make `epoch_id` the current epoch, or raise IdentityError if the device has left it."""
+        record = self.record
+        if epoch_id in record.earlier_epoch_ids:
+            raise IdentityError(
+                f"the gateway is in epoch {epoch_id}, which this device left for epoch "
+                f"{record.epoch_id}: its data is from before a restore. Stop that cluster, or "
+                "give it a new epoch with 'sparsefed backup' and 'sparsefed restore'"
+            )
+        if epoch_id != record.epoch_id:
+            earlier_ids = (*record.earlier_epoch_ids, record.epoch_id)
+            self._save_record(
+                dataclasses.replace(record, epoch_id=epoch_id, earlier_epoch_ids=earlier_ids)
+            )
+            self._observer.record_epoch(epoch_id)
+
+    def set_model_digest(self, model_digest: bytes) -> None:
+        if model_digest != self.record.model_digest:
+            # It takes effect even if it cannot be saved: every contact repeats it.
+            self.record = dataclasses.replace(self.record, model_digest=model_digest)
+            self._save_record(self.record)
+
+    def set_version_offset(self, version_offset: int) -> None:
+        self._save_record(dataclasses.replace(self.record, version_offset=version_offset))
+
+    def _save_record(self, record: EpochRecord) -> None:
+        write_state(self._storage, EPOCH_FILE_NAME, record)
+        self.record = record
