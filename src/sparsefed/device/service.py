@@ -20,6 +20,7 @@ from sparsefed.device.storage import DirectoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile
+from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
@@ -58,7 +59,7 @@ def open_agent(enrollment_directory: Path, observer: Observer | None = None) -> 
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(f"another agent is running on {enrollment_directory}") from None
-        manifest = Manifest.from_json((enrollment_directory / MANIFEST_FILE_NAME).read_bytes())
+        manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential, observer = load_credential(enrollment_directory), observer or LoggingObserver()
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
         prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)

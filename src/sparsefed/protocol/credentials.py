@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
 from sparsefed.protocol.tiers import TIERS
 
@@ -45,7 +46,7 @@ class Credential:
     @classmethod
     def from_json(cls, text: str | bytes) -> "Credential":
         try:
-            fields = json.loads(text)
+            fields = parse_json(text)
             if (version := fields.pop("format_version")) != _FORMAT_VERSION:
                 raise ValueError(f"format_version is {version}, not {_FORMAT_VERSION}")
             fields["secret"] = bytes.fromhex(fields["secret"])
@@ -59,9 +60,9 @@ class Credential:
 
 def _check_fields(fields: dict[str, Any]) -> None:
     """Reject the values that an edit of the file may have broken."""
-    for name in ("device_number", "day", "daily_bytes"):
-        if not isinstance(fields[name], int):
-            raise ValueError(f"{name} {fields[name]!r} must be an integer")
+    for name, bit_count in {"device_number": 32, "day": 32, "daily_bytes": 63}.items():
+        if not isinstance(fields[name], int) or not 0 <= fields[name] < 2**bit_count:
+            raise ValueError(f"{name} {fields[name]!r} must be an integer in [0, 2^{bit_count})")
     if fields["tier"] not in TIERS:
         raise ValueError(f"tier {fields['tier']!r} must be one of {TIERS}")
     addresses = fields["addresses"]
@@ -70,7 +71,7 @@ def _check_fields(fields: dict[str, Any]) -> None:
 
 
 def load_credential(enrollment_directory: Path) -> Credential:
-    return Credential.from_json((enrollment_directory / CREDENTIAL_FILE_NAME).read_bytes())
+    return Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
 
 
 def derive_device_secret(
