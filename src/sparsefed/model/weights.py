@@ -59,6 +59,8 @@ def generate_weight_chunks(
                 chunk += initial_weights[part]
             elif span.tensor.initial_scale:
                 chunk += _draw_uniform(generator, len(chunk), span.tensor.initial_scale)
+            if initial_weights is None and span.tensor.initial_value:
+                chunk += np.float32(span.tensor.initial_value)
             yield part, chunk
 
 
