@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import os
+import zlib
 from pathlib import Path
 
 import psutil
-from prometheus_client import CollectorRegistry, Histogram, Metric, write_to_textfile
+from prometheus_client import CollectorRegistry, Histogram, Metric, generate_latest
 from prometheus_client.parser import text_string_to_metric_families
+
+from sparsefed.files import write_atomically
 
 _DIRECTORY_NAME = "metrics"
 _HISTOGRAM_NAME = "sparsefed_request_seconds"
@@ -42,7 +45,8 @@ class RequestMetrics:
         self._is_write_scheduled = False
         with contextlib.suppress(OSError):  # A full disk must not disturb the gateway.
             self._path.parent.mkdir(parents=True, exist_ok=True)
-            write_to_textfile(str(self._path), self._registry)
+            # zlib adds a checksum, so that a damaged file is skipped instead of exported.
+            write_atomically(self._path, [zlib.compress(generate_latest(self._registry), level=0)])
 
 
 def collect_request_metrics(cache_directory: Path) -> list[Metric]:
@@ -50,8 +54,9 @@ def collect_request_metrics(cache_directory: Path) -> list[Metric]:
     families = []
     for path in (cache_directory / _DIRECTORY_NAME).glob("*.prom"):
         if psutil.pid_exists(int(path.stem)):
-            parsed = text_string_to_metric_families(path.read_text("utf-8"))
-            families += [family for family in parsed if family.name == _HISTOGRAM_NAME]
+            with contextlib.suppress(zlib.error):
+                parsed = text_string_to_metric_families(zlib.decompress(path.read_bytes()).decode())
+                families += [family for family in parsed if family.name == _HISTOGRAM_NAME]
         else:
             path.unlink(missing_ok=True)
     for family in families[1:]:
