@@ -46,7 +46,8 @@ def convert_errors(path: Path) -> Iterator[None]:
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         if getattr(error, "sqlite_errorname", "").startswith(_TRANSIENT_ERROR_NAMES):
             raise MetadataUnavailableError(f"{path}: {error}") from error
-        raise CorruptMetadataError(f"{path} is corrupt ({error})") from error
+        # The message can quote many lines of a damaged schema.
+        raise CorruptMetadataError(f"{path} is corrupt ({str(error)[:80]!r})") from error
 
 
 def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:

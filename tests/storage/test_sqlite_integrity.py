@@ -1,0 +1,196 @@
+"""A single node's store returns what was committed, or raises CorruptMetadataError."""
+
+import asyncio
+import shutil
+import sqlite3
+from contextlib import asynccontextmanager, closing
+
+import numpy as np
+import pytest
+
+from sparsefed.errors import InputError
+from sparsefed.simulation.run.bit_flips import flip_random_bit
+from sparsefed.storage.checksummed_store import FORMAT_KEY, add_checksum, get_content, is_damaged
+from sparsefed.storage.metadata import ALL_KEYS, CorruptMetadataError, MetadataUnavailableError
+from sparsefed.storage.revision_file import RevisionFile
+from sparsefed.storage.sqlite_database import check_database
+from sparsefed.storage.sqlite_store import SqliteBackend, SqliteStore
+from tests.support.corruption import flip_bits
+
+VALUES = {f"device/{index:04}": b"\x01" + b"%d" % index * 20 for index in range(600)}
+VALUES |= {"incarnations/node0": b"", "segment/0": bytes(range(256)) * 40}
+FORMAT_1_SCHEMA = """
+PRAGMA journal_mode = WAL;
+CREATE TABLE entries (
+    key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL
+) WITHOUT ROWID;
+CREATE TABLE counter (revision INTEGER NOT NULL);
+INSERT INTO counter VALUES (7);
+PRAGMA user_version = 1;
+"""
+
+
+@pytest.fixture
+def path(tmp_path):
+    (tmp_path / "data").mkdir()
+    return tmp_path / "data" / "metadata.sqlite"
+
+
+@pytest.fixture
+def format_1_path(path):
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.executescript(FORMAT_1_SCHEMA)
+        connection.executemany("INSERT INTO entries VALUES (?, ?, 7)", VALUES.items())
+    return path
+
+
+@asynccontextmanager
+async def open_store(path):
+    check_database(path)
+    store = SqliteStore(path)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def read_values(path):
+    async with open_store(path) as store:
+        return {entry.key: entry.value for entry in await store.read_range(*ALL_KEYS)}
+
+
+def execute_script(path, script):
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript(script)
+
+
+def copy_files(path, name):
+    """Return the database as a crash would leave it."""
+    return shutil.copytree(path.parent, path.parents[1] / name) / path.name
+
+
+@pytest.mark.parametrize("content", [b"", b"\x01content"])
+def test_no_flip_of_a_key_or_value_looks_intact_or_like_format_1(content):
+    stored = b"key" + add_checksum(b"key", content)
+    assert get_content(b"key", stored[3:]) == content
+    for bit_index in range(8 * len(stored)):
+        flipped = (int.from_bytes(stored) ^ 1 << bit_index).to_bytes(len(stored))
+        assert get_content(flipped[:3], flipped[3:]) is None
+        assert is_damaged(flipped[:3], flipped[3:])
+
+
+async def test_concurrent_migrations_keep_every_value(format_1_path):
+    assert await asyncio.gather(*(read_values(format_1_path) for _ in range(3))) == [VALUES] * 3
+
+
+async def test_interrupted_migration_continues(format_1_path, monkeypatch):
+    transact = SqliteBackend.transact
+
+    async def commit_and_fail(*arguments):
+        await transact(*arguments)
+        raise MetadataUnavailableError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SqliteBackend, "transact", commit_and_fail)
+        with pytest.raises(MetadataUnavailableError):
+            await read_values(format_1_path)
+
+    assert await read_values(format_1_path) == VALUES
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE entries SET value = x'01' WHERE key = 'segment/0'",
+        "UPDATE entries SET value = x'' WHERE key = 'segment/0'",
+        "UPDATE entries SET value = (SELECT min(value) FROM entries WHERE key < 's') "
+        "WHERE key = 'segment/0'",
+        "UPDATE entries SET revision = revision - 1 WHERE key = 'segment/0'",
+        "UPDATE entries SET key = 'regment/0' WHERE key = 'segment/0'",
+        "DELETE FROM entries WHERE key = 'segment/0'",
+        f"DELETE FROM entries WHERE key = '{FORMAT_KEY}'",
+    ],
+)
+async def test_altered_or_missing_entry_is_an_error_that_names_the_file(format_1_path, statement):
+    await read_values(format_1_path)
+    execute_script(format_1_path, statement)
+
+    async with open_store(format_1_path) as store:
+        with pytest.raises(CorruptMetadataError, match=str(format_1_path)):
+            await store.read(["segment/0"])
+        with pytest.raises(CorruptMetadataError, match=str(format_1_path)):
+            await store.read_range("segment/", "segment0")
+
+
+async def test_hidden_key_cannot_be_created_again(path):
+    async with open_store(path) as store:
+        await store.transact({}, {"key": b"first"})
+        execute_script(path, "DELETE FROM entries WHERE key = 'key'")
+
+        with pytest.raises(CorruptMetadataError):
+            await store.transact({"key": 0}, {"key": b"second"})
+
+
+@pytest.mark.parametrize("fault", ["lost", "old", "old after a checkpoint", "flipped", "truncated"])
+async def test_log_without_its_last_commit_is_noticed(path, fault):
+    async with open_store(path) as store:
+        await store.transact({}, {"key": b"1"})
+    async with open_store(path) as store:
+        await store.transact({}, {"key": b"2"})
+        old_log = path.with_suffix(".sqlite-wal").read_bytes()
+        await store.transact({}, {"key": b"3"})
+        if fault != "old after a checkpoint":
+            path = copy_files(path, "crashed")
+    log_path = path.with_suffix(".sqlite-wal")
+    if fault == "lost":
+        log_path.unlink()
+    elif fault == "flipped":
+        flip_bits(log_path, log_path.stat().st_size - 1)
+    else:
+        log_path.write_bytes(log_path.read_bytes()[:-1] if fault == "truncated" else old_log)
+
+    with pytest.raises(CorruptMetadataError, match=r"metadata\.sqlite-wal is lost, old or corrupt"):
+        check_database(path)
+
+
+@pytest.mark.parametrize("pattern", ["metadata.sqlite*", "metadata.revision"])
+async def test_lost_file_is_noticed(path, pattern):
+    await read_values(path)
+    for lost_path in path.parent.glob(pattern):
+        lost_path.unlink()
+
+    with pytest.raises(CorruptMetadataError, match=f"{pattern} is .*missing"):
+        check_database(path)
+
+
+async def test_commit_that_a_crash_left_unrecorded_is_recorded_before_it_is_served(path):
+    async with open_store(path) as store:
+        revision = await store.transact({}, {"key": b"value"})
+    RevisionFile(path).write(revision - 1)
+
+    assert await read_values(path) == {"key": b"value"}
+    assert RevisionFile(path).read() == revision
+
+
+async def test_no_flipped_bit_changes_a_result(path):
+    async with open_store(path) as store:
+        await store.transact({}, dict.fromkeys(VALUES, b"old value"))
+        await store.transact({}, dict(list(VALUES.items())[:400]))
+    async with open_store(path) as store:
+        await store.transact({}, dict(list(VALUES.items())[400:]))
+        expected = await store.read_range(*ALL_KEYS)
+        original_path = copy_files(path, "original")
+    generator, detected_count = np.random.default_rng(0), 0
+
+    for index in range(300):
+        path = copy_files(original_path, "trial")
+        flip = flip_random_bit(path.parent, generator)
+        try:
+            async with open_store(path) as store:
+                read = store.read(list(VALUES)) if index % 2 else store.read_range(*ALL_KEYS)
+                assert await read == expected, flip
+        except (CorruptMetadataError, InputError):
+            detected_count += 1
+        shutil.rmtree(path.parent)
+
+    assert detected_count > 150
