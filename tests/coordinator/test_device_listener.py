@@ -20,7 +20,6 @@ from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.protocol import framing
-from sparsefed.protocol.credentials import derive_device_secret
 from sparsefed.protocol.messages import (
     Action,
     CheckIn,
@@ -50,7 +49,7 @@ class Server:
             carried_bytes=0,
             shells=(ShellProgress(0),),
         )
-        secret = derive_device_secret(context.device_secret, 0)
+        secret = harness.secrets[0]
         self.body = framing.encode_request(0, secret, check_in)
         self.request = self.create_request()
         header = UpdateHeader(1, 0, 1, len(PAYLOAD), compute_digest(PAYLOAD))

@@ -1,6 +1,7 @@
 """The operator listener of a node: JSON API, probes, metrics and dashboard."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -10,7 +11,7 @@ from aiohttp.typedefs import Handler
 from sparsefed.coordinator.clock.simulated_clock import NotLeaderError
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.authentication import (
     DASHBOARD_PATH,
@@ -26,6 +27,8 @@ from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
+_RESTORE_PROBE_SECONDS = 0.1
+
 
 def create_operator_application(
     context: CoordinatorContext, leader: Leader, node: NodeInterface
@@ -38,7 +41,7 @@ def create_operator_application(
 
     async def check_readiness(_request: web.Request) -> web.Response:
         if reason := node.get_unready_reason():
-            raise web.HTTPServiceUnavailable(text=reason)
+            raise web.HTTPServiceUnavailable(text=await _describe_restore(context) or reason)
         await read_view(context)
         return web.Response(text="ready")
 
@@ -64,6 +67,16 @@ def create_operator_application(
     return application
 
 
+async def _describe_restore(context: CoordinatorContext) -> str | None:
+    """An unfinished restore also keeps a restarted node from recovering, so it is the cause."""
+    with contextlib.suppress(MetadataUnavailableError, TimeoutError):
+        try:
+            await asyncio.wait_for(read_view(context), _RESTORE_PROBE_SECONDS)
+        except RestoreInProgressError as error:
+            return str(error)
+    return None
+
+
 @web.middleware
 async def _translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Answer 400 to what no node would accept, and 503 to what another node may complete."""
@@ -71,6 +84,8 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
         return await handler(request)
     except (InputError, msgspec.DecodeError) as error:
         raise web.HTTPBadRequest(text=str(error)) from error
+    except RestoreInProgressError as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
     except MetadataUnavailableError as error:
         raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {error}") from error
     except BlobUnavailableError as error:

@@ -114,10 +114,8 @@ class _Listener:
             start_times.popitem(last=False)
         return len(start_times) + self._gateway.count_waiting_requests()
 
-    def _start_request(self, stream: TlsStream, device_number: int | None = None) -> None:
+    def _start_request(self, stream: TlsStream, device_number: int) -> None:
         del self._idle_streams[stream]
-        if device_number is None:
-            return
         self._device_numbers[stream] = device_number
         streams = self._active_streams.setdefault(device_number, [])
         streams.append(stream)

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import get_version_key
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
@@ -48,6 +49,7 @@ class BackupRoutes:
             web.post(restore_path + "/{id}/entries", self._write_entries),
             web.post(restore_path + "/finish", self._finish_restore),
             web.get("/v1/clock", self._get_clock),
+            web.get("/v1/epoch", self._get_epoch),
         ]
 
     async def _begin_backup(self, request: web.Request) -> web.StreamResponse:
@@ -99,6 +101,9 @@ class BackupRoutes:
 
     async def _get_clock(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).clock)
+
+    async def _get_epoch(self, request: web.Request) -> web.Response:
+        return create_json_response(await read_epoch(self._context.metadata))
 
 
 async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:
