@@ -121,6 +121,25 @@ class VerdictClaimed(DeviceEvent, tag=8):
     verdict: Verdict
 
 
+class EpochEntered(DeviceEvent, tag=11):
+    """The device's later events belong to this epoch. The first epoch is 0."""
+
+    epoch_id: int
+
+
+class BackupStarted(DeviceEvent, tag=12):
+    """The next restore must keep everything that the device has seen so far."""
+
+
+class BackupRestored(DeviceEvent, tag=13):
+    """The cluster continues from `version` as a new epoch. The device does not know yet."""
+
+    epoch_id: int
+    version: int
+    staged_digest: bytes | None
+    """Of the device's update that the restored cluster has staged on `version`."""
+
+
 class VersionClaim(_Array):
     """The coordinator's record of a version. The tuples have one item for each shell."""
 
@@ -138,18 +157,22 @@ class VersionDownload(_Array):
 
 
 class ClusterObserved(_Array, tag=9):
-    """The state of the cluster after the devices have stopped."""
+    """The state of the cluster at the end of an epoch, while no device is active."""
 
     versions: tuple[VersionClaim, ...]
     downloads: tuple[VersionDownload, ...]
     staged_updates: tuple[tuple[int, bytes], ...]
     """The device number and payload digest of each update that waits for the next version."""
+    epoch_id: int = 0
+    first_version: int = 0
+    """The versions up to this one are from the previous epoch."""
 
 
 class HistoryClosed(_Array, tag=10):
     pass
 
 
+Claim = VerdictClaimed | BackupStarted | BackupRestored | ClusterObserved
 Event = (
     CheckInSent
     | UploadSent
@@ -159,6 +182,9 @@ Event = (
     | MassMeasured
     | DiskWiped
     | VerdictClaimed
+    | EpochEntered
+    | BackupStarted
+    | BackupRestored
     | ClusterObserved
     | HistoryClosed
 )
