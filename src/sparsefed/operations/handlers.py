@@ -37,7 +37,7 @@ from sparsefed.operations.registry import (
     require_devices,
 )
 from sparsefed.protocol.messages import compute_digest
-from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError
 
 _logger = structlog.get_logger()
 
@@ -197,6 +197,8 @@ class OperatorHandlers:
         for segment in (await read_segments(self._context.metadata, version)).values():
             try:
                 blob = memoryview(await self._context.blobs.read(segment.blob))
+            except CorruptBlobError:
+                raise  # The single node is stopping, and must not serve a shorter list.
             except BlobUnavailableError:
                 continue  # The audit then reports these acknowledged updates as lost.
             for update in segment.updates:
