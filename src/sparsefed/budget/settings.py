@@ -11,9 +11,6 @@ from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_DAILY_BYTES = 2**40
 
-# The lattice's steps and the stored optimizer state depend on these.
-_FIXED_RECIPE_FIELDS = ("downlink", "server_optimizer")
-
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Training settings. `None` leaves a value to the planner."""
@@ -51,9 +48,10 @@ def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:
     if isinstance(changes.get("recipe"), dict):
         fields["recipe"] = msgspec.to_builtins(settings.get_recipe()) | changes["recipe"]
     changed = msgspec.convert(fields, Settings)
-    fixed_values = {"preset": (settings.preset, changed.preset)} | {
-        name: (getattr(settings.get_recipe(), name), getattr(changed.get_recipe(), name))
-        for name in _FIXED_RECIPE_FIELDS
+    # The manifest's lattice steps were chosen for these.
+    fixed_values = {
+        "preset": (settings.preset, changed.preset),
+        "downlink": (settings.get_recipe().downlink, changed.get_recipe().downlink),
     }
     for name, (current, requested) in fixed_values.items():
         if current != requested:

@@ -1,0 +1,171 @@
+"""`sparsefed backup` and `sparsefed restore` on real clusters, with scripted devices."""
+
+import os
+import re
+
+import pytest
+
+from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
+from sparsefed.operations.backup.archive import read_archive
+from sparsefed.operations.backup.transfer import create_backup, restore_backup
+from tests.support.operated_cluster import run_operated_cluster
+from tests.support.polling import wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path, request):
+    with run_operated_cluster(tmp_path / "cluster", getattr(request, "param", 1)) as cluster:
+        cluster.devices = cluster.enroll([("a", "Oslo", 128), ("b", "Lima", 512)])
+        cluster.start_next_round()
+        train_rounds(cluster, 3)
+        yield cluster
+
+
+@pytest.fixture
+def path(cluster, tmp_path):
+    """A backup of version 3 with one staged update."""
+    cluster.devices[0].contribute()
+    assert "version 3 and 2 devices" in cluster.read_output("backup", "--output", tmp_path / "file")
+    return tmp_path / "file"
+
+
+def train_rounds(cluster, round_count):
+    for _ in range(round_count):
+        for device in cluster.devices:
+            device.contribute()
+        cluster.start_next_round()
+
+
+def restart_nodes(cluster, wipes_disks):
+    for node in cluster.cluster.nodes.values():
+        node.wipe_disk() if wipes_disks else node.kill()
+    cluster.cluster.start()
+
+
+def lose_all_disks(cluster):
+    restart_nodes(cluster, wipes_disks=True)
+    cluster.cluster.wait_until_ready()
+
+
+def call_after_request(monkeypatch, client, path_pattern, function):
+    """Call `function` once, after the first request whose path matches."""
+    request_binary = client.request_binary
+
+    def send_request(method, path, *arguments):
+        response = request_binary(method, path, *arguments)
+        if re.search(path_pattern, path):
+            monkeypatch.undo()
+            function()
+        return response
+
+    monkeypatch.setattr(client, "request_binary", send_request)
+
+
+def assert_cluster_holds(cluster, path):
+    copy_path = path.with_name("copy")
+    create_backup(cluster.client, copy_path)
+    assert list(read_archive(copy_path))[1:] == list(read_archive(path))[1:]
+
+
+def test_restore_applies_revocations_and_settings_and_says_what_is_lost(cluster, path):
+    versions, staged = cluster.client.list_versions(), cluster.client.list_staged_updates()
+    lattice = cluster.client.download_lattice(3)
+    lose_all_disks(cluster)
+    options = [path, "--revoke", "b", "--daily-bytes", 5_000_000, "--pause"]
+
+    assert "Lost: all later updates" in cluster.read_output("restore", *options)
+
+    client = cluster.client
+    assert (client.list_versions(), client.list_staged_updates()) == (versions, staged)
+    assert (client.download_lattice(3) == lattice).all()
+    assert [record.revoked for record in client.get_device_records([0, 1])] == [False, True]
+    assert (client.get_status().plan.daily_bytes, client.get_status().phase) == (
+        5_000_000,
+        "paused",
+    )
+    client.update_settings(paused=False)
+    assert "Nothing was changed" in cluster.read_output("restore", *options)
+    assert not client.get_status().settings.paused
+    assert "is not empty" in cluster.read_error("restore", path, "--revoke", "a")
+
+
+def test_refused_restore_changes_nothing(cluster, path, tmp_path):
+    assert "is not empty: it has 2 devices" in cluster.read_error("restore", path)
+    assert_cluster_holds(cluster, path)
+    lose_all_disks(cluster)
+    damaged_path = tmp_path / "damaged"
+    damaged_path.write_bytes(path.read_bytes()[:-1])
+
+    assert "is damaged" in cluster.read_error("restore", damaged_path)
+    assert "is damaged" in cluster.read_error("restore", damaged_path, "--verify-only")
+    assert "is intact" in cluster.read_output("restore", path, "--verify-only")
+    assert "'z' is not in the backup" in cluster.read_error("restore", path, "--revoke", "z")
+    assert "does not pay" in cluster.read_error("restore", path, "--daily-bytes", 10)
+    with run_operated_cluster(tmp_path / "other") as other:
+        assert "another cluster.secret" in other.read_error("restore", path)
+
+    status = cluster.client.get_status()
+    assert (status.version, status.device_count) == (0, 0)
+    assert not any((cluster.config.get_data_directory("node0") / "blobs").iterdir())
+
+
+@pytest.mark.parametrize("cluster", [1, 3], indirect=True)
+def test_interrupted_restore_serves_nothing_and_can_be_repeated(cluster, path, monkeypatch):
+    def interrupt_restore():
+        raise InterruptedError
+
+    lose_all_disks(cluster)
+    for step in ("begin", "blobs", "entries"):
+        call_after_request(monkeypatch, cluster.client, step, interrupt_restore)
+        with pytest.raises(InterruptedError):
+            restore_backup(cluster.client, path, revoked_ids=["a"])
+        restart_nodes(cluster, wipes_disks=False)
+        wait_until(lambda: "sparsefed restore" in cluster.cluster.get_unready_reason("node0"))
+
+    cluster.read_output("restore", path)
+
+    cluster.cluster.wait_until_ready()
+    assert_cluster_holds(cluster, path)
+
+
+def test_backup_outlasts_checkpoints_that_retire_its_segments(cluster, tmp_path, monkeypatch):
+    blob_directory = cluster.config.get_data_directory("node0") / "blobs"
+
+    def wait_for_garbage_collection():
+        # The collector also deletes abandoned temporary files.
+        for _ in range(2):
+            (marker_path := blob_directory / ".marker.tmp").touch()
+            os.utime(marker_path, (0, 0))
+            wait_until(lambda: not (blob_directory / ".marker.tmp").exists())
+
+    def pass_checkpoint():
+        train_rounds(cluster, 15)
+        wait_for_garbage_collection()
+
+    versions, path = cluster.client.list_versions(), tmp_path / "file"
+    call_after_request(monkeypatch, cluster.client, "backups", pass_checkpoint)
+
+    assert create_backup(cluster.client, path).head.version == 3
+
+    wait_until(lambda: not any(blob_directory.glob("segment.0.*")))
+    lose_all_disks(cluster)
+    restore_backup(cluster.client, path)
+    assert cluster.client.list_versions() == versions
+    assert cluster.client.rollback(2) == 4  # The leader has replayed and verified every segment.
+
+
+def test_hold_of_an_abandoned_backup_expires(cluster):
+    cluster.client.request_binary("PUT", f"/v1/backups/{0:032}", None, object)
+
+    train_rounds(cluster, HOLD_VERSION_COUNT + 1)
+
+    wait_until(lambda: not any(cluster.config.directory.glob("data/*/blobs/segment.0.*")))
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_backup_survives_the_loss_of_the_node_that_serves_it(cluster, tmp_path, monkeypatch):
+    with cluster.create_client(0) as client:
+        call_after_request(monkeypatch, client, "backups", cluster.cluster.nodes["node0"].kill)
+        create_backup(client, tmp_path / "file")
+
+    assert_cluster_holds(cluster, tmp_path / "file")
