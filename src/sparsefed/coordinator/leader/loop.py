@@ -10,6 +10,7 @@ from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.leader.lease import RENEWAL_SECONDS, LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
+from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -31,6 +32,7 @@ class Leader:
         self.is_leading = False
         self._context = context
         self._clock = clock
+        self._participation = ParticipationMonitor(context)
         self._lease = LeaderLease(context.metadata, context.node_name)
 
     async def run(self) -> None:
@@ -68,7 +70,10 @@ class Leader:
     async def _drive_round(self, publisher: Publisher) -> None:
         view = await read_view(self._context)
         time = self._clock.get_round_time(view)
-        if time is not None and await advance_round(self._context, publisher, view, *time):
+        if time is not None and (
+            await self._participation.update_plan(view, publisher, time.now)
+            or await advance_round(self._context, publisher, view, *time)
+        ):
             return
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
         await self._clock.wait_for_time(view, seconds)

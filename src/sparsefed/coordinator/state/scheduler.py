@@ -2,6 +2,7 @@
 
 Each tier's ranks form a ring, and each slot selects the next range of that ring. Enrollment
 interleaves the sites when it assigns ranks, so every slot draws on many sites.
+A plan for fewer devices than are enrolled has smaller rings, around which the ranks wrap.
 """
 
 import math
@@ -48,7 +49,7 @@ class Schedule:
     def find_next_slot(self, tier: int, rank: int, first_slot: int) -> int:
         """Return the first slot from `first_slot` on that selects the device."""
         position = self._get_ring_position(tier, first_slot)
-        position += (rank - position) % self.plan.tiers[tier].device_count
+        position += (rank - position) % self._get_ring_size(tier)
         return position * _COHORT_DENOMINATOR // self._get_cohort_numerator(tier)
 
     def is_scheduled(self, tier: int, rank: int, slot: int) -> bool:
@@ -66,5 +67,8 @@ class Schedule:
         return -(-slot * self._get_cohort_numerator(tier) // _COHORT_DENOMINATOR)
 
     def _get_cohort_numerator(self, tier: int) -> int:
-        tier_plan = self.plan.tiers[tier]
-        return max(1, round(tier_plan.device_count / tier_plan.period_slots * _COHORT_DENOMINATOR))
+        cohort_size = self._get_ring_size(tier) / self.plan.tiers[tier].period_slots
+        return max(1, round(cohort_size * _COHORT_DENOMINATOR))
+
+    def _get_ring_size(self, tier: int) -> int:
+        return max(self.plan.tiers[tier].device_count, 1)

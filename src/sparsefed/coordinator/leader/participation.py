@@ -1,0 +1,126 @@
+"""Makes the automatic quorum and pace follow the devices that take part in training."""
+
+import dataclasses
+import math
+
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
+    Control,
+    DeviceRecord,
+    decode_value,
+    encode_value,
+    get_device_key,
+)
+from sparsefed.coordinator.state.segments import count_updates
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.protocol.messages import Reason
+
+_PAGE_SIZE = 4096
+# A scan takes about 10 microseconds per device, so scans take at most about 1% of the time.
+_INTERVAL_SECONDS_PER_DEVICE = 0.001
+_REGULAR_INTERVAL_ROUND_COUNT = 16
+_SURPLUS_FACTOR = 2
+# A few participants have long rounds, whose end a returning fleet should not have to wait for.
+_REDUCED_PLAN_INTERVAL_SECONDS = 240.0
+# A plan tolerates this relative error: its quorum is far below its cohort.
+_TOLERATED_SHARE = 0.25
+# Bounded, so that longer rounds do not make silent devices count again.
+_MAXIMUM_OVERDUE_SECONDS = 240.0
+_OVERDUE_ROUND_COUNT = 2
+
+_logger = structlog.get_logger()
+
+
+class ParticipationMonitor:
+    """Counts the participants regularly, and when a round has too few updates or too many."""
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._scan_time = -math.inf
+        self._scanned_deadline: float | None = None
+
+    async def update_plan(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
+        """Return True if the plan in `view` is out of date, and the view must be read again."""
+        if not await self._is_scan_due(view, publisher, now):
+            return False
+        counts = choose_participant_counts(view.control, await self._count_participants(view, now))
+        is_changed = counts != view.control.participant_counts
+        if not is_changed or await self._write_plan(view, counts, now):
+            self._scan_time, self._scanned_deadline = now, view.head.deadline
+        return is_changed
+
+    async def _is_scan_due(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
+        head, control, elapsed_seconds = view.head, view.control, now - self._scan_time
+        minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
+        if head.sealed or control.settings.paused or elapsed_seconds < minimum_seconds:
+            return False
+        if control.participant_counts and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
+            return True
+        if head.deadline is None or now < head.deadline or head.deadline == self._scanned_deadline:
+            return False
+        plan, update_count = (
+            control.plan,
+            count_updates(await publisher.read_segments(head.version)),
+        )
+        is_expected = plan.quorum <= update_count <= _SURPLUS_FACTOR * plan.cohort_size
+        regular_seconds = _REGULAR_INTERVAL_ROUND_COUNT * plan.round_seconds
+        return not is_expected or elapsed_seconds >= regular_seconds
+
+    async def _count_participants(self, view: ClusterView, now: float) -> dict[int, int]:
+        counts = dict.fromkeys(view.control.device_counts, 0)
+        overdue_seconds = _OVERDUE_ROUND_COUNT * view.control.plan.round_seconds
+        earliest_check_in = now - min(overdue_seconds, _MAXIMUM_OVERDUE_SECONDS)
+        for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
+            keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
+            for entry in await self._context.metadata.read_range(*keys):
+                record = decode_value(DeviceRecord, entry.value)
+                counts[record.tier] += _is_participant(record, earliest_check_in)
+        return counts
+
+    async def _write_plan(
+        self, view: ClusterView, counts: dict[int, int] | None, now: float
+    ) -> bool:
+        control = replace(view.control, participant_counts=counts)
+        view = dataclasses.replace(view, control=control, time=now)
+        manifest, metadata = self._context.manifest, self._context.metadata
+        control = replan_control(manifest, view, control.settings, control.device_counts)
+        puts = {CONTROL_KEY: encode_value(control)}
+        if await metadata.transact(view.get_comparisons(CONTROL_KEY), puts) is None:
+            return False
+        _logger.info(
+            "participation_changed",
+            participant_count=sum((counts or control.device_counts).values()),
+            quorum=control.plan.quorum,
+            round_seconds=control.plan.round_seconds,
+        )
+        return True
+
+
+def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[int, int] | None:
+    """Return the next `control.participant_counts`, which follows only a large change."""
+
+    def is_near(planned_counts: dict[int, int]) -> bool:
+        error = sum(abs(counts[tier] - count) for tier, count in planned_counts.items())
+        return error <= _TOLERATED_SHARE * sum(planned_counts.values())
+
+    # After a total outage, the devices that return are most likely the same ones.
+    if not any(counts.values()):
+        return control.participant_counts
+    if is_near(control.device_counts):
+        return None
+    if control.participant_counts is not None and is_near(control.participant_counts):
+        return control.participant_counts
+    return counts
+
+
+def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
+    contact = record.contact
+    if contact is None or record.revoked or record.quarantine is not None:
+        return False
+    return contact.reason != Reason.CANNOT_TRAIN and contact.next_check_in >= earliest_check_in
