@@ -32,11 +32,14 @@ class MeteredDevice:
         self.host.reboot(downtime_seconds)
         self.meter = WireMeter(self.storage, self.credential, self.host.get_uptime, Observer())
 
-    def receive_reply(self, clock_error_seconds=0.0):
+    def receive_reply(self, clock_error_seconds=0.0, day_count_ahead=0):
         time, daily_bytes = self.host.time, self.credential.daily_bytes
-        day = int(time // SECONDS_PER_DAY)
+        day, offset = (
+            int(time // SECONDS_PER_DAY) + day_count_ahead,
+            -day_count_ahead * SECONDS_PER_DAY,
+        )
         self.meter.synchronize(
-            Reply(time + clock_error_seconds, day, daily_bytes, 0, 0, 0, 0, 0, 1)
+            Reply(time + clock_error_seconds, day, daily_bytes, 0, 0, 0, 0, 0, 1, day_offset=offset)
         )
 
     def spend(self, size, has_reply=True):
@@ -104,23 +107,59 @@ def test_day_of_uptime_renews_a_device_that_never_got_a_reply():
 
 def test_gateway_time_outside_its_day_does_not_renew_the_budget():
     device = MeteredDevice(hour=22)
-    device.spend(94_000)
+    device.spend(96_600)
     device.receive_reply(clock_error_seconds=5 * SECONDS_PER_HOUR)
     assert device.meter.get_wait_seconds(2_000) >= 2 * SECONDS_PER_HOUR
 
 
 @pytest.mark.parametrize("content", [None, b"", b"\x01corrupt meter file"])
-def test_lost_meter_allows_one_recovery_exchange_and_then_waits_for_the_next_day(content):
-    device = MeteredDevice(hour=10)
+def test_lost_meter_earns_one_recovery_exchange_and_then_waits_for_the_next_day(content):
+    device = MeteredDevice(10**7, hour=10)
     device.storage.delete("meter")
     if content is not None:
         device.storage.replace("meter", [content])
     device.reboot()
-    assert device.meter.get_unavailable_bytes() == (100_000, 100_000)
+    assert device.meter.get_unavailable_bytes() == (10**7, 10**7)
+    with pytest.raises(BudgetExhaustedError, match="and 0 are left"):
+        device.meter.reserve(1)
+    wait_seconds = device.meter.get_wait_seconds(2_000)
+    assert wait_seconds == pytest.approx(38 * 60, abs=60)
+    device.host.time += wait_seconds
     with pytest.raises(BudgetExhaustedError):
-        device.meter.reserve(compute_recovery_bytes(100_000) + 1)
+        device.meter.reserve(2_601)
     device.spend(2_000)
-    assert device.meter.get_wait_seconds(2_000) == pytest.approx(14 * SECONDS_PER_HOUR, abs=300)
+    expected_seconds = 14 * SECONDS_PER_HOUR - wait_seconds
+    assert device.meter.get_wait_seconds(2_000) == pytest.approx(expected_seconds, abs=300)
+
+
+@pytest.mark.parametrize("daily_bytes", [9_230, 100_000, 10**6, 10**7])
+@pytest.mark.parametrize("boot_minutes", [1, 38, 400, 1_000])
+def test_meter_that_is_lost_at_every_boot_stays_within_the_budget(daily_bytes, boot_minutes):
+    device, totals = MeteredDevice(daily_bytes), collections.Counter()
+    size = daily_bytes - device.meter.get_unavailable_bytes()[0]
+    device.spend(size)
+    totals[FIRST_DAY] = daily_bytes - compute_recovery_bytes(daily_bytes)
+    for minute in range(2 * 24 * 60):
+        if minute % boot_minutes == 0:
+            device.storage.delete("meter")
+            device.reboot()
+        if device.meter.get_wait_seconds(2_600) == 0:
+            device.spend(2_600, has_reply=minute % 2 == 0)
+            totals[device.host.time // SECONDS_PER_DAY] += 2_600
+        device.host.time += 60
+    assert max(totals.values()) <= daily_bytes
+
+
+def test_meter_follows_a_lower_day_index_once_its_own_day_has_ended():
+    device = MeteredDevice(hour=10)
+    device.receive_reply(day_count_ahead=365)
+    device.spend(90_000, has_reply=False)
+    device.receive_reply()
+    assert device.meter.get_spent_bytes() == 90_000
+    device.host.time += 15 * SECONDS_PER_HOUR
+    device.receive_reply()
+    assert device.meter.day == FIRST_DAY + 1
+    assert device.meter.get_unavailable_bytes()[0] < 10_000
 
 
 def test_lost_meter_with_a_tiny_budget_waits_for_a_day_of_uptime():

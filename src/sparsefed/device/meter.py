@@ -7,6 +7,7 @@ day that they could belong to, until a reply dates them or a full day of uptime 
 """
 
 import dataclasses
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -60,6 +61,10 @@ def write_first_meter(storage: StateStorage, credential: Credential) -> None:
     write_state(storage, METER_FILE_NAME, _MeterState(credential.day, credential.daily_bytes))
 
 
+def has_meter(storage: StateStorage, observer: Observer) -> bool:
+    return load_record(storage, METER_FILE_NAME, _MeterState, observer) is not None
+
+
 def compute_margin_bytes(daily_bytes: int) -> int:
     """Return the bytes left unplanned for retransmissions, which only the kernel controls."""
     one_segment = min(_FULL_SEGMENT_BYTES, daily_bytes // 10)
@@ -69,11 +74,9 @@ def compute_margin_bytes(daily_bytes: int) -> int:
 def compute_recovery_bytes(daily_bytes: int) -> int:
     """Return the bytes that only a device without a meter may spend, to ask for the time.
 
-    A budget below ten such exchanges reserves none: that device waits for a day of uptime instead.
+    They are the whole exchanges in 1% of the budget. With none, it waits for a day of uptime.
     """
-    if daily_bytes < 10 * _RECOVERY_EXCHANGE_BYTES:
-        return 0
-    return min(max(daily_bytes // 100, _RECOVERY_EXCHANGE_BYTES), 4 * _RECOVERY_EXCHANGE_BYTES)
+    return daily_bytes // 100 // _RECOVERY_EXCHANGE_BYTES * _RECOVERY_EXCHANGE_BYTES
 
 
 class WireMeter:
@@ -123,6 +126,7 @@ class WireMeter:
         if required_bytes <= self._get_available_bytes(now):
             return 0.0
         expiries = [usage.expiry for usage in self._state.undated]
+        expiries.append((now // self._get_grant_seconds() + 1) * self._get_grant_seconds())
         for expiry in sorted([*expiries, self._state.day_end_uptime + _CLOCK_TOLERANCE_SECONDS]):
             if expiry > now and required_bytes <= self._get_available_bytes(expiry):
                 return expiry - now
@@ -134,7 +138,7 @@ class WireMeter:
         available_bytes = self._get_available_bytes(now)
         if size + self._get_margin_bytes(now) // 2 > available_bytes:
             raise BudgetExhaustedError(
-                f"the transfer needs {size} wire bytes and {available_bytes} are left"
+                f"the transfer needs {size} wire bytes and {max(available_bytes, 0)} are left"
             )
 
     def reserve(self, required_bytes: int, possible_bytes: int = 0) -> None:
@@ -158,9 +162,10 @@ class WireMeter:
 
     def synchronize(self, reply: Reply) -> None:
         """Adopt the day index of a reply that has just arrived."""
-        if reply.day < self.day:
-            return
         now = self._get_uptime()
+        # A restore can lower the day index. The meter follows it once its own day has ended.
+        if reply.day < self.day and now < self._state.day_end_uptime:
+            return
         elapsed_seconds = reply.time - reply.day_offset - reply.day * SECONDS_PER_DAY
         # The time of a gateway that disagrees with the day index says nothing about that day.
         self._is_synchronized = 0 <= elapsed_seconds < SECONDS_PER_DAY + _CLOCK_TOLERANCE_SECONDS
@@ -168,7 +173,11 @@ class WireMeter:
             day_start, day_end = now - elapsed_seconds, now - elapsed_seconds + SECONDS_PER_DAY
         else:
             day_start, day_end = now - SECONDS_PER_DAY, now + SECONDS_PER_DAY
-        dated_bytes = self._state.dated_bytes if reply.day == self.day else 0
+        overlaps_own_day = (
+            reply.day < self.day
+            and day_start < self._state.day_end_uptime - _CLOCK_TOLERANCE_SECONDS
+        )
+        dated_bytes = self._state.dated_bytes if reply.day == self.day or overlaps_own_day else 0
         earliest_uptime = day_start - _CLOCK_TOLERANCE_SECONDS
         dated_bytes += sum(u.size for u in self._state.undated if u.uptime >= earliest_uptime)
         # A reply that proves a loss of state means that this meter may be an old copy. A meter that
@@ -209,10 +218,19 @@ class WireMeter:
         return self._state.is_recovering and uptime < _UNDATED_SECONDS
 
     def _get_available_bytes(self, uptime: float) -> int:
-        held_bytes = (
-            0 if self._is_recovery_due(uptime) else compute_recovery_bytes(self.daily_bytes)
-        )
+        held_bytes = compute_recovery_bytes(self.daily_bytes)
+        if self._is_recovery_due(uptime):
+            grant_count = math.floor(uptime / self._get_grant_seconds())
+            held_bytes = max(held_bytes - grant_count * _RECOVERY_EXCHANGE_BYTES, 0)
         return self.daily_bytes - held_bytes - self._count_spent_bytes(uptime)
+
+    def _get_grant_seconds(self) -> float:
+        """Return the uptime that pays for one recovery exchange, at the reserve's daily rate.
+
+        All boots of a day together have a day of uptime, however often the meter is lost.
+        """
+        grant_count = compute_recovery_bytes(self.daily_bytes) // _RECOVERY_EXCHANGE_BYTES
+        return math.ceil(SECONDS_PER_DAY / grant_count) if grant_count else _UNDATED_SECONDS
 
     def _get_margin_bytes(self, uptime: float) -> int:
         # The lost meter kept its margin unplanned, and the recovery exchange has no payload.

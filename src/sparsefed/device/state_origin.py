@@ -1,0 +1,49 @@
+"""Notices that the state directory is a copy, whose meter may lack bytes that were sent since.
+
+Any copy gives a file a new change time, which no tool can preserve.
+"""
+
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from sparsefed.device.meter import METER_FILE_NAME, has_meter
+from sparsefed.device.observer import Observer
+from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.storage import DirectoryStorage
+from sparsefed.files import write_atomically
+from sparsefed.protocol.credentials import STATE_DIRECTORY_NAME
+
+_ANCHOR_FILE_NAME = "anchor"
+_ORIGIN_FILE_NAME = "origin"
+# Beside the state directory, where it outlasts a restore of the state as enrollment wrote it.
+_STARTED_FILE_NAME = "started"
+
+
+@dataclass(frozen=True, slots=True)
+class _OriginRecord:
+    anchor_change_nanoseconds: int
+
+
+def discard_copied_meter(
+    enrollment_directory: Path, storage: DirectoryStorage, observer: Observer
+) -> None:
+    """Delete the meter unless this is the first start, or the files are those of the last one."""
+    anchor_path = enrollment_directory / STATE_DIRECTORY_NAME / _ANCHOR_FILE_NAME
+    started_path = enrollment_directory / _STARTED_FILE_NAME
+    origin = load_record(storage, _ORIGIN_FILE_NAME, _OriginRecord, observer)
+    if origin is None or not anchor_path.exists() or origin != _read_origin(anchor_path):
+        is_copy = origin is not None or started_path.exists()
+        if is_copy and has_meter(storage, observer):
+            observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
+            storage.delete(METER_FILE_NAME)
+        storage.replace(_ANCHOR_FILE_NAME, [])
+        storage.append(_ANCHOR_FILE_NAME, b"")  # Makes the change time of the rename durable.
+        write_state(storage, _ORIGIN_FILE_NAME, _read_origin(anchor_path))
+    if not started_path.exists():
+        with contextlib.suppress(OSError):  # Only the state directory has to be writable.
+            write_atomically(started_path, [])
+
+
+def _read_origin(anchor_path: Path) -> _OriginRecord:
+    return _OriginRecord(anchor_path.stat().st_ctime_ns)
