@@ -56,3 +56,15 @@ def test_verdict_waits_for_the_regular_contact_once_the_deadline_has_passed():
     schedule = create_schedule(ManualHost(), wait_seconds=6_000)
     schedule.back_off(0, 0.0, deadline=0.5)
     assert schedule.next_contact == 6_000
+
+
+def test_upgraded_agent_does_not_keep_the_backoff_of_its_earlier_protocol(monkeypatch):
+    storage, host = MemoryStorage(), ManualHost()
+
+    def load_schedule():
+        return Schedule(storage, host, Observer(), random.Random(0))
+
+    load_schedule().back_off(900, 0.0, math.inf)
+    assert load_schedule().next_contact >= 900
+    monkeypatch.setattr("sparsefed.device.schedule.PROTOCOL_VERSION", 200)
+    assert load_schedule().next_contact <= 15

@@ -8,6 +8,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
 from sparsefed.device.state_files import load_record, write_state
 from sparsefed.device.storage import StateStorage
+from sparsefed.protocol.framing import PROTOCOL_VERSION
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -37,6 +38,7 @@ class _ScheduleRecord:
     """From `wall_time` until the regular contact; negative if that was missed."""
     round_seconds: float
     failure_count: int
+    protocol_version: int = 1
 
 
 class Schedule:
@@ -58,7 +60,9 @@ class Schedule:
             self._regular_contact = save_uptime + record.regular_seconds
             self._round_seconds, self._failure_count = record.round_seconds, record.failure_count
             self.next_contact = save_uptime + record.wait_seconds
-            if self.next_contact <= now:
+            # The upgrade of the agent has most likely removed the cause of its failures.
+            is_upgraded = record.failure_count and record.protocol_version != PROTOCOL_VERSION
+            if self.next_contact <= now or is_upgraded:
                 self.next_contact = now + generator.uniform(
                     0, min(_SPREAD_SECONDS, self._round_seconds / 4)
                 )
@@ -114,6 +118,7 @@ class Schedule:
             self._regular_contact - now,
             self._round_seconds,
             self._failure_count,
+            PROTOCOL_VERSION,
         )
         write_state(self._storage, SCHEDULE_FILE_NAME, record)
 
