@@ -24,7 +24,7 @@ class ReportingHost(sparsefed.Host):
         self._version = -1
 
     def poll(self) -> None:
-        if self._model.version == self._version:
+        if not self._model.is_loaded or self._model.version == self._version:
             return
         self._version, shell_count = self._model.version, self._model.shell_count
         weights = self._model.get_weights()
