@@ -119,7 +119,7 @@ class Agent:
     def report_activation(self) -> None:
         """Tell the observer about the active slice, if it has changed."""
         activation = self.model.published_version, self.model.shell_count
-        if activation != self._reported_activation:
+        if self.model.is_loaded and activation != self._reported_activation:
             self._reported_activation = activation
             self.observer.record_activation(*activation, self.model.get_lattice())
 

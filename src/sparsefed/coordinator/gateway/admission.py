@@ -7,14 +7,13 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher, ItemT, Pacer
 from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_identity
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
-from sparsefed.coordinator.gateway.identity import find_identity_mismatch
+from sparsefed.coordinator.gateway.epoch_cache import EpochCache
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
 from sparsefed.coordinator.state.commits import (
@@ -29,14 +28,13 @@ from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
     HEAD_KEY,
     DeviceRecord,
-    Epoch,
     decode_value,
     get_device_key,
 )
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import AuthenticationError
-from sparsefed.protocol.messages import CheckIn, Identity, Reply, UpdateHeader, compute_digest
+from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
 from sparsefed.storage.metadata import Entry, FailoverError
 
 _RECORD_BATCH_SIZE = 256
@@ -60,17 +58,11 @@ class Sender(NamedTuple):
     enrollment_id: int
 
 
-class _EpochCache(NamedTuple):
-    epoch: Epoch
-    differences: DifferenceStore
-
-
 class _Read(NamedTuple):
     context: RequestContext
     record: DeviceRecord
     revision: int
-    epoch: Epoch
-    differences: DifferenceStore
+    cache: EpochCache
 
 
 class Admission:
@@ -78,8 +70,7 @@ class Admission:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        self._epoch_cache: _EpochCache | None = None
-        self._screen = UpdateScreen(context.manifest.shell_bounds[1])
+        self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
         self.pacer = pacer = Pacer()
         self._reads = Batcher(self._read_records, _RECORD_BATCH_SIZE, pacer)
@@ -99,14 +90,14 @@ class Admission:
         device_number = sender.device_number
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
             read = await self._read_after_publish(sender, clock)
-            if identity := await _find_mismatch(read, check_in):
+            if identity := await read.cache.find_mismatch(read.context.view.head, check_in):
                 decision = refuse_identity(read.context, read.record, check_in, identity)
             else:
                 decision = await decide_check_in(
-                    read.context, read.record, check_in, read.differences.read_difference
+                    read.context, read.record, check_in, read.cache.differences.read_difference
                 )
             if await self._commit_record(device_number, read, decision):
-                return decision.reply, await _read_parts(read.differences, decision.reply)
+                return decision.reply, await _read_parts(read.cache.differences, decision.reply)
         raise RetryLaterError(f"the record of device {device_number} keeps changing")
 
     async def handle_upload(
@@ -122,9 +113,9 @@ class Admission:
         device_number = sender.device_number
         for _ in range(_MAXIMUM_ATTEMPT_COUNT):
             read = await self._read(sender, clock)
-            if identity := await _find_mismatch(read, header):
+            if identity := await read.cache.find_mismatch(read.context.view.head, header):
                 return refuse_identity(read.context, read.record, header, identity).reply
-            decision = decide_upload(read.context, read.record, header, payload, self._screen)
+            decision = decide_upload(read.context, read.record, header, payload, read.cache.screen)
             if decision.stages_update and decision.record is not None:
                 write = RecordWrite(device_number, read.revision, decision.record)
                 head_revision = read.context.view.revisions[HEAD_KEY]
@@ -165,16 +156,16 @@ class Admission:
         if (time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
         context = RequestContext(self._context.manifest, view, time)
-        return _Read(context, record, revision, *cache)
+        return _Read(context, record, revision, cache)
 
     async def _read_records(
         self, numbers: list[int]
-    ) -> list[tuple[ClusterView, _EpochCache, Entry | None]]:
+    ) -> list[tuple[ClusterView, EpochCache, Entry | None]]:
         keys = [EPOCH_KEY, *map(get_device_key, numbers)]
         view, (epoch_entry, *entries) = await read_view_with(self._context, keys)
         epoch = decode_epoch(epoch_entry)
         if self._epoch_cache is None or self._epoch_cache.epoch != epoch:
-            self._epoch_cache = _EpochCache(epoch, DifferenceStore(self._context, epoch.epoch_id))
+            self._epoch_cache = EpochCache(self._context, epoch)
         self._update_upload_limit(view)
         return [(view, self._epoch_cache, entry) for entry in entries]
 
@@ -196,10 +187,6 @@ def _decode_enrolled_record(
         raise RetryLaterError(f"{cause}, and has no devices: run 'sparsefed restore'")
     _logger.error("enrollment_lost", error=cause, remedy="enroll the device again")
     raise AuthenticationError(cause)
-
-
-async def _find_mismatch(read: _Read, message: CheckIn | UpdateHeader) -> Identity | None:
-    return await find_identity_mismatch(read.context, read.epoch, message, read.differences)
 
 
 async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memoryview]:

@@ -1,0 +1,50 @@
+"""What a gateway remembers about one epoch, and whether a device is in that epoch."""
+
+import structlog
+
+from sparsefed.aggregation.screening import UpdateScreen
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import Epoch, Head
+from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
+
+_logger = structlog.get_logger()
+
+
+class EpochCache:
+    """A new epoch replaces the whole instance."""
+
+    def __init__(self, context: CoordinatorContext, epoch: Epoch) -> None:
+        self.epoch = epoch
+        self.differences = DifferenceStore(context, epoch.epoch_id)
+        self.screen = UpdateScreen(context.manifest.shell_bounds[1])
+        self._shell_count = context.manifest.shell_count
+        self._highest_lost_version = 0
+
+    async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
+        """Return the coordinator's identity if `message` has the fingerprint of another.
+
+        The checksums also detect old data directories that were copied back without a new epoch.
+        """
+        if message.fingerprint is None:
+            return None
+        shells = message.shells[: self._shell_count] if isinstance(message, CheckIn) else ()
+        checksums = [
+            await self._find_checksum(head, shell, progress.version)
+            for shell, progress in enumerate(shells)
+        ]
+        identity = Identity(self.epoch.model_digest, self.epoch.epoch_id, tuple(checksums))
+        return None if compute_fingerprint(identity) == message.fingerprint else identity
+
+    async def _find_checksum(self, head: Head, shell: int, version: int) -> int | None:
+        if version <= head.version:
+            return await self.differences.read_checksum(shell, version)
+        if version > self._highest_lost_version:
+            self._highest_lost_version = version
+            _logger.warning(
+                "device_is_ahead_of_restored_data",
+                device_version=version,
+                head_version=head.version,
+                remedy="repeat the enrollments, revocations and settings since the data was saved",
+            )
+        return None
