@@ -95,7 +95,7 @@ def create_cluster_from_arguments(
         _check_device_address(address)
     model = _create_model(arguments)
     weights_path = arguments.initial_weights
-    options = defaults | {"simulated_start_time": model.simulated_start_time}
+    options: dict[str, Any] = defaults | {"simulated_start_time": model.simulated_start_time}
     return create_cluster(
         directory,
         nodes,
@@ -106,6 +106,28 @@ def create_cluster_from_arguments(
             model.settings, **_select_options(arguments, *SETTING_OPTIONS)
         ),
         **options | _select_options(arguments, *_CONFIG_OPTIONS),
+    )
+
+
+def derive_cluster_from_arguments(
+    arguments: argparse.Namespace, directory: Path, nodes: list[NodeConfig], source: ClusterConfig
+) -> ClusterConfig:
+    """Create a cluster of other nodes that can restore the backups of `source`."""
+    inherited = (*_FORECASTER_OPTIONS, *_MODEL_FILE_OPTIONS, *SETTING_OPTIONS)
+    if given := _select_options(arguments, *inherited, "seed", "initial_weights"):
+        option = format_option(min(given))
+        raise InputError(f"--from defines the model and the settings, so it excludes {option}")
+    weights_path = source.find_initial_weights()
+    return create_cluster(
+        directory,
+        nodes,
+        source.load_manifest(),
+        voter_count=arguments.voter_count,
+        initial_weights=np.load(weights_path) if weights_path else None,
+        credential_source=source,
+        settings=source.settings,
+        **{name: getattr(source, name) for name in _CONFIG_OPTIONS}
+        | _select_options(arguments, *_CONFIG_OPTIONS),
     )
 
 

@@ -4,7 +4,7 @@ import io
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 import numpy as np
@@ -16,6 +16,7 @@ from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     VOTER_COUNTS,
     ClusterConfig,
+    Listener,
     NodeConfig,
     parse_config,
     save_config,
@@ -34,11 +35,13 @@ def create_cluster(
     *,
     voter_count: int | None = None,
     initial_weights: NDArray[np.float32] | None = None,
+    credential_source: ClusterConfig | None = None,
     **options: Any,
 ) -> ClusterConfig:
     """Write the configuration and new credentials. `options` are fields of `ClusterConfig`.
 
     The first `voter_count` nodes vote: by default 5 if there are that many, otherwise 3.
+    With `credential_source`, the tokens, secrets and authorities are that cluster's.
     """
     for name in (CONFIG_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME):
         if (directory / name).exists():
@@ -55,19 +58,35 @@ def create_cluster(
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
+    source_paths = _list_credential_paths(credential_source) if credential_source else []
+    credentials = [path.read_bytes() for path in source_paths]
     directory.mkdir(parents=True, exist_ok=True)
     write_atomically(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
     if initial_weights is not None:
         content = io.BytesIO()
         np.save(content, initial_weights.astype("<f4", copy=False))
         write_atomically(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
-    write_atomically(config.operator_token_path, [secrets.token_hex(32).encode()])
-    write_atomically(config.secret_path, [secrets.token_hex(32).encode()])
-    create_authorities(config)
+    if credentials:
+        for path, credential in zip(_list_credential_paths(config), credentials, strict=True):
+            path.parent.mkdir(mode=0o700, exist_ok=True)
+            write_atomically(path, [credential], mode=0o644 if path.suffix == ".pem" else 0o600)
+    else:
+        write_atomically(config.operator_token_path, [secrets.token_hex(32).encode()])
+        write_atomically(config.secret_path, [secrets.token_hex(32).encode()])
+        create_authorities(config)
     for node in config.nodes:
         issue_node_certificates(config, node)
     save_config(config)  # Last, so that no node can start from an incomplete directory.
     return config
+
+
+def _list_credential_paths(config: ClusterConfig) -> list[Path]:
+    return [
+        config.operator_token_path,
+        config.secret_path,
+        *map(config.get_authority_path, get_args(Listener)),
+        *map(config.get_authority_key_path, get_args(Listener)),
+    ]
 
 
 def _assign_voters(nodes: Sequence[NodeConfig], voter_count: int | None) -> list[NodeConfig]:
