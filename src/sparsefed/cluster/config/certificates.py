@@ -25,7 +25,8 @@ from sparsefed.files import write_atomically
 PrivateKey = ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey
 
 # Access points boot in 1970 and cannot renew a certificate, so validity has no practical bounds.
-NOT_BEFORE = datetime(1969, 1, 1, tzinfo=UTC)
+# Firefox rejects an earlier year.
+NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
 NOT_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 
 AUTHORITY_KEY_USAGE = x509.KeyUsage(
@@ -45,9 +46,12 @@ def create_authorities(config: ClusterConfig) -> None:
     """Write each authority's certificate and private key."""
     for listener in get_args(Listener):
         key = _generate_key(listener)
-        name = _create_name("ca" if listener == "device" else f"sparsefed {listener} authority")
+        if listener == "device":  # Every contact pays for the bytes of this name.
+            name = _create_name("ca")
+        else:  # A browser finds an authority by its name, so each cluster needs its own.
+            name = _create_name(f"sparsefed {listener} authority {config.cluster_id[:16]}")
         builder = (
-            _create_builder(name, name, key, serial_number=1)
+            _create_builder(name, name, key, x509.random_serial_number())
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
             .add_extension(AUTHORITY_KEY_USAGE, critical=True)
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
