@@ -7,10 +7,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import get_args
 
-from sparsefed.cluster.config.cluster_config import Listener, PeerService
+from sparsefed.cluster.config.cluster_config import CONFIG_FILE_NAME, Listener, PeerService
 from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.cluster.config.tls import create_server_context
-from sparsefed.cluster.etcd.process import check_etcd_version
+from sparsefed.cluster.etcd.versions import check_etcd_version
 from sparsefed.cluster.node.disk_identity import claim_data_directory
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
@@ -37,7 +37,7 @@ def prepare_node(node: Node) -> Iterator[None]:
         except BlockingIOError as error:
             raise InputError(f"another node is using {node.data_directory}") from error
         claim_data_directory(node)
-        node.membership.load()  # Raises InputError if a later release wrote the file.
+        _check_topology(node)
         if not node.cluster_config.uses_etcd:
             refuse_corrupt_database(node)
         _check_ports(node)
@@ -61,6 +61,28 @@ def _check_credentials(node: Node) -> None:
     for listener in get_args(Listener):
         with report_corruption(config.get_identity_path(node.name, listener)):
             create_server_context(config, node.name, listener)
+
+
+def _check_topology(node: Node) -> None:
+    """Refuse an edit of [[nodes]] after which the node would ignore its stored metadata."""
+    config = node.cluster_config
+    stored_nodes = node.membership.load().nodes  # Raises InputError for a later release's file.
+    other_store_paths = (
+        [node.sqlite_path] if config.uses_etcd else [node.etcd_directory, node.membership.path]
+    )
+    for path in other_store_paths:
+        if path.exists():
+            owner = "a single node" if config.uses_etcd else "a cluster of several nodes"
+            raise InputError(
+                f"{path} holds the data of {owner}, but [[nodes]] in {CONFIG_FILE_NAME} lists "
+                f"{len(config.nodes)}. Undo the edit. To change between one node and several, "
+                "use 'sparsefed backup' and 'sparsefed restore'"
+            )
+    if any(item.name == node.name and item.voter != node.config.voter for item in stored_nodes):
+        raise InputError(
+            f"{CONFIG_FILE_NAME} changes whether {node.name} is a voter. Undo the edit, and use "
+            "'sparsefed cluster remove-node' and 'add-node' with an empty data directory"
+        )
 
 
 def _check_ports(node: Node) -> None:
