@@ -24,6 +24,14 @@ def kill_nodes(cluster, *names):
         cluster.nodes[name].kill()
 
 
+def read_exit_error(node):
+    """Start `node`, which must exit with status 1, and return its last line of output."""
+    node.start()
+    wait_until(lambda: not node.is_running)
+    assert node.wait() == 1
+    return node.log_path.read_text().splitlines()[-1]
+
+
 def wait_for_reason(cluster, name, text):
     wait_until(lambda: text in (cluster.get_unready_reason(name) or ""))
 

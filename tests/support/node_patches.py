@@ -5,6 +5,7 @@ from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
+from sparsefed.cluster.etcd import versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
 
@@ -27,6 +28,13 @@ def capture_requests(directory):
 
 def set_snapshot_interval(entry_count):
     FIXED_OPTIONS["snapshot-count"] = entry_count
+
+
+def report_etcd_version(text):
+    """Take the installed etcd for a supported one of that version."""
+    version = versions.parse_version(text)
+    versions.SUPPORTED_SERIES.setdefault(version.series, versions.Series(0, 0))
+    versions.read_version = lambda _executable: version
 
 
 def set_progress_timeout(seconds):

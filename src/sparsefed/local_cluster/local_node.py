@@ -85,7 +85,7 @@ class LocalNode:
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
         self.pause()
         try:
-            self._wait_until_paused()
+            self.wait_until_paused()
             _copy_directory(self.data_directory, self._snapshot_directory)
         finally:
             self.resume()
@@ -130,7 +130,7 @@ class LocalNode:
         if self._process is not None and self.is_running:
             os.killpg(self._process.pid, signal_number)
 
-    def _wait_until_paused(self) -> None:
+    def wait_until_paused(self) -> None:
         # A thread stops only after its current system call, which may still rename a file.
         for thread in self._list_threads():
             with suppress(psutil.NoSuchProcess):

@@ -96,6 +96,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     device_addresses: tuple[Address, ...] = ()
     drain_seconds: Annotated[float, msgspec.Meta(ge=0, le=60)] = 2.0
     election_timeout_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=5)] = 0.5
+    metadata_quota_bytes: Annotated[int, msgspec.Meta(ge=2**22, le=2**40)] | None = None
     simulated_start_time: Annotated[float, msgspec.Meta(ge=0, le=2**33)] | None = None
     settings: Settings = Settings()
     nodes: tuple[NodeConfig, ...]
@@ -215,7 +216,8 @@ def check_nodes(nodes: Sequence[NodeConfig]) -> None:
 
 
 def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    # gRPC compares an IPv6 address with the canonical text of the one in the certificate.
+    return f"[{parse_ip_address(host) or host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:

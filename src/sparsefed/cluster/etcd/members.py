@@ -7,6 +7,7 @@ import msgspec
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.etcd.versions import EtcdVersion, parse_version
 from sparsefed.cluster.node.peers import call_peer, get_origin
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdClient
 
@@ -21,7 +22,6 @@ class MemberStatus(NamedTuple):
     commit_index: int
     revision: int
     file_bytes: int
-    used_bytes: int
     has_errors: bool
     """Whether the cluster has an alarm, or the member has no leader."""
 
@@ -29,6 +29,10 @@ class MemberStatus(NamedTuple):
 class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs"}):
     id: int
     peer_urls: list[str]
+
+
+class _PeerVersion(msgspec.Struct):
+    etcdcluster: str
 
 
 def get_peer_url(node: NodeConfig) -> str:
@@ -50,7 +54,6 @@ async def fetch_member_status(client: EtcdClient) -> MemberStatus:
         commit_index=status.raftIndex,
         revision=status.header.revision,
         file_bytes=status.dbSize,
-        used_bytes=status.dbSizeInUse,
         has_errors=bool(status.errors),
     )
 
@@ -59,6 +62,12 @@ async def fetch_peer_urls(session: aiohttp.ClientSession, node: NodeConfig) -> d
     """Return the peer URL of every member that the etcd of `node` knows. Needs no quorum."""
     members = await call_peer(session, node, PeerService.ETCD_PEER, "/members", list[_PeerMember])
     return {member.id: member.peer_urls[0] for member in members or []}
+
+
+async def fetch_cluster_version(session: aiohttp.ClientSession, node: NodeConfig) -> EtcdVersion:
+    """Return the lowest series of the members, as the etcd of `node` knows it, or else 0.0.0."""
+    response = await call_peer(session, node, PeerService.ETCD_PEER, "/version", _PeerVersion)
+    return parse_version(response.etcdcluster if response else "")
 
 
 async def remove_member(client: EtcdClient, peer_url: str) -> None:

@@ -1,20 +1,35 @@
-"""Watching a running etcd member: its promotion, its quorum and its database's size."""
+"""Watching a running etcd member: its promotion, its quorum and its database."""
 
 import asyncio
 import time
 from contextlib import aclosing
+from enum import StrEnum
+
+import structlog
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.process import get_quota_bytes
+from sparsefed.cluster.etcd.quota import QuotaAlarm
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member, verify_learner
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
 HEALTHY_POLL_SECONDS = 0.5
 # Longer than an election, so that running members stop only if they cannot recover by themselves.
-COLD_START_DELAY_ELECTION_TIMEOUTS = 4
+STOP_DELAY_ELECTION_TIMEOUTS = 4
+
+logger = structlog.get_logger()
+
+
+class StopCause(StrEnum):
+    COLD_START = "cold_start"
+    CORRUPTION = "corruption"
+    STALLED_CONNECTIONS = "stalled_connections"
 
 
 class MemberMonitor:
@@ -25,51 +40,86 @@ class MemberMonitor:
         self._node = node
         self._client = client
         self._exchange = exchange
+        self._address = node.config.get_peer_address(PeerService.ETCD_CLIENT)
+        self._local_client = node.create_etcd_client([self._address])
+        self._alarm = QuotaAlarm(self._local_client, get_quota_bytes(node.cluster_config))
+        self._disconnected_names: set[str] = set()
+        """The voters that were unreachable at some time since the member last had a quorum."""
 
-    async def run(self) -> None:
-        """Return when the member must stop for a cold start."""
+    async def run(self) -> StopCause:
+        """Return when the member must stop."""
+        try:
+            async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
+                scrub = tasks.create_task(scrub_member(self._client, self._address))
+                cause = await self._poll_member()
+                scrub.cancel()
+        except* CorruptMemberError as errors:
+            path = str(self._node.etcd_directory)
+            logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
+            cause = StopCause.CORRUPTION
+        return cause
+
+    async def _poll_member(self) -> StopCause:
         election_seconds = self._node.cluster_config.election_timeout_seconds
-        address = self._node.config.get_peer_address(PeerService.ETCD_CLIENT)
         stop_time = None
-        async with aclosing(self._node.create_etcd_client([address])) as local_client:
-            while True:
-                check_time = time.monotonic()
-                if await self._check_quorum(local_client) or (
-                    not await self._exchange.is_cold_start_requested()
-                ):
-                    stop_time = None
-                elif stop_time is None:
-                    delay_seconds = COLD_START_DELAY_ELECTION_TIMEOUTS * election_seconds
-                    stop_time = check_time + delay_seconds
-                elif time.monotonic() > stop_time:
-                    return
-                is_ready = not self._node.state.etcd_unready_reason
-                await asyncio.sleep(HEALTHY_POLL_SECONDS if is_ready else POLL_SECONDS)
+        while True:
+            check_time = time.monotonic()
+            cause = await self._find_stop_cause()
+            if cause is None:
+                stop_time = None
+            elif stop_time is None:
+                stop_time = check_time + STOP_DELAY_ELECTION_TIMEOUTS * election_seconds
+            elif time.monotonic() > stop_time:
+                return cause
+            is_connected = self.has_voted and not self._disconnected_names and cause is None
+            await asyncio.sleep(HEALTHY_POLL_SECONDS if is_connected else POLL_SECONDS)
 
-    async def _check_quorum(self, local_client: EtcdClient) -> bool:
+    async def _find_stop_cause(self) -> StopCause | None:
+        if not await self._check_quorum():
+            is_cold_start_requested = await self._exchange.is_cold_start_requested()
+            self._node.set_etcd_unready_reason(describe_missing_quorum(self._exchange))
+            self._disconnected_names.update(self._exchange.missing_names)
+            if is_cold_start_requested:
+                return StopCause.COLD_START
+        return StopCause.STALLED_CONNECTIONS if await self._has_stalled_connections() else None
+
+    async def _has_stalled_connections(self) -> bool:
+        """Without timeouts, etcd waits after a partition for TCP's next retransmission."""
+        if not (self.has_voted and self._disconnected_names) or has_peer_timeouts():
+            return False
+        reports = await self._exchange.collect_reports()
+        names = self._disconnected_names & reports.keys()
+        return any(reports[name].is_etcd_running for name in names)
+
+    async def _check_quorum(self) -> bool:
         try:
             members = await etcd_members.list_members(self._client)
         except MetadataUnavailableError:
-            self._node.set_etcd_unready_reason(describe_missing_quorum(self._exchange))
             return False
         self._exchange.excluded_names = frozenset()
         peer_url = etcd_members.get_peer_url(self._node.config)
         try:
             for member in members:
                 if member.peer_url == peer_url and member.is_learner:
+                    await verify_learner(self._client, self._address)
                     await etcd_members.promote_learner(self._client, member.member_id)
-            reason = await self._check_member(local_client)
+            await self._check_member()
         except MetadataUnavailableError:
-            reason = "the etcd member is catching up"
-        self._node.set_etcd_unready_reason(reason)
+            self._node.set_etcd_unready_reason("the etcd member is catching up")
         return True
 
-    async def _check_member(self, local_client: EtcdClient) -> str:
-        """Return the reason why the member is not ready, or an empty string."""
-        status = await etcd_members.fetch_member_status(local_client)
+    async def _check_member(self) -> None:
+        status = await etcd_members.fetch_member_status(self._local_client)
         self._node.state.etcd_commit_index = status.commit_index
         self.has_voted = True
-        return ""
+        self._disconnected_names.clear()
+        if status.has_errors and (member_ids := await self._alarm.list_member_ids()):
+            self._node.set_etcd_unready_reason(self._alarm.unready_reason)
+            if not await self._alarm.shrink_database():
+                return
+            for member_id in member_ids:
+                await self._alarm.disarm_member(member_id)
+        self._node.set_etcd_unready_reason("")
 
 
 def describe_missing_quorum(exchange: ReportExchange) -> str:
@@ -89,4 +139,4 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     if len(reports) <= len(exchange.missing_names):
         return reason
     options = " ".join(f"--missing-node {name}" for name in exchange.missing_names)
-    return f"{reason}, or run 'sparsefed cluster recover {options}'"
+    return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"

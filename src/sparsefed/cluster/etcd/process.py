@@ -1,11 +1,7 @@
 """Running the etcd server of one node."""
 
 import asyncio
-import os
-import re
-import shutil
 import subprocess
-import sys
 import threading
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -20,13 +16,12 @@ from sparsefed.cluster.config.cluster_config import (
     PeerService,
     format_address,
 )
+from sparsefed.cluster.etcd.versions import find_etcd
 from sparsefed.cluster.node.peers import get_origin
-from sparsefed.errors import InputError
 from sparsefed.process.parent_death import tie_to_this_process
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
 
-# Earlier releases of each series have known data corruption bugs.
-MINIMUM_PATCH_VERSIONS = {(3, 4): 22, (3, 5): 6}
+DEFAULT_QUOTA_BYTES = 8 * 2**30
 LEADER_TRANSFER_SECONDS = 1.0
 HEARTBEATS_PER_ELECTION_TIMEOUT = 10
 # Printed for every hedged request that another member answered first.
@@ -39,7 +34,6 @@ FIXED_OPTIONS = {
     "pre-vote": "true",
     "max-txn-ops": MAXIMUM_OPERATION_COUNT,
     "max-request-bytes": 10 * 2**20,
-    "quota-backend-bytes": 8 * 2**30,
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",
     # Entries stay in memory until the next snapshot, and each may be a large batch.
@@ -68,28 +62,8 @@ class EtcdStart(NamedTuple):
     cluster_state: Literal["new", "existing"]
 
 
-def find_etcd() -> Path:
-    """Return the etcd beside the Python executable, or else on PATH."""
-    search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
-    executable = shutil.which("etcd", path=search_path)
-    if executable is None:
-        raise InputError(
-            f"a cluster of several nodes needs etcd, beside {sys.executable} or on PATH "
-            "('make install' provides it)"
-        )
-    return Path(executable)
-
-
-def check_etcd_version() -> None:
-    executable = find_etcd()
-    output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
-    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
-    major, minor, patch = map(int, match.groups()) if match else (0, 0, 0)
-    if patch < MINIMUM_PATCH_VERSIONS.get((major, minor), sys.maxsize):
-        raise InputError(
-            f"{executable} is version {major}.{minor}.{patch}; "
-            "it must be 3.4 from 3.4.22, or 3.5 from 3.5.6"
-        )
+def get_quota_bytes(config: ClusterConfig) -> int:
+    return config.metadata_quota_bytes or DEFAULT_QUOTA_BYTES
 
 
 @asynccontextmanager
@@ -145,6 +119,7 @@ def _get_node_options(config: ClusterConfig, node: NodeConfig) -> dict[str, obje
     options: dict[str, object] = {
         "name": node.name,
         "initial-cluster-token": config.cluster_id,
+        "quota-backend-bytes": get_quota_bytes(config),
         "election-timeout": election_milliseconds,
         "heartbeat-interval": election_milliseconds // HEARTBEATS_PER_ELECTION_TIMEOUT,
         "listen-client-urls": get_listen_url(PeerService.ETCD_CLIENT),

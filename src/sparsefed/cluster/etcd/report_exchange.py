@@ -84,7 +84,7 @@ class ReportExchange:
 
         Return None if `is_disk_current`, which a stop record from another voter can make true.
         """
-        reports = await self._collect_reports()
+        reports = await self.collect_reports()
         await self._claim_stop_record(reports)
         report_ids = frozenset(report.report_id for report in reports.values() if report.report_id)
         if self.is_disk_current or self.missing_names or len(report_ids) < len(reports):
@@ -99,7 +99,7 @@ class ReportExchange:
 
     async def is_cold_start_requested(self) -> bool:
         """Return whether all voters are reachable and one waits with a report not yet acted on."""
-        reports = await self._collect_reports()
+        reports = await self.collect_reports()
         return not self.missing_names and any(
             report.report_id
             and not report.is_etcd_running
@@ -111,7 +111,7 @@ class ReportExchange:
         """Move this node's stop records to one other voter. Return its name, if it confirms."""
         records = self.stop_records.close()
         while records:
-            reports = await self._collect_reports()
+            reports = await self.collect_reports()
             for node in self._membership.load().voters:
                 if node.name in reports and (token := reports[node.name].transfer_token):
                     break
@@ -133,7 +133,7 @@ class ReportExchange:
             ):
                 self.stop_records.add_record(name, record)
 
-    async def _collect_reports(self) -> dict[str, Report]:
+    async def collect_reports(self) -> dict[str, Report]:
         voters = self._membership.load().voters
         answers = await asyncio.gather(*map(self.fetch_report, voters))
         reports = {node.name: item for node, item in zip(voters, answers, strict=True) if item}

@@ -12,9 +12,9 @@ from sparsefed.cluster.node.checksummed_json import (
     read_checksummed_json,
     write_checksummed_json,
 )
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.metadata import Entry, MetadataStore
 
-MEMBERSHIP_KEY = "cluster/membership"
 ADD_NODE_PATH = "/v1/membership/add"
 REMOVE_NODE_PATH = "/v1/membership/remove"
 # Below the revision of every record, because etcd's first write has revision 2.

@@ -4,6 +4,7 @@ import asyncio
 from functools import cache, partial
 
 from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
 
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.node.merge_peers import RingMergePeers
@@ -11,6 +12,7 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
 from sparsefed.cluster.services.membership_changes import MembershipChanges
+from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.clock.request_time import wait_for_cluster_time
 from sparsefed.coordinator.clock.simulated_clock import SimulatedClockDriver
@@ -56,6 +58,7 @@ async def run_controller(node: Node) -> None:
         clock, clock_routes = _create_clock_driver(node, stores, context)
         leader = Leader(context, clock)
         application = create_operator_application(context, leader, _create_interface(node, stores))
+        application.middlewares.append(_create_startup_middleware(node))
         application.add_routes(clock_routes)
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
@@ -76,6 +79,7 @@ async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
 
     while not node.state.is_initialized:
         try:
+            await check_secret(node, context.metadata)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             node.state.is_initialized = True
@@ -83,6 +87,18 @@ async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error
+
+
+def _create_startup_middleware(node: Node) -> Middleware:
+    """Until its files are checked, a node could enroll a device with a wrong secret or model."""
+
+    @web.middleware
+    async def check_initialization(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path.startswith("/v1/") and not node.state.is_initialized:
+            raise web.HTTPServiceUnavailable(text=node.get_unready_reason())
+        return await handler(request)
+
+    return check_initialization
 
 
 def _create_clock_driver(

@@ -14,10 +14,11 @@ from contextlib import AsyncExitStack, suppress
 import aiohttp
 import structlog
 
+from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
-from sparsefed.cluster.etcd.monitor import MemberMonitor, describe_missing_quorum
+from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause, describe_missing_quorum
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.run_marker import (
@@ -25,9 +26,11 @@ from sparsefed.cluster.etcd.run_marker import (
     create_run_marker,
     is_log_of_last_run,
 )
+from sparsefed.cluster.etcd.versions import check_cluster_version
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.services.shared_secret import create_secret_route
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -40,6 +43,7 @@ LEARNER_WAIT_SECONDS = 3.0
 # Only etcd can tell that its database file is corrupt, and it does so by exiting with an error.
 MAXIMUM_FAILED_START_COUNT = 2
 FAILED_START_RETRY_SECONDS = 20.0
+REJOIN_PREFERENCE_SECONDS = 2.0
 REMOVED_MEMBER_EXIT_STATUS = 0
 
 logger = structlog.get_logger()
@@ -51,7 +55,8 @@ async def run_member_service(node: Node) -> None:
             create_peer_session(node.cluster_config, node.name)
         )
         exchange = ReportExchange(node.name, node.membership, session)
-        await stack.enter_async_context(node.serve_reports(exchange.list_routes()))
+        routes = [*exchange.list_routes(), create_secret_route(node)]
+        await stack.enter_async_context(node.serve_reports(routes))
         client = node.create_etcd_client()
         stack.push_async_callback(client.aclose)
         await MemberService(node, client, session, exchange).run()
@@ -124,6 +129,11 @@ class MemberService:
         retry_time = time.monotonic() + FAILED_START_RETRY_SECONDS
         quorum = asyncio.create_task(self._wait_for_quorum())
         try:
+            if self._failed_start_count and self._exchange.is_disk_current:
+                # The error may come from a corrupt file, so a new copy of the data is better.
+                await asyncio.wait([quorum], timeout=REJOIN_PREFERENCE_SECONDS)
+                if quorum.done():
+                    return await self._prepare_rejoin(quorum.result())
             while True:
                 logs = await self._exchange.poll_agreement()
                 if self._exchange.is_disk_current:
@@ -189,6 +199,7 @@ class MemberService:
 
     async def _prepare_rejoin(self, membership: Membership) -> EtcdStart:
         self._exchange.withdraw_report()
+        await self._check_cluster_version(membership)
         self._node.set_etcd_unready_reason("rejoining etcd as a learner")
         await self._wait_for_other_learner(membership)
         await etcd_members.remove_member(self._client, self._peer_url)
@@ -196,6 +207,12 @@ class MemberService:
         logger.info("etcd_rejoin")
         # Only now is every entry that this disk may have acknowledged on a quorum of the others.
         return await self._prepare_empty_start(peer_urls)
+
+    async def _check_cluster_version(self, membership: Membership) -> None:
+        address = (await self._client.probe_quorum()).address
+        for node in membership.voters:
+            if node.get_peer_address(PeerService.ETCD_CLIENT) == address:
+                check_cluster_version(await etcd_members.fetch_cluster_version(self._session, node))
 
     async def _prepare_empty_start(self, peer_urls: Mapping[int, str]) -> EtcdStart:
         await self._delete_data()
@@ -238,18 +255,22 @@ class MemberService:
             finally:
                 task.cancel()
             if task.done():
-                task.result()
-                clear_run_marker(node)
-                logger.warning("etcd_stopped_for_cold_start")
-            elif process.returncode is not None:
-                logger.error("etcd_exited", exit_status=process.returncode)
-                if process.returncode == REMOVED_MEMBER_EXIT_STATUS:
+                logger.warning("etcd_stopping", cause=task.result())
+                if task.result() is not StopCause.STALLED_CONNECTIONS:
                     clear_run_marker(node)
+                is_corrupt = task.result() is StopCause.CORRUPTION
+                self._failed_start_count = MAXIMUM_FAILED_START_COUNT if is_corrupt else 0
+                return
+        logger.error("etcd_exited", exit_status=process.returncode)
+        if process.returncode == REMOVED_MEMBER_EXIT_STATUS:
+            clear_run_marker(node)
         # A negative status is a signal, which says nothing about the data.
-        has_failed = has_own_data and process.returncode > 0 and not monitor.has_voted
-        self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
+        has_failed = process.returncode > 0 and (has_own_data or monitor.has_voted)
+        earlier_count = 0 if monitor.has_voted else self._failed_start_count
+        self._failed_start_count = earlier_count + 1 if has_failed else 0
 
     async def _delete_data(self) -> None:
+        self._failed_start_count = 0
         # The rename is atomic, so a crash never leaves a part of a log to be reported.
         directory = self._node.etcd_directory
         discarded_directory = directory.with_suffix(".discarded")

@@ -11,7 +11,6 @@ from sparsefed.cluster.config.cluster_config import VOTER_COUNTS, NodeConfig, ch
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
-    MEMBERSHIP_KEY,
     REMOVE_NODE_PATH,
     Membership,
     RemovalStatus,
@@ -19,6 +18,7 @@ from sparsefed.cluster.node.membership import (
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.errors import InputError
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.storage.blobs import get_incarnation_key

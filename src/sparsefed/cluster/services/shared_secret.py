@@ -1,0 +1,62 @@
+"""The check that all nodes have the cluster.secret from which the devices' secrets derive."""
+
+import asyncio
+import hmac
+
+from aiohttp import web
+
+from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.cluster.node.runtime import FatalNodeError, Node
+from sparsefed.operations.json_bodies import create_json_response
+from sparsefed.storage.metadata import MetadataStore
+
+SECRET_DIGEST_KEY = "cluster/secret-digest"
+SECRET_DIGEST_PATH = "/v1/secret-digest"
+
+
+def create_secret_route(node: Node) -> web.RouteDef:
+    digest = _compute_secret_digest(node)
+
+    async def handle_request(_request: web.Request) -> web.Response:
+        return create_json_response(digest)
+
+    return web.get(SECRET_DIGEST_PATH, handle_request)
+
+
+async def check_secret(node: Node, metadata: MetadataStore) -> None:
+    """Raise FatalNodeError unless the node's secret is the cluster's.
+
+    The digest is stored only once a majority of the voters has it, so that a node with a wrong
+    file cannot lock the others out by starting first.
+    """
+    digest = _compute_secret_digest(node)
+    (entry,) = await metadata.read([SECRET_DIGEST_KEY])
+    if entry is None:
+        digests = await _fetch_voter_digests(node, digest)
+        if 2 * digests.count(digest) > len(digests):
+            await metadata.transact({SECRET_DIGEST_KEY: 0}, {SECRET_DIGEST_KEY: digest.encode()})
+            return
+    else:
+        digests = [entry.value.decode()]
+    if set(digests) - {digest, None}:
+        raise FatalNodeError(
+            f"{node.cluster_config.secret_path} differs from the cluster's secret, so devices "
+            "could not authenticate; copy it from the directory that 'sparsefed init' created"
+        )
+
+
+async def _fetch_voter_digests(node: Node, own_digest: str) -> list[str | None]:
+    """Return None for a voter that is unreachable, or runs a release without the route."""
+    async with create_peer_session(node.cluster_config, node.name) as session:
+
+        async def fetch_digest(voter: NodeConfig) -> str | None:
+            if voter.name == node.name:
+                return own_digest
+            return await call_peer(session, voter, PeerService.COLD_START, SECRET_DIGEST_PATH, str)
+
+        return await asyncio.gather(*map(fetch_digest, node.membership.load().voters))
+
+
+def _compute_secret_digest(node: Node) -> str:
+    return hmac.digest(node.cluster_config.load_secret(), b"secret digest", "sha256").hex()
