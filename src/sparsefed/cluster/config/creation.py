@@ -24,6 +24,7 @@ from sparsefed.cluster.config.cluster_config import (
 from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
+from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
 
@@ -46,6 +47,7 @@ def create_cluster(
     for name in (CONFIG_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME):
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
+    check_new_manifest(manifest, has_initial_weights=initial_weights is not None)
     config = parse_config(
         {
             "directory": directory.absolute(),
