@@ -16,6 +16,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.runner import Runner
 from sparsefed.device.state_files import check_format, load_record, write_state
+from sparsefed.device.state_origin import discard_copied_meter
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
@@ -37,6 +38,8 @@ _OWNER_FILE_NAME = "owner"
 # The other files are about the device, whichever cluster it trains with.
 _ENROLLMENT_FILE_NAME = re.compile(r"(shell|download)-\d+|update|verdict|transfer|schedule|epoch")
 _POLL_SECONDS = 1.0
+# Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
+_MINIMUM_UPTIME_SECONDS = 60.0
 _RETRY_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
@@ -62,7 +65,11 @@ def open_agent(enrollment_directory: Path, observer: Observer | None = None) -> 
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential, observer = load_credential(enrollment_directory), observer or LoggingObserver()
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
-        prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)
+
+        def prepare_storage() -> None:
+            discard_copied_meter(enrollment_directory, storage, observer)
+            _discard_foreign_state(storage, credential, observer)
+
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
         with _open_initial_weights(weights_path, manifest) as weights:
             agent = Agent(credential, manifest, storage, observer, weights, prepare_storage)

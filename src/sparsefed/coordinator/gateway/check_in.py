@@ -102,7 +102,7 @@ def _create_contact(
         shell_count=count_leading_shells(check_in.shells, check_in.shells[0].version),
         spent_bytes=ledger.get_spent_bytes(record.ledger, check_in),
         reason=reply.reason,
-        next_check_in=reply.next_check_in,
+        next_check_in=reply.next_check_in - context.view.clock.utc_offset,
     )
 
 
