@@ -16,7 +16,11 @@ from sparsefed.forecasting.cleaning.runs import (
     get_minimum_run_length,
     list_runs,
 )
-from sparsefed.forecasting.cleaning.spikes import find_extreme_days, find_spikes
+from sparsefed.forecasting.cleaning.spikes import (
+    CONFIRMATION_ROW_COUNT,
+    find_extreme_days,
+    find_spikes,
+)
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.measurements import Telemetry
@@ -86,7 +90,11 @@ def _clean_column(column: Floats, rows_per_day: int) -> _Findings:
 def _remove_spikes(column: Floats) -> _Findings:
     rows, values = _select_nonzero(column)
     for start, stop in find_spikes(values, includes_last_row=bool(column[-1:].any())):
+        # The firmware expects a forecast from the newest row, so a short spike gets a value.
+        is_short = stop - start < CONFIRMATION_ROW_COUNT
         column[rows[start:stop]] = np.nan
+        if is_short and rows[start] > 0:
+            column[rows[start:stop]] = column[rows[start] - 1]
         yield DeviceFault.SPIKE, rows[start:stop]
 
 

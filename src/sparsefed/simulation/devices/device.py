@@ -14,8 +14,10 @@ from numpy.typing import NDArray
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
 from sparsefed.forecasting.factory import create_forecaster
+from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation.device_evaluation import Predictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
@@ -59,6 +61,9 @@ class SimulatedDevice(ABC):
         )
         self._context = context
         self._generator = create_generator(scenario.seed, RandomStream.DEVICE_FAULTS, profile.index)
+        self._views = CleanedViews(
+            self._apply_clock_skew(self.telemetry), self._count_readable_rows(math.inf)
+        )
 
     @abstractmethod
     def run_steps(self, end_time: float, window_start: float) -> bool:
@@ -92,19 +97,28 @@ class SimulatedDevice(ABC):
         weights = self._get_trained_weights()
         if weights is None:
             return None
-        forecaster = self._create_forecaster(lambda: time)
-        shell_count = self.get_held_model()[1]
-        return partial(
-            forecaster.predict, weights, shell_count, self._apply_clock_skew(self.telemetry)
-        )
+        manifest, shell_count = self._context.setup.manifest, self.get_held_model()[1]
+        row_count = self._count_readable_rows(time)
+
+        def predict(origin_rows: Rows) -> Floats:
+            forecasts = np.empty(len(origin_rows), np.float32)
+            for mask, history, view in self._views.generate_views(row_count, origin_rows):
+                forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
+                forecasts[mask] = forecaster.predict(weights, shell_count, view, origin_rows[mask])
+            return forecasts
+
+        return predict
 
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster:
         manifest = self._context.setup.manifest
         return create_forecaster(manifest, lambda: self._read_telemetry(get_time()))
 
     def _read_telemetry(self, time: float) -> Telemetry:
+        return self._views.get_history(self._count_readable_rows(time))
+
+    def _count_readable_rows(self, time: float) -> int:
         test_start_time = self._context.setup.telemetry.test_start_time
-        return self._apply_clock_skew(self.telemetry.select_rows_until(min(time, test_start_time)))
+        return self.telemetry.count_rows_until(min(time, test_start_time))
 
     def _apply_clock_skew(self, telemetry: Telemetry) -> Telemetry:
         """Return `telemetry` with the timestamps of the device's own wall clock."""
