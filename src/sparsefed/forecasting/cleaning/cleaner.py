@@ -122,11 +122,12 @@ def _correct_level_shifts(column: Floats, rows_per_day: int) -> _Findings:
         if shift is None:
             return
         start, stop = rows[shift.start], rows[shift.stop - 1] + 1
-        if shift.stop == len(rows):
+        is_long = stop - start >= _MINIMUM_CONVERTED_DAY_COUNT * rows_per_day
+        # Zeros after a short rise do not show whether it continues.
+        if shift.stop == len(rows) and (is_long or shift.factor < 1 or column[-1] != 0):
             _multiply_values(column[:start], shift.factor)
             yield DeviceFault.UNIT_CHANGE, rows[: shift.start]
         else:
-            is_long = stop - start >= _MINIMUM_CONVERTED_DAY_COUNT * rows_per_day
             _multiply_values(column[start:stop], 1 / shift.factor if is_long else np.nan)
             yield DeviceFault.UNIT_CHANGE, rows[shift.start : shift.stop]
         # The values in the other unit can have hidden a spike.

@@ -18,6 +18,7 @@ _MINIMUM_SHIFT = math.log(5)
 _MINIMUM_SHORT_SHIFT = math.log(200)
 """A smaller shift can be a surge, unless it lasts for `_LONG_DAY_SHARE` of a day."""
 _LONG_DAY_SHARE = 0.75
+_MINIMUM_ACTIVE_SHARE = 0.85
 _SEARCH_THRESHOLDS = (math.log(1000) / 2, math.log(8) / 2)
 _MINIMUM_MARGIN = math.log(3)
 _SHORT_PEAK_MARGIN = math.log(10)
@@ -106,8 +107,13 @@ def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | N
         if not is_long_enough(start, stop, shift):
             return None
         threshold = base + shift / 2
-    # A return to the other level needs as many rows as the shift itself.
-    stop = stop if is_long_enough(stop, length, shift) else length
+    # A return to the other level needs as many rows as the shift, and must not be a usual dip.
+    has_returned = is_long_enough(stop, length, shift) and (
+        length - stop > rows_per_day / 4
+        or select_quantile(levels[stop:], 0.5)
+        < select_quantile(levels[start:stop], 0.01) - _MINIMUM_MARGIN
+    )
+    stop = stop if has_returned else length
     return _Rise(start, stop, shift) if stop - start <= length - _MINIMUM_REFERENCE_LENGTH else None
 
 
@@ -134,18 +140,31 @@ def _is_abrupt(rise: _Rise, levels: Floats, rows_per_day: int) -> bool:
 def _changes_range(rise: _Rise, logs: Floats, rows: Rows, rows_per_day: int) -> bool:
     """Return False for a surge to a known height, and for a weekend, whose nights are as usual."""
     inside, outside = logs[rise.start : rise.stop], rise.select_others(logs)
-    if rise.length < _LONG_DAY_SHARE * rows_per_day:
-        peaks = compute_daily_maxima(outside, rise.select_others(rows), rows_per_day)
-        return select_quantile(inside, 0.5) > select_quantile(peaks, 0.9) + _SHORT_PEAK_MARGIN
-    return all(
-        select_quantile(inside, share) - select_quantile(outside, share) > rise.shift / 2
-        for share in (0.1, 0.9)
-    )
+    inside_rows, outside_rows = rows[rise.start : rise.stop], rise.select_others(rows)
+    is_short = inside_rows[-1] - inside_rows[0] < _LONG_DAY_SHARE * rows_per_day
+    if is_short or rise.length < _MINIMUM_REFERENCE_LENGTH:
+        return select_quantile(inside, 0.75) > float(outside.max()) + _SHORT_PEAK_MARGIN
+    if rise.shift < _MINIMUM_SHORT_SHIFT:
+        return all(
+            select_quantile(inside, share) - select_quantile(outside, share) > rise.shift / 2
+            for share in (0.1, 0.9)
+        )
+
+    def compute_range(values: Floats, value_rows: Rows) -> NDArray[np.float64]:
+        maxima = compute_daily_maxima(values, value_rows, rows_per_day)
+        minima = -compute_daily_maxima(-values, value_rows, rows_per_day)
+        return np.array([select_quantile(minima, 0.25), select_quantile(maxima, 0.75)])
+
+    changes = compute_range(inside, inside_rows) - compute_range(outside, outside_rows)
+    return bool(changes.min() > 0 and changes.mean() > rise.shift / 2)
 
 
 def _exceeds_variation(rise: _Rise, levels: Floats, rows: Rows, rows_per_day: int) -> bool:
     """Return whether the span is well above the means of as many other consecutive levels."""
     others = rise.select_others(levels)
+    # On a link that is often idle, single clients cause such shifts.
+    if rise.shift < _MINIMUM_SHORT_SHIFT and len(rows) < _MINIMUM_ACTIVE_SHARE * rows[-1]:
+        return False
     length = min(rise.length, rows_per_day, len(others) // 2)
     sums = np.cumsum(others)
     means = (sums[length:] - sums[:-length]) / length

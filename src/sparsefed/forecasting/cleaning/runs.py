@@ -89,5 +89,5 @@ def list_indices(spans: list[Span]) -> Rows:
 
 def select_quantile(values: NDArray[np.floating], share: float) -> float:
     """Return a quantile without interpolation, several times faster than `np.quantile`."""
-    index = int(share * (len(values) - 1))
+    index = round(share * (len(values) - 1))
     return float(np.partition(values, index)[index])

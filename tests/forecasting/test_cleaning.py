@@ -1,0 +1,172 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.scenario.traffic import COLUMNS, generate_telemetry
+from sparsefed.telemetry.measurements import Telemetry
+from tests.support.telemetry_faults import FAULTS, inject_fault
+
+ROWS_PER_DAY = 288
+
+
+def create_telemetry(index=0, day_count=16):
+    return generate_telemetry(7, index, index, day_count, columns=("downlink_mbps", "uplink_mbps"))
+
+
+def create_single_column(values):
+    return Telemetry(0.0, 300.0, ("load",), np.float32(values)[:, None])
+
+
+def count_wrong_values(values, expected):
+    """Count the values that are neither missing nor within a factor of 30, as a surge is."""
+    return np.count_nonzero(np.abs(np.log1p(np.abs(values)) - np.log1p(expected)) > np.log(30))
+
+
+@pytest.mark.parametrize("index", range(20))
+def test_generated_traffic_with_its_surges_and_weekends_is_unchanged(index):
+    telemetry = generate_telemetry(7, index, index, 28, columns=(COLUMNS[0], *COLUMNS[2:]))
+    for row_count in range(0, telemetry.row_count, 331):
+        rows = replace(telemetry, values=telemetry.values[:row_count])
+        cleaned = clean_telemetry(rows)
+        assert (cleaned.telemetry, cleaned.faults) == (rows, ())
+
+
+@pytest.mark.parametrize("column", [0, 1])
+@pytest.mark.parametrize("name", FAULTS)
+def test_fault_that_has_ended_is_named_and_removed(name, column):
+    telemetry, expected = create_telemetry(1), create_telemetry(1).values
+    rows = slice(9 * ROWS_PER_DAY, 10 * ROWS_PER_DAY)
+    kind = inject_fault(telemetry.values, name, rows, column)
+    is_faulty = telemetry.values != expected
+
+    cleaned = clean_telemetry(telemetry)
+
+    assert {(fault.kind, fault.column) for fault in cleaned.faults} == {
+        (kind, telemetry.columns[column])
+    }
+    assert not (cleaned.telemetry.values == telemetry.values)[is_faulty].any()
+    assert np.count_nonzero((cleaned.telemetry.values != expected)[~is_faulty]) < ROWS_PER_DAY / 4
+
+
+@pytest.mark.parametrize("factor", [1e-6, 1e-3, 8e3, 1e6])
+@pytest.mark.parametrize("day_count", [1, 3, 8, 13])
+def test_lasting_change_of_unit_converts_the_earlier_rows(factor, day_count):
+    telemetry = create_telemetry()
+    expected = telemetry.values * [factor, 1]
+    telemetry.values[-day_count * ROWS_PER_DAY :, 0] *= factor
+    cleaned = clean_telemetry(telemetry)
+    np.testing.assert_allclose(cleaned.telemetry.values, expected, rtol=1e-5)
+    assert [fault.kind for fault in cleaned.faults] == [DeviceFault.UNIT_CHANGE]
+
+
+def test_newest_rows_are_a_spike_until_three_of_them_confirm_the_unit():
+    telemetry, expected = create_telemetry(), create_telemetry().values[:, 0]
+    telemetry.values[-2:, 0] *= 1e6
+    assert clean_telemetry(telemetry).telemetry.values[-1, 0] == expected[-3]
+    telemetry.values[-3, 0] *= 1e6
+    target = clean_telemetry(telemetry).telemetry.values[:, 0]
+    np.testing.assert_array_equal(target[-3:], telemetry.values[-3:, 0])
+    np.testing.assert_allclose(np.log10(target / expected), 6, atol=1)
+
+
+@pytest.mark.parametrize("row_count", [1, 3, 24])
+@pytest.mark.parametrize("later_row_count", [0, 5, 600])
+def test_surge_to_eight_times_the_highest_load_survives(row_count, later_row_count):
+    telemetry = create_telemetry()
+    stop = telemetry.row_count - later_row_count
+    surge = np.random.default_rng(0).uniform(6, 8, row_count) * telemetry.values[:, 0].max()
+    telemetry.values[stop - row_count : stop, 0] = surge
+    assert clean_telemetry(telemetry).telemetry is telemetry
+
+
+@pytest.mark.parametrize(
+    "factors", [np.full(900, 3.0), np.full(900, 0.3), np.geomspace(1, 30, 3000)]
+)
+def test_lasting_change_of_load_survives(factors):
+    telemetry = create_telemetry()
+    telemetry.values[-len(factors) :] *= factors[:, None]
+    assert clean_telemetry(telemetry).telemetry is telemetry
+
+
+def test_idle_nights_and_weekends_are_no_fault():
+    days = np.arange(21 * ROWS_PER_DAY) / ROWS_PER_DAY
+    is_open = (days % 1 > 0.25) & (days % 1 < 0.9) & (days % 7 < 5)
+    load = is_open * np.random.default_rng(0).lognormal(0, 2, len(days))
+    assert clean_telemetry(create_single_column(load)).faults == ()
+
+
+@pytest.mark.parametrize("offset", [-20, 0, 20])
+def test_smooth_gauge_of_any_sign_is_no_fault(offset):
+    load = offset + 10 * np.sin(np.arange(3000) * 2 * np.pi / ROWS_PER_DAY + 0.01)
+    assert clean_telemetry(create_single_column(load)).faults == ()
+
+
+@settings(max_examples=300)
+@given(
+    index=st.integers(0, 100),
+    faults=st.lists(
+        st.tuples(
+            st.integers(1, 12),
+            st.sampled_from(list(FAULTS)),
+            st.integers(0, 1),
+            st.integers(0, ROWS_PER_DAY - 1),
+        ),
+        min_size=1,
+        max_size=4,
+        unique_by=lambda fault: fault[0],
+    ),
+)
+def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(index, faults):
+    telemetry, expected = create_telemetry(index, 28), create_telemetry(index, 28).values
+    for slot, name, column, offset in faults:
+        start = 2 * slot * ROWS_PER_DAY + offset
+        inject_fault(telemetry.values, name, slice(start, start + ROWS_PER_DAY), column)
+    faulty_values = telemetry.values.copy()
+
+    values = clean_telemetry(telemetry).telemetry.values
+
+    np.testing.assert_array_equal(telemetry.values, faulty_values)
+    np.testing.assert_array_equal(values[-ROWS_PER_DAY:, 0], expected[-ROWS_PER_DAY:, 0])
+    assert count_wrong_values(values[:, 0], expected[:, 0]) <= 12
+    assert (np.nanmax(np.abs(values), axis=0) <= 100 * expected.max(axis=0)).all()
+    assert np.mean((values == expected)[faulty_values == expected]) > 0.9
+
+
+@settings(max_examples=200)
+@given(
+    levels=arrays(np.float32, st.integers(0, 40), elements=st.floats(width=32, allow_infinity=False)),
+    run_length=st.integers(1, 60),
+    interval_seconds=st.sampled_from([0.1, 300.0, 3600.0, 604_800.0]),
+    noise=st.sampled_from([0, 0.5]),
+)
+def test_any_values_give_a_result_without_infinities(levels, run_length, interval_seconds, noise):
+    values = np.repeat(levels, run_length)
+    with np.errstate(invalid="ignore"):  # For signaling NaNs.
+        values = values * np.random.default_rng(0).uniform(1 - noise, 1, len(values))
+    telemetry = replace(create_single_column(values), interval_seconds=interval_seconds)
+    with np.errstate(over="raise", invalid="raise", divide="raise"):
+        cleaned_values = clean_telemetry(telemetry).telemetry.values
+    assert cleaned_values.shape == telemetry.values.shape
+    assert not np.isinf(cleaned_values).any()
+
+
+def test_simulated_device_sees_a_new_unit_only_from_later_origin_rows():
+    telemetry, expected = create_telemetry(), create_telemetry().values
+    training_row_count, change_row = 10 * ROWS_PER_DAY, 12 * ROWS_PER_DAY + 5
+    telemetry.values[change_row:, 0] *= 1e6
+    origin_rows = np.array([100, change_row - 1, change_row + ROWS_PER_DAY])
+
+    views = CleanedViews(telemetry, training_row_count).generate_views(2000, origin_rows)
+
+    (earlier_mask, earlier_history, earlier_view), (later_mask, later_history, _) = views
+    assert (earlier_mask.tolist(), later_mask.tolist()) == ([True, True, False], [False, False, True])
+    np.testing.assert_array_equal(earlier_view.values, telemetry.values)
+    np.testing.assert_array_equal(earlier_history.values, expected[:2000])
+    np.testing.assert_allclose(later_history.values, expected[:2000] * [1e6, 1], rtol=1e-5)
