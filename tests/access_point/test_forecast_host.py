@@ -1,9 +1,9 @@
 import errno
 import io
-import itertools
 import json
 import os
 
+import numpy as np
 import pytest
 
 from sparsefed.access_point.forecast_host import ForecastHost
@@ -11,10 +11,15 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.units import SECONDS_PER_DAY
 
 CREDENTIAL = Credential("device", 0, 128, b"", (), "", 0, 100_000)
-MANIFEST = create_manifest(ForecasterConfig(15_000, "Load (Mbps)", ("LOAD_MBPS",)))
+MANIFEST = create_manifest(ForecasterConfig(15_000, "Load (Mbps)", ("LOAD_MBPS", "total_clients")))
+HEADER = "timestamp,Load (Mbps),total_clients\n"
+INTERVAL_SECONDS = 300
 
 
 class FailingFile(io.BytesIO):
@@ -27,38 +32,81 @@ class FailingFile(io.BytesIO):
 
 
 class Firmware:
-    def __init__(self, telemetry_path):
-        self.output, self._telemetry_path, self._row_count = FailingFile(), telemetry_path, 2
-        telemetry_path.write_text("timestamp,Load (Mbps)\n0,0\n60,1\n")
-        agent = Agent(CREDENTIAL, MANIFEST, MemoryStorage())
-        output = io.TextIOWrapper(io.BufferedWriter(self.output))
-        self._host = ForecastHost(agent, telemetry_path, ReadOptions(), output)
-        self._host.get_uptime = itertools.count().__next__
-        self._host.poll()
+    """Writes a row every 5 minutes of a simulated clock. Its dates are off by `date_offset`."""
 
-    def add_row(self):
-        with self._telemetry_path.open("a") as file:
-            print(60 * self._row_count, self._row_count, sep=",", file=file)
-        self._row_count += 1
-        self._host.poll()
+    def __init__(self, directory, row_count=100, date_offset=0):
+        self.time, self.date_offset = 1_800_000_000, date_offset
+        self.output, self.storage = FailingFile(), MemoryStorage()
+        self.path, self.forecast_path = directory / "telemetry.csv", directory / "forecast.json"
+        self._text_output = io.TextIOWrapper(io.BufferedWriter(self.output))
+        self._generator = np.random.default_rng(0)
+        self.path.write_text(HEADER)
+        for _ in range(row_count):
+            self.write_row()
+        self.start_agent()
 
-    def list_forecasts(self):
-        return [json.loads(line)["forecast"] for line in self.output.getvalue().splitlines()]
+    def start_agent(self):
+        class SimulatedClockHost(ForecastHost):
+            get_uptime = get_wall_time = lambda _: self.time
+
+        agent = Agent(CREDENTIAL, MANIFEST, self.storage)
+        self.host = SimulatedClockHost(
+            agent, self.path, ReadOptions(), self._text_output, forecast_path=self.forecast_path
+        )
+        self.host.poll()
+
+    def write_row(self, *cells):
+        self.time += INTERVAL_SECONDS
+        cells = cells or self._generator.integers(10, 30, 2)
+        with self.path.open("a") as file:
+            print(format_timestamp(self.time + self.date_offset), *cells, sep=",", file=file)
+
+    def add_rows(self, row_count, *cells):
+        for _ in range(row_count):
+            self.write_row(*cells)
+            self.host.poll()
+
+    def list_lines(self):
+        return [json.loads(line) for line in self.output.getvalue().splitlines()]
+
+    def get_current_forecast(self):
+        line = self.list_lines()[-1]
+        assert line["origin_timestamp"] == format_timestamp(self.time + self.date_offset)
+        return line["forecast"]
+
+    def get_report(self):
+        return self.host.has_training_data(), self.host.get_faults()
 
 
 @pytest.fixture
 def firmware(tmp_path):
-    return Firmware(tmp_path / "telemetry.csv")
+    firmware = Firmware(tmp_path)
+    assert firmware.get_report() == (True, 0)
+    return firmware
 
 
-def test_full_output_file_is_logged_once_and_written_when_it_has_room(firmware, caplog):
-    firmware.output.error_number = errno.ENOSPC
-    firmware.add_row()
-    firmware.add_row()
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EPIPE])
+def test_output_error_is_reported_once_and_the_forecast_file_continues(
+    firmware, caplog, error_number
+):
+    firmware.output.error_number = error_number
+    firmware.add_rows(2)
+    newest_line = json.loads(firmware.forecast_path.read_text())
     firmware.output.error_number = None
-    firmware.add_row()
-    assert firmware.list_forecasts() == [1, 2, 3, 4]
-    assert caplog.text.count("No space left") == 1
+    firmware.add_rows(1)
+    assert (len(firmware.list_lines()), firmware.list_lines()[2]) == (4, newest_line)
+    assert caplog.text.count(os.strerror(error_number)) == 1
+    assert firmware.get_report() == (True, DeviceFault.OUTPUT)
+
+
+def test_forecast_file_is_written_as_soon_as_that_is_possible_again(firmware):
+    firmware.forecast_path.unlink()
+    firmware.forecast_path.mkdir()
+    firmware.add_rows(1)
+    firmware.forecast_path.rmdir()
+    firmware.time += 1
+    firmware.host.poll()
+    assert json.loads(firmware.forecast_path.read_text()) == firmware.list_lines()[1]
 
 
 def test_rows_are_forecast_after_a_read_error(firmware, monkeypatch):
@@ -67,13 +115,104 @@ def test_rows_are_forecast_after_a_read_error(firmware, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", fail_read)
-        firmware.add_row()
-    firmware.add_row()
-    assert firmware.list_forecasts() == [1, 2, 3]
+        firmware.add_rows(1)
+    firmware.add_rows(1)
+    assert len(firmware.list_lines()) == 3
+    assert firmware.get_report() == (True, DeviceFault.INVALID_FILE)
 
 
-def test_closed_output_pipe_ends_the_agent(firmware):
-    firmware.output.error_number = errno.EPIPE
-    with pytest.raises(BrokenPipeError):
-        firmware.add_row()
-    firmware.output.error_number = None
+def test_rising_gauge_does_not_end_the_forecasts(tmp_path):
+    firmware = Firmware(tmp_path, row_count=2)
+    for client_count in range(100, 160):
+        firmware.add_rows(1, 15 + client_count % 7, client_count)
+        assert 5 < firmware.get_current_forecast() < 60
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"), [("timestamp,Load (Mbps)\n", [20]), ("\0" * 36 + "\n", [20, 20])]
+)
+def test_new_file_with_a_bad_header_is_reported_and_still_forecast(firmware, header, cells):
+    firmware.path.unlink()
+    firmware.path.write_text(header)
+    firmware.add_rows(3, *cells)
+    assert 5 < firmware.get_current_forecast() < 60
+    assert firmware.host.get_faults() == DeviceFault.INVALID_FILE
+
+
+@pytest.mark.parametrize("value", [2**32, 2**64 - 1, -(2**31)])
+def test_spike_changes_no_forecast_and_is_reported_for_a_day(tmp_path, caplog, value):
+    firmware = Firmware(tmp_path, row_count=600)
+    firmware.add_rows(1, value, 20)
+    firmware.add_rows(287)
+    assert firmware.get_report() == (True, DeviceFault.SPIKE)
+    firmware.add_rows(1)
+    assert firmware.get_report() == (True, 0)
+    assert len(firmware.list_lines()) == 290
+    assert all(5 < line["forecast"] < 60 for line in firmware.list_lines())
+    assert caplog.text.count("fault spike: telemetry column 'load_mbps'") == 1
+
+
+def test_row_that_is_dated_a_day_ahead_does_not_end_the_forecasts(firmware):
+    firmware.date_offset = SECONDS_PER_DAY
+    firmware.add_rows(1)
+    firmware.date_offset = 0
+    for _ in range(3):
+        firmware.add_rows(1)
+        assert 5 < firmware.get_current_forecast() < 60
+    assert firmware.host.has_training_data()
+    assert firmware.host.get_faults() & DeviceFault.WRONG_DATES
+
+
+@pytest.mark.parametrize("date_offset", [-1_800_000_000, 3 * SECONDS_PER_DAY])
+def test_misdated_rows_are_forecast_but_not_trained_on(firmware, date_offset):
+    firmware.host.record_coordinator_time(firmware.time)
+    firmware.date_offset = date_offset
+    firmware.add_rows(60)
+    assert 5 < firmware.get_current_forecast() < 60
+    assert not firmware.host.has_training_data()
+    assert firmware.host.get_faults() & DeviceFault.WRONG_DATES
+    firmware.date_offset = 0
+    firmware.add_rows(4)
+    assert firmware.host.has_training_data()
+    assert firmware.host.source.get_telemetry().row_count == 164
+
+
+def test_file_that_ended_years_ago_is_reported_at_once_and_stops_training(tmp_path, caplog):
+    firmware = Firmware(tmp_path, date_offset=-730 * SECONDS_PER_DAY)
+    assert firmware.host.get_faults() == DeviceFault.STALE
+    assert "fault stale" in caplog.text
+    firmware.time += 1801
+    assert not firmware.host.has_training_data()
+
+
+@pytest.mark.parametrize("has_rows", [False, True])
+def test_training_stops_while_no_target_arrives(firmware, has_rows):
+    if has_rows:
+        firmware.add_rows(7, "", 20)
+    else:
+        firmware.time += 7 * INTERVAL_SECONDS
+        firmware.host.poll()
+    assert firmware.get_report() == (False, DeviceFault.STALE)
+    firmware.add_rows(1)
+    assert firmware.get_report() == (True, 0)
+
+
+def test_training_stops_while_the_target_is_stuck(tmp_path):
+    firmware = Firmware(tmp_path, row_count=900)
+    firmware.add_rows(40, 42, 20)
+    assert firmware.get_report() == (False, DeviceFault.STUCK)
+    firmware.add_rows(1)
+    assert firmware.get_report() == (True, DeviceFault.STUCK)
+
+
+def test_reboot_that_erases_the_file_loses_less_than_an_hour_of_rows(firmware):
+    firmware.add_rows(30)
+    expected = firmware.host.source.get_telemetry()
+    firmware.path.unlink()
+    firmware.start_agent()
+    firmware.path.write_text(HEADER)
+    firmware.add_rows(2)
+    telemetry = firmware.host.source.get_telemetry()
+    assert (telemetry.start_time, telemetry.end_time) == (expected.start_time, firmware.time)
+    np.testing.assert_array_equal(telemetry.values[:119], expected.values[:119])
+    assert firmware.get_report() == (True, 0)

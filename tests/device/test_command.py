@@ -1,6 +1,8 @@
 """`sparsefed device` and `sparsefed bench device` as real processes."""
 
+import fcntl
 import json
+import os
 import subprocess
 import sys
 
@@ -109,6 +111,50 @@ def test_device_with_too_few_rows_gets_no_assignment_until_it_has_more(
         with telemetry_path.open("a") as file:
             file.writelines(rows[5:])
         assert read_line_until(device, lambda line: line["model_version"] > 0)["source"] == "model"
+
+
+@pytest.mark.parametrize("problem", ["closed", "full"])
+def test_device_trains_and_forecasts_although_its_output_and_log_pipe_is_unusable(
+    cluster, command, telemetry_path, problem
+):
+    read_descriptor, descriptor = os.pipe()
+    forecast_path = telemetry_path.with_name("forecast.json")
+    command = [*command, "--forecast-file", forecast_path]
+    with open(read_descriptor, "rb") as reader, open(descriptor, "wb", 0) as pipe:
+        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        if problem == "closed":
+            reader.close()
+        device = subprocess.Popen(command, stdout=pipe, stderr=pipe)
+        try:
+            wait_until(forecast_path.exists)
+            timestamp = append_row(telemetry_path, 1, 2**32)
+            wait_until(lambda: timestamp in forecast_path.read_text())
+            wait_until(lambda: json.loads(forecast_path.read_text())["model_version"] > 0)
+            with cluster.create_operator_client() as client:
+                wait_until(lambda: {"output", "spike"} <= set(client.get_device("ap").faults))
+        finally:
+            device.terminate()
+        assert device.wait() == 0
+
+
+def test_history_survives_a_shutdown_that_erases_the_telemetry_file(
+    cluster, command, telemetry_path
+):
+    cluster.stop()
+    with start_process(*command) as device:
+        read_line_until(device)
+        for index in range(1, 6):
+            append_row(telemetry_path, index, 10 + index)
+            read_line_until(device)
+        device.terminate()
+        assert device.wait() == 0
+    header, *rows = telemetry_path.read_text().splitlines(keepends=True)
+    lines = []
+    for kept_rows in (rows[-2:], rows):
+        telemetry_path.write_text("".join([header, *kept_rows]))
+        with start_process(*command) as device:
+            lines.append(read_line_until(device))
+    assert lines[0] == lines[1]
 
 
 def test_second_agent_on_one_directory_is_refused(command):

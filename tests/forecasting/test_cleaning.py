@@ -141,7 +141,9 @@ def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(ind
 
 @settings(max_examples=200)
 @given(
-    levels=arrays(np.float32, st.integers(0, 40), elements=st.floats(width=32, allow_infinity=False)),
+    levels=arrays(
+        np.float32, st.integers(0, 40), elements=st.floats(width=32, allow_infinity=False)
+    ),
     run_length=st.integers(1, 60),
     interval_seconds=st.sampled_from([0.1, 300.0, 3600.0, 604_800.0]),
     noise=st.sampled_from([0, 0.5]),
@@ -166,7 +168,10 @@ def test_simulated_device_sees_a_new_unit_only_from_later_origin_rows():
     views = CleanedViews(telemetry, training_row_count).generate_views(2000, origin_rows)
 
     (earlier_mask, earlier_history, earlier_view), (later_mask, later_history, _) = views
-    assert (earlier_mask.tolist(), later_mask.tolist()) == ([True, True, False], [False, False, True])
+    assert (earlier_mask.tolist(), later_mask.tolist()) == (
+        [True, True, False],
+        [False, False, True],
+    )
     np.testing.assert_array_equal(earlier_view.values, telemetry.values)
     np.testing.assert_array_equal(earlier_history.values, expected[:2000])
     np.testing.assert_allclose(later_history.values, expected[:2000] * [1e6, 1], rtol=1e-5)

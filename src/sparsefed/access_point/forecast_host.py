@@ -2,76 +2,102 @@
 
 import dataclasses
 import json
-import logging
 import math
+import os
+import traceback
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import TextIO
 
+from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
+from sparsefed.access_point.output import TextOutput
+from sparsefed.access_point.telemetry_source import TelemetrySource
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
+from sparsefed.files import write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.factory import create_forecaster
-from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
 
 _POLL_INTERVAL_SECONDS = 0.5
-
-_logger = logging.getLogger(__name__)
+_FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
 class ForecastHost(Host):
-    """Writes each due forecast to `output`. The device is busy while `busy_path` exists."""
+    """Writes each due forecast to `output`, and the newest one to `forecast_path`.
+
+    The device is busy while `busy_path` exists. No method but the constructor raises an error.
+    """
 
     def __init__(
         self,
         agent: Agent,
         telemetry_path: Path,
         read_options: ReadOptions,
-        output: TextIO,
+        output: TextOutput,
         busy_path: Path | None = None,
+        forecast_path: Path | None = None,
     ) -> None:
         config = ForecasterConfig.from_manifest(agent.manifest)
-        follower = TelemetryFollower(telemetry_path, config.columns, read_options)
-        self._read_telemetry = follower.poll
-        self._telemetry = follower.poll()
-        # Row indices must mean the same to the stream and the forecaster, so both see one snapshot.
-        self.forecaster = create_forecaster(agent.manifest, lambda: self._telemetry)
-        self.stream = ForecastStream(config, agent.model, self.forecaster, lambda: self._telemetry)
+        self._fault_log = FaultLog(self.get_uptime)
+        self.source = source = TelemetrySource(
+            telemetry_path, config.columns, read_options, agent.storage, self, self._fault_log
+        )
+        self.forecaster = create_forecaster(agent.manifest, source.get_telemetry)
+        self.stream = ForecastStream(config, agent.model, self.forecaster, source.get_telemetry)
         self._output = output
         self._busy_path = busy_path
+        self._forecast_path = forecast_path
+        self._unsaved_line: str | None = None
         self._next_poll_uptime = -math.inf
-        self._last_errno: int | None = None
 
     def is_busy(self) -> bool:
-        return self._busy_path is not None and self._busy_path.exists()
+        # Path.exists raises an error for an unreadable directory.
+        return self._busy_path is not None and os.access(self._busy_path, os.F_OK)
 
     def has_training_data(self) -> bool:
-        return self.forecaster.has_training_data()
+        return self.source.allows_training() and self.forecaster.has_training_data()
+
+    def get_faults(self) -> int:
+        return int(self._fault_log.get_faults())
+
+    def record_coordinator_time(self, unix_time: float) -> None:
+        self.source.freshness.record_coordinator_time(unix_time)
 
     def poll(self) -> None:
-        if self.get_uptime() < self._next_poll_uptime:
-            return
-        try:
+        if self.get_uptime() >= self._next_poll_uptime:
             self.write_forecasts()
-            self._last_errno = None
-        except BrokenPipeError:
-            raise  # The reader of the output has exited.
-        except OSError as error:
-            if error.errno != self._last_errno:
-                _logger.error("cannot read telemetry or write forecasts: %s", error)
-            self._last_errno = error.errno
-        self._next_poll_uptime = self.get_uptime() + _POLL_INTERVAL_SECONDS
+            self._next_poll_uptime = self.get_uptime() + _POLL_INTERVAL_SECONDS
 
     def sleep(self, seconds: float) -> None:
         # An agent sleeps during a contact only while it is busy, so this never delays an upload
         # and never adds to the memory of training.
         if not self.is_busy():
-            self.stream.update_calibration()
+            with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
+                self.stream.update_calibration()
         super().sleep(seconds)
 
     def write_forecasts(self) -> None:
-        self._telemetry = self._read_telemetry()
-        for forecast in self.stream.poll():
-            self._output.write(json.dumps(dataclasses.asdict(forecast)) + "\n")
-        self._output.flush()
+        with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
+            self.source.poll()
+        with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
+            for forecast in self.stream.poll():
+                self._unsaved_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
+                self._output.write(self._unsaved_line)
+        with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
+            if self._forecast_path is not None and self._unsaved_line is not None:
+                data = self._unsaved_line.encode()
+                write_atomically(self._forecast_path, [data], _FORECAST_FILE_MODE)
+                self._unsaved_line = None
+        with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
+            self._output.flush()
+
+    @contextmanager
+    def _record_errors(self, kind: DeviceFault, action: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            details = str(error) if isinstance(error, OSError) else traceback.format_exc()
+            self._fault_log.record_fault(kind, action, f"cannot {action}: {details}")

@@ -8,8 +8,10 @@ import sys
 from pathlib import Path
 
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.service import open_agent, run_agent
+from sparsefed.errors import InputError
 
 _LOWEST_PRIORITY = 19
 
@@ -29,15 +31,47 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="while this file exists, training pauses and no contact starts",
     )
+    parser.add_argument(
+        "--forecast-file",
+        type=Path,
+        metavar="FILE",
+        help="also keep the newest forecast in this file, which is replaced atomically",
+    )
     add_read_arguments(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s")
+    forecast_path = arguments.forecast_file
+    if forecast_path is not None and (
+        not forecast_path.parent.is_dir()
+        or (forecast_path.exists() and not forecast_path.is_file())
+    ):
+        raise InputError(
+            f"--forecast-file {forecast_path} must name a regular file in an existing directory"
+        )
+    _configure_logging()
     os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
-    # The saved state is valid at every instant, so stopping needs no cleanup.
+    # The saved state is valid at every instant, so any operation may be interrupted.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     with open_agent(arguments.enrollment_directory) as agent:
         options = get_read_options(arguments)
-        host = ForecastHost(agent, arguments.telemetry, options, sys.stdout, arguments.busy_file)
-        run_agent(agent, host.forecaster, host)
+        host = ForecastHost(
+            agent,
+            arguments.telemetry,
+            options,
+            NonBlockingOutput(sys.stdout),
+            arguments.busy_file,
+            forecast_path,
+        )
+        try:
+            run_agent(agent, host.forecaster, host)
+        finally:
+            host.source.save_history()
+
+
+def _configure_logging() -> None:
+    handler = logging.StreamHandler(NonBlockingOutput(sys.stderr))
+    logging.basicConfig(level=logging.INFO, format="%(levelname)s %(message)s", handlers=[handler])
+    # Warnings and a handler's errors would otherwise go to sys.stderr, which can block.
+    logging.captureWarnings(True)
+    logging.raiseExceptions = False

@@ -1,0 +1,87 @@
+"""The rows that a device trains on and forecasts from: its file and its history, cleaned."""
+
+from pathlib import Path
+
+from sparsefed.access_point.fault_log import FaultLog
+from sparsefed.access_point.freshness import FreshnessMonitor
+from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
+from sparsefed.device.host import Host
+from sparsefed.device.storage import StateStorage
+from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.faults import FileFault
+from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.telemetry.read_options import ReadOptions
+
+_FILE_FAULT_KINDS = {
+    FileFault.WRONG_DATES: DeviceFault.WRONG_DATES,
+    FileFault.COUNTER: DeviceFault.COUNTER,
+}
+_UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS}
+_UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
+
+
+class TelemetrySource:
+    """`columns` starts with the target. Only the constructor raises InputError for a bad file."""
+
+    def __init__(
+        self,
+        path: Path,
+        columns: tuple[str, ...],
+        read_options: ReadOptions,
+        storage: StateStorage,
+        host: Host,
+        fault_log: FaultLog,
+    ) -> None:
+        self._path = path
+        self._fault_log = fault_log
+        self._follower = TelemetryFollower(path, columns, read_options)
+        self._history = TelemetryHistory(storage, columns)
+        self.freshness = FreshnessMonitor(host)
+        self._adopt_rows(self._follower.start())
+
+    def get_telemetry(self) -> Telemetry:
+        """Return the same rows until the next `poll`, so that all readers agree on row indices."""
+        return self._cleaned.telemetry
+
+    def poll(self) -> None:
+        """Read the new rows, and record the faults that are present."""
+        if (rows := self._follower.poll()) is not self._file_rows:
+            self._adopt_rows(rows)
+        for file_fault, message in self._follower.faults.items():
+            kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
+            self._fault_log.record_fault(kind, file_fault, message)
+        fault = self.freshness.find_fault()
+        if fault is None or fault.kind is not DeviceFault.STALE:
+            # Every boot starts without current rows.
+            self._fault_log.clear_fault(DeviceFault.STALE)
+        if fault is not None:
+            effect = "training stops" + ("" if fault.stops_training else " unless new rows arrive")
+            message = f"{self._path}: {fault.message}; {effect}"
+            self._fault_log.record_fault(fault.kind, effect, message)
+
+    def allows_training(self) -> bool:
+        """Return False while the newest rows would teach the shared model a fault."""
+        telemetry, freshness_fault = self._cleaned.telemetry, self.freshness.find_fault()
+        has_faulty_target = any(
+            fault.kind & _UNTRAINABLE_VALUE_FAULTS
+            for fault in self._cleaned.faults
+            if (fault.column, fault.end_time) == (telemetry.columns[0], telemetry.end_time)
+        )
+        return not (
+            has_faulty_target
+            or (freshness_fault is not None and freshness_fault.stops_training)
+            or self._follower.faults.keys() & _UNTRAINABLE_FILE_FAULTS
+        )
+
+    def save_history(self) -> None:
+        """Store the rows that are not yet due for it, before a shutdown."""
+        self._history.save_rows(self._file_rows, minimum_seconds=0)
+
+    def _adopt_rows(self, rows: Telemetry) -> None:
+        self._file_rows = rows
+        self.freshness.record_telemetry(rows)
+        self._cleaned = clean_telemetry(self._history.add_stored_rows(rows))
+        self._fault_log.record_value_faults(self._cleaned.faults)
+        self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)

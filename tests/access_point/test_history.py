@@ -1,0 +1,105 @@
+import errno
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from sparsefed.access_point.history import (
+    HISTORY_FILE_NAME,
+    SAVE_INTERVAL_SECONDS,
+    TelemetryHistory,
+)
+from sparsefed.device.storage import MemoryStorage
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+
+TELEMETRY = generate_telemetry(0, 0, 0, day_count=42)
+CAPACITY = 28 * 288 + 1
+
+
+class CountingStorage(MemoryStorage):
+    """Its operation `failing_operation` fails; an append does so after half of its data."""
+
+    write_count = written_bytes = 0
+    failing_operation = None
+
+    def open(self, name):
+        self._check_operation("open")
+        return super().open(name)
+
+    def replace(self, name, chunks):
+        self._check_operation("replace")
+        super().replace(name, chunks)
+        self._count_write(self.files[name])
+
+    def append(self, name, data):
+        super().append(name, data[: len(data) // 2])
+        self._check_operation("append")
+        super().append(name, data[len(data) // 2 :])
+        self._count_write(data)
+
+    def _count_write(self, data):
+        self.write_count += 1
+        self.written_bytes += len(data)
+
+    def _check_operation(self, operation):
+        if operation == self.failing_operation:
+            raise OSError(errno.EIO, "injected error")
+
+
+def select_rows(start, stop):
+    values = TELEMETRY.values[start:stop]
+    return replace(TELEMETRY, start_time=TELEMETRY.timestamps[start], values=values)
+
+
+def restore_values(storage, stop):
+    """Return the values of a rebooted agent whose file has the two rows before `stop`."""
+    history = TelemetryHistory(storage, TELEMETRY.columns)
+    return history.add_stored_rows(select_rows(stop - 2, stop)).values
+
+
+@pytest.fixture
+def storage():
+    storage = CountingStorage()
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(select_rows(0, 100), 0)
+    return storage
+
+
+def test_history_is_bounded_and_written_once_an_hour(storage):
+    history = TelemetryHistory(storage, TELEMETRY.columns)
+    for stop in range(102, TELEMETRY.row_count + 1, 6):
+        history.save_rows(select_rows(stop - 50, stop), SAVE_INTERVAL_SECONDS)
+    assert storage.write_count <= 42 * 24
+    assert storage.written_bytes <= 42 * 10_000
+    assert len(storage.files[HISTORY_FILE_NAME]) < 170_000
+    values = restore_values(storage, TELEMETRY.row_count)
+    np.testing.assert_array_equal(values[:-12], TELEMETRY.values[-CAPACITY:-12])
+
+
+@pytest.mark.parametrize("operation", ["open", "append"])
+def test_storage_error_loses_no_rows(storage, operation):
+    history, storage.failing_operation = TelemetryHistory(storage, TELEMETRY.columns), operation
+    history.save_rows(select_rows(100, 120), 0)
+    storage.failing_operation = None
+    history.save_rows(select_rows(100, 140), 0)
+    np.testing.assert_array_equal(restore_values(storage, 142), TELEMETRY.values[:142])
+
+
+def test_power_loss_during_an_append_keeps_earlier_and_later_rows(storage):
+    storage.files[HISTORY_FILE_NAME] += b"\xc0\0\0\0torn"
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(select_rows(100, 120), 0)
+    np.testing.assert_array_equal(restore_values(storage, 122), TELEMETRY.values[:122])
+
+
+@pytest.mark.parametrize("start_time", [0.0, TELEMETRY.timestamps[200], 4e9])
+def test_misdated_rows_do_not_displace_the_history(storage, start_time):
+    misdated_rows = replace(select_rows(0, 50), start_time=start_time)
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(misdated_rows, 0)
+    np.testing.assert_array_equal(restore_values(storage, 102), TELEMETRY.values[:102])
+
+
+def test_model_with_other_columns_keeps_the_common_ones(storage):
+    columns = ("uplink_mbps", TELEMETRY.columns[0])
+    rows = replace(select_rows(100, 102), columns=columns)
+    values = TelemetryHistory(storage, columns).add_stored_rows(rows).values
+    assert np.isnan(values[:100, 0]).all()
+    np.testing.assert_array_equal(values[:100, 1], TELEMETRY.values[:100, 0])
