@@ -9,7 +9,7 @@ from sparsefed.access_point.output import NonBlockingOutput
 def test_full_pipe_does_not_block_and_later_gets_the_newest_whole_lines():
     read_descriptor, write_descriptor = os.pipe()
     lines = [f"{index:0300}\n" for index in range(5000)]
-    with open(read_descriptor, "rb", 0) as reader, open(write_descriptor, "w") as stream:
+    with os.fdopen(read_descriptor, "rb", 0) as reader, os.fdopen(write_descriptor, "w") as stream:
         output = NonBlockingOutput(stream)
         for line in lines:
             output.write(line)

@@ -42,7 +42,8 @@ class Forecast:
     forecast: float
     upper_forecast: float
     surge: bool
-    model_version: int
+    model_version: int | None
+    """None while a state file is unreadable."""
     shell_count: int
     source: Literal["model", "persistence"]
     training: bool
@@ -90,7 +91,7 @@ class ForecastStream:
                 forecast=_round_significant(value),
                 upper_forecast=_round_significant(upper),
                 surge=bool(surge),
-                model_version=self._model.version,
+                model_version=self._model.version if self._model.is_loaded else None,
                 shell_count=self._model.shell_count,
                 source="model" if self._model.is_trained else "persistence",
                 training=self._model.training_slice is not None,

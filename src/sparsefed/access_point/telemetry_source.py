@@ -18,7 +18,8 @@ _FILE_FAULT_KINDS = {
     FileFault.WRONG_DATES: DeviceFault.WRONG_DATES,
     FileFault.COUNTER: DeviceFault.COUNTER,
 }
-_UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS}
+# The follower omits invalid and misdated rows.
+_UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS, FileFault.WRONG_DATES}
 _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
 
 

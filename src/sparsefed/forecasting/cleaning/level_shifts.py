@@ -19,6 +19,7 @@ _MINIMUM_SHORT_SHIFT = math.log(200)
 """A smaller shift can be a surge, unless it lasts for `_LONG_DAY_SHARE` of a day."""
 _LONG_DAY_SHARE = 0.75
 _MINIMUM_ACTIVE_SHARE = 0.85
+_MINIMUM_SPARSE_PEAK = math.log(50)  # Below it, a wrong unit changes log1p too little to matter.
 _SEARCH_THRESHOLDS = (math.log(1000) / 2, math.log(8) / 2)
 _MINIMUM_MARGIN = math.log(3)
 _SHORT_PEAK_MARGIN = math.log(10)
@@ -60,7 +61,10 @@ def find_level_shift(values: Floats, rows: Rows, rows_per_day: int) -> LevelShif
     if len(values) <= _MINIMUM_REFERENCE_LENGTH:
         return None
     logs = np.log(np.abs(values))
-    if np.ptp(logs) < _MINIMUM_SHIFT:
+    # On a link that is often idle, one client changes the level by orders of magnitude.
+    is_sparse = len(rows) < _MINIMUM_ACTIVE_SHARE * rows[-1]
+    minimum_shift = _MINIMUM_SHORT_SHIFT if is_sparse else _MINIMUM_SHIFT
+    if np.ptp(logs) < minimum_shift or (is_sparse and logs.max() < _MINIMUM_SPARSE_PEAK):
         return None
     levels = _remove_daily_profile(logs, rows, rows_per_day)
     levels -= select_quantile(levels, 0.5)
@@ -68,6 +72,7 @@ def find_level_shift(values: Floats, rows: Rows, rows_per_day: int) -> LevelShif
         rise = _find_rise(sign * levels, rows_per_day, threshold)
         if (
             rise
+            and rise.shift >= minimum_shift
             and _is_abrupt(rise, sign * levels, rows_per_day)
             and _changes_range(rise, sign * logs, rows, rows_per_day)
             and _exceeds_variation(rise, sign * levels, rows, rows_per_day)
@@ -162,9 +167,6 @@ def _changes_range(rise: _Rise, logs: Floats, rows: Rows, rows_per_day: int) -> 
 def _exceeds_variation(rise: _Rise, levels: Floats, rows: Rows, rows_per_day: int) -> bool:
     """Return whether the span is well above the means of as many other consecutive levels."""
     others = rise.select_others(levels)
-    # On a link that is often idle, single clients cause such shifts.
-    if rise.shift < _MINIMUM_SHORT_SHIFT and len(rows) < _MINIMUM_ACTIVE_SHARE * rows[-1]:
-        return False
     length = min(rise.length, rows_per_day, len(others) // 2)
     sums = np.cumsum(others)
     means = (sums[length:] - sums[:-length]) / length
