@@ -96,7 +96,7 @@ class RiceSequence(NamedTuple):
         """Return the values of a validated sequence."""
         count, parameter, planes_offset, unary_offset, stop_offset = self
         terminators = np.flatnonzero(unpack_bits(data[unary_offset:stop_offset]).view(np.bool_))
-        values = compute_gaps(terminators, 0)
+        values = compute_gaps(terminators.astype(np.int64, copy=False), 0)
         values <<= parameter
         planes = data[planes_offset:unary_offset].reshape(parameter, count_packed_bytes(count))
         low_bits = np.zeros(count, _get_low_bits_dtype(parameter))

@@ -211,7 +211,7 @@ def _sum_pulses(
     starts, stops, heights = (
         array.ravel() for array in np.broadcast_arrays(starts, stops, heights)
     )
-    steps = np.bincount(starts.clip(0, row_count), heights, row_count + 1)
-    steps -= np.bincount(stops.clip(0, row_count), heights, row_count + 1)
+    steps = np.bincount(starts.clip(0, row_count).astype(np.intp), heights, row_count + 1)
+    steps -= np.bincount(stops.clip(0, row_count).astype(np.intp), heights, row_count + 1)
     total: _Series = steps[:row_count].cumsum()
     return total.clip(min=0.0)  # Rounding can leave a negative remainder.
