@@ -4,6 +4,7 @@ import re
 from sparsefed.audit.history import find_histories
 from sparsefed.simulation.report.builder import write_report
 from sparsefed.simulation.run.campaign import create_schedule, find_problems
+from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
 from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.simulations import run_sparsefed, simulate_scenario, write_scenario
 
@@ -37,6 +38,15 @@ def test_outage_of_the_cluster_costs_devices_no_simulated_time(tmp_path):
     assert report["updates"]["applied"] > 0.85 * expected
 
 
+def test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early(tmp_path):
+    fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
+    expected = simulate_scenario(tmp_path / "healthy")
+    report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]})
+    assert find_problems(report) == []
+    assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
+    assert re.search(r'"is_early": ?true', (tmp_path / "jump" / "logs" / "node0.log").read_text())
+
+
 def test_short_campaign_passes_on_three_and_five_nodes(tmp_path):
     status, output, errors = run_sparsefed(
         "campaign", "--schedule-count=2", "--job-count=1", "--output-directory", tmp_path
@@ -52,7 +62,7 @@ def test_schedules_are_valid_and_cover_every_kind_in_every_phase(tmp_path):
     for seed in range(1, 201):
         scenario = load_scenario(write_scenario(tmp_path, **create_schedule(seed)))
         combinations |= {(fault.kind, fault.phase) for fault in scenario.cluster.faults}
-    assert len(combinations) == 5 * 4
+    assert len(combinations) == len(FAULT_ACTIONS) * 4
 
 
 def test_slow_missing_and_unaudited_recoveries_are_problems():

@@ -46,10 +46,11 @@ def create_schedule(seed: int) -> dict[str, Any]:
     """Return the scenario of `seed`, as a TOML document. Even seeds have 5 nodes, odd seeds 3."""
     generator = random.Random(seed)
     days = sorted(round(generator.uniform(0.05, 0.9) * _DAYS, 3) for _ in range(_FAULT_COUNT))
-    node_count = 3 if seed % 2 else 5
+    node_count, event = 3 if seed % 2 else 5, _draw_event(generator)
     return {
         "seed": seed,
-        "days": _DAYS,
+        # At this budget, a wiped device returns after a day of uptime.
+        "days": round(event["at_day"] + 1.15, 3) if event["kind"] == "wipe" else _DAYS,
         "fleet": {
             "device_count": 120,
             "site_count": 8,
@@ -59,7 +60,7 @@ def create_schedule(seed: int) -> dict[str, Any]:
             "transfer_cut": generator.choice([0.02, 0.1]),
             "clock_skew_seconds": generator.choice([60, 4 * SECONDS_PER_HOUR]),
             "faulty_share": generator.choice([0.0, 0.05]),
-            "events": [_draw_event(generator)],
+            "events": [event],
         },
         "model": {"parameter_count": 65_000},
         # The run starts at 18:00 UTC, so that it crosses the boundary of a budget day.

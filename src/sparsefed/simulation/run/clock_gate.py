@@ -20,6 +20,8 @@ class ClockGate:
         self._is_closed = False
         self._window_start_seconds = time.monotonic()
         self.window = Window(-1, -math.inf, -math.inf)
+        self.wall_clock_errors: tuple[float, ...] = (0.0,)
+        """For each node, the error of its simulated wall clock in the next windows."""
         self.window_seconds = 0.0
         """The real time that the devices took in the last window."""
 
@@ -38,6 +40,9 @@ class ClockGate:
         with self._condition:
             self._limit = limit
             self._condition.notify_all()
+
+    def lower_limit(self, limit: float) -> None:
+        self.set_limit(min(limit, self._limit))
 
     def hold_at(self, limit: float) -> None:
         """Set the limit, and block until the window that contains it has started."""

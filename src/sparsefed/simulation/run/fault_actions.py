@@ -3,12 +3,18 @@
 A new kind needs a name in `FaultKind` and a class in `FAULT_ACTIONS`. The campaign then draws it.
 """
 
+import os
+import signal
+
 import numpy as np
 
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.run.clock_gate import ClockGate
 from sparsefed.simulation.scenario.fault_kinds import FaultKind
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
+
+_JUMP_DAYS = (-20_000, -1, 0, 1, 365)
 
 
 class FaultAction:
@@ -33,6 +39,9 @@ class FaultAction:
             node.resume()
             node.start()
 
+    def restore_cluster(self, nodes: list[LocalNode]) -> None:
+        """Run after the first commit that follows `end_fault`."""
+
 
 class _Kill(FaultAction):
     def start_fault(self, nodes: list[LocalNode]) -> None:
@@ -48,6 +57,48 @@ class _Partition(FaultAction):
 
     def end_fault(self, nodes: list[LocalNode]) -> None:
         self._cluster.heal()
+
+
+class _ClockJump(FaultAction):
+    """Sets the nodes' simulated wall clocks to another day and hour.
+
+    They are corrected before their midnight, at which a majority would renew the budgets early.
+    """
+
+    def start_fault(self, nodes: list[LocalNode]) -> None:
+        now = self._gate.window.end
+        day = now // SECONDS_PER_DAY + self._generator.choice(_JUMP_DAYS)
+        error = float(
+            day * SECONDS_PER_DAY + self._generator.integers(1, 12) * SECONDS_PER_HOUR - now
+        )
+        all_nodes = self._cluster.nodes.values()
+        self._gate.wall_clock_errors = tuple(error * (node in nodes) for node in all_nodes)
+        self._gate.lower_limit(now + 10 * SECONDS_PER_HOUR)
+        for node in nodes:
+            node.resume()
+
+    def end_fault(self, nodes: list[LocalNode]) -> None:
+        self._gate.wall_clock_errors = (0.0,)
+
+
+class _OverlappingRestart(_Kill):
+    """While the target is dead, restarts another node cleanly, or kills only its etcd.
+
+    The target stays dead until the others have committed a version without it.
+    """
+
+    def end_fault(self, nodes: list[LocalNode]) -> None:
+        others = [node for node in self._cluster.nodes.values() if node not in nodes]
+        node = others[self._generator.integers(len(others))]
+        if self._generator.integers(2) and (process_id := node.get_process_id("etcd")):
+            os.kill(process_id, signal.SIGKILL)
+        else:
+            node.drain()
+            node.start()
+
+    def restore_cluster(self, nodes: list[LocalNode]) -> None:
+        for node in nodes:
+            node.start()
 
 
 class _WipeDisk(FaultAction):
@@ -70,6 +121,8 @@ FAULT_ACTIONS: dict[FaultKind, type[FaultAction]] = {
     "kill": _Kill,
     "pause": FaultAction,
     "partition": _Partition,
+    "clock_jump": _ClockJump,
+    "overlapping_restart": _OverlappingRestart,
     "wipe_disk": _WipeDisk,
     "restore_old_disk": _RestoreOldDisk,
 }

@@ -79,7 +79,7 @@ def _run_local_windows(
         acknowledged_count = shards.run_window(window.start, end_time)
         display.show_day(setup.get_day(end_time), acknowledged_count)
         faults.gate.wait_until_released()
-        window = clock.finish_window(window)
+        window = clock.finish_window(window, faults.gate.wall_clock_errors)
 
 
 def _choose_shard_count(scenario: Scenario, options: RunOptions) -> int:

@@ -105,6 +105,8 @@ class FaultInjector:
             action.end_fault(nodes)
         outcome.recovery_seconds = self._measure_recovery()
         gate.set_limit(min(next_time, self._setup.end_time - 1))
+        with self._lock_nodes():
+            action.restore_cluster(nodes)
         self._cluster.wait_until_ready(RECOVERY_TIMEOUT_SECONDS)
 
     @contextlib.contextmanager

@@ -2,11 +2,20 @@
 
 from typing import Literal
 
-FaultKind = Literal["kill", "pause", "partition", "wipe_disk", "restore_old_disk"]
+FaultKind = Literal[
+    "kill",
+    "pause",
+    "partition",
+    "clock_jump",
+    "overlapping_restart",
+    "wipe_disk",
+    "restore_old_disk",
+]
 
 _DESTROYS_DATA = "would destroy the only copy of the data"
 # These kinds need healthy nodes beside their target. The value says why.
 _MINORITY_KINDS: dict[FaultKind, str] = {
+    "overlapping_restart": "restarts a second node while its target is dead",
     "wipe_disk": _DESTROYS_DATA,
     "restore_old_disk": _DESTROYS_DATA,
 }
