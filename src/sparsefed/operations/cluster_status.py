@@ -38,6 +38,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     staged_update_count: int
     aborted_count: int
     device_count: int
+    participant_count: int | None = None
+    """Set while the plan counts on far fewer devices than are enrolled."""
     parameter_count: int
     leader: str | None
     nodes: list[NodeStatus]
@@ -64,17 +66,18 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         read_versions(context.metadata, head.version, head.version),
     )
     return ClusterStatus(
-        time=view.time,
+        time=view.convert_to_utc(view.time),
         day=view.clock.day,
         is_simulated=view.clock.window is not None,
         version=head.version,
-        version_time=versions[0].time if versions else None,
+        version_time=view.convert_to_utc(versions[0].time) if versions else None,
         oldest_version=head.oldest_version,
         is_sealed=head.sealed,
-        deadline=head.deadline,
+        deadline=view.convert_to_utc(head.deadline),
         staged_update_count=sum(len(segment.updates) for segment in segments.values()),
         aborted_count=head.aborted_count,
         device_count=sum(view.control.device_counts.values()),
+        participant_count=sum((view.control.participant_counts or {}).values()) or None,
         parameter_count=context.manifest.parameter_count,
         leader=decode_value(Lease, lease.value).node_name if lease else None,
         nodes=nodes,

@@ -4,16 +4,18 @@ from enum import StrEnum
 
 import msgspec
 
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.coordinator.gateway.quarantine import OPERATOR_CAUSE
 from sparsefed.coordinator.state.records import Contact, DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.registry import StoredDevice
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
-from sparsefed.units import SECONDS_PER_DAY
 
 # A device that misses its check-in tries again in each following round.
 _SILENCE_ROUND_COUNT = 2
+# A duplicate of a check-in also looks like a meter that has gone back.
+_DUPLICATE_CHECK_IN_BYTES = 2 * CONTACT_OVERHEAD_BYTES
 _EXHAUSTED_BUDGET_SHARE = 0.9
 
 _MISSING_UPDATE_CAUSES = (
@@ -73,7 +75,8 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     charged_bytes: int
     """The ledger's total for today."""
     metered_bytes: int
-    """The device's wire meter at its last contact today, with the meter's reserve."""
+    """The device's wire meter at its last contact today, with the meter's reserve, plus an
+    estimate of the bytes that a lost or restored meter no longer counts."""
     daily_bytes: int
     last_contact: float | None
     last_reason: str | None
@@ -114,11 +117,10 @@ def get_held_version(record: DeviceRecord, contact: Contact) -> int:
 
 def get_bytes_today(record: DeviceRecord, day: int) -> tuple[int, int]:
     """Return the charged and the metered bytes of `day`."""
-    ledger, contact = record.ledger, record.contact
-    return (
-        ledger.charged_bytes if ledger.day == day else 0,
-        contact.spent_bytes if contact and contact.time // SECONDS_PER_DAY == day else 0,
-    )
+    ledger = record.ledger
+    if ledger.day != day:
+        return 0, 0
+    return ledger.charged_bytes, ledger.metered_bytes + ledger.unmetered_bytes
 
 
 def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
@@ -126,8 +128,9 @@ def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
     contact, receipt, quarantine = record.contact, record.receipt, record.quarantine
     state = get_device_state(record, view)
     charged_bytes, metered_bytes = get_bytes_today(record, view.clock.day)
+    next_check_in = contact.next_check_in if contact and not record.revoked else None
     return DeviceStatus(
-        time=view.time,
+        time=view.convert_to_utc(view.time),
         device_id=record.device_id,
         device_number=device.number,
         site=record.site,
@@ -141,17 +144,17 @@ def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
         charged_bytes=charged_bytes,
         metered_bytes=metered_bytes,
         daily_bytes=view.control.plan.daily_bytes,
-        last_contact=contact.time if contact else None,
+        last_contact=view.convert_to_utc(contact.time) if contact else None,
         last_reason=_get_name(contact.reason) if contact else None,
-        next_check_in=contact.next_check_in if contact and not record.revoked else None,
+        next_check_in=view.convert_to_utc(next_check_in),
         last_verdict=_get_name(receipt.verdict),
         last_verdict_reason=_get_name(receipt.reason),
         last_verdict_version=receipt.base_version if receipt.verdict else None,
         regression_percent=record.error_report.regression_percent if record.error_report else None,
         faults=list_fault_names(record.faults),
-        quarantine_time=quarantine.start_time if quarantine else None,
+        quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,
-        next_probe_time=quarantine.probe_time if quarantine else None,
+        next_probe_time=view.convert_to_utc(quarantine.probe_time) if quarantine else None,
     )
 
 
@@ -174,6 +177,13 @@ def _diagnose_device(record: DeviceRecord, state: DeviceState, view: ClusterView
         return (
             "It has never checked in. Check that the agent runs, that it has this cluster's "
             "credential, and that it can reach the addresses in the credential."
+        )
+    ledger = record.ledger
+    if ledger.day == view.clock.day and ledger.unmetered_bytes > _DUPLICATE_CHECK_IN_BYTES:
+        return (
+            f"Its wire meter has forgotten about {ledger.unmetered_bytes:,} bytes today: its state "
+            "directory is lost or restored when it restarts, or two devices share its credential. "
+            "Keep its enrollment directory on persistent storage."
         )
     if state is DeviceState.SILENT:
         used_bytes = max(get_bytes_today(record, view.clock.day))

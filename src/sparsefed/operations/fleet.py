@@ -174,7 +174,7 @@ class _FleetAggregator:
             for summary in (total, tiers[tier], sites[site]):
                 summary.merge(group)
         return FleetSummary(
-            time=self._view.time,
+            time=self._view.convert_to_utc(self._view.time),
             total=total,
             tiers=tiers,
             sites=dict(sites),

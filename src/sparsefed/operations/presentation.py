@@ -49,7 +49,8 @@ def describe_model_health(status: ClusterStatus) -> str:
 
 
 def list_round_fields(status: ClusterStatus) -> Fields:
-    plan = status.plan
+    plan, count = status.plan, status.participant_count
+    participants = f", planned for the {count:,} devices that take part" if count else ""
     return {
         "Time": format_time(status.time) + (" (simulated)" if status.is_simulated else ""),
         "Training": status.phase,
@@ -58,7 +59,7 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Updates": f"{status.staged_update_count:,} acknowledged, quorum {plan.quorum:,}",
         "Deadline": format_time(status.deadline, status.time),
         "Rounds": f"{plan.round_seconds:,.0f} s each, cohort {plan.cohort_size:,.0f}, "
-        f"{status.aborted_count:,} aborted",
+        f"{status.aborted_count:,} aborted{participants}",
         "Model": f"{status.parameter_count:,} parameters",
         "Quality": describe_model_health(status),
         "Budget": f"{plan.daily_bytes:,} bytes per device and day",
