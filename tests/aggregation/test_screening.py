@@ -16,15 +16,17 @@ def create_payload(generator, candidates=COMMON_INDICES, positive_share=0.5):
     return encode_sparse(indices, np.where(generator.random(VALUE_COUNT) < positive_share, 9, -9))
 
 
-def list_anomalies(create_faulty, create_healthy, round_count=30):
+def list_anomalies(create_faulty, create_healthy, sampling_interval=1):
     """Return the anomalies of the faulty and of the healthy devices, from the fourth round on."""
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     sketches, faulty, healthy = [b""] * DEVICE_COUNT, set(), set()
-    for round_index in range(round_count):
+    for round_index in range(30):
         for device in generator.permutation(DEVICE_COUNT):
             is_faulty = device < FAULTY_COUNT
             payload, norm_share = (create_faulty if is_faulty else create_healthy)(generator)
-            assessment = screen.assess_update(payload, norm_share, sketches[device])
+            assessment = screen.assess_update(
+                payload, norm_share, sketches[device], sampling_interval
+            )
             sketches[device] = assessment.sketch if assessment else b""
             if round_index >= 3:
                 (faulty if is_faulty else healthy).add(assessment.anomaly)
@@ -59,6 +61,11 @@ def test_minority_against_a_common_direction_is_opposed():
         lambda generator: (create_payload(generator, 200, positive_share=1), 1.0),
     )
     assert anomalies == ({"opposed"}, {None})
+
+
+def test_every_large_update_is_assessed_when_few_are_sampled():
+    anomalies = list_anomalies(create_stuck_update, create_small_update, sampling_interval=16)
+    assert anomalies == ({"repeated"}, {None})
 
 
 def test_large_norm_alone_is_no_anomaly():

@@ -30,11 +30,11 @@ _LARGE_NORM_FACTOR = 2.0
 _LARGE_UPDATE_WEIGHT = 0.02
 
 _OVERLAP_LIMIT = 0.3
-_SIMILARITY_LIMIT = 0.65
+_SIMILARITY_LIMIT = 0.52
 _SIMILARITY_MARGIN = 0.2
 _AGREEMENT_LIMIT = 0.35
 _OPPOSITION_LIMIT = -0.5
-_OPPOSED_SIMILARITY_LIMIT = 0.45
+_OPPOSED_SIMILARITY_LIMIT = 0.4
 
 Anomaly = Literal["unrelated", "opposed", "repeated"]
 
@@ -64,23 +64,33 @@ class UpdateScreen:
         self._index_weights = np.zeros(size, np.float32)
         self._total_weight = 0.0
         self._next_weight = 1.0
+        self._update_count = 0
+        self._medians = _Measurement(0, 0, 0, 0)
         self._history: deque[_Measurement] = deque(maxlen=_HISTORY_LENGTH)
 
     def assess_update(
-        self, payload: bytes, norm_share: float, previous_sketch: bytes
+        self,
+        payload: bytes,
+        norm_share: float,
+        previous_sketch: bytes,
+        sampling_interval: int = 1,
+        is_suspect: bool = False,
     ) -> Assessment | None:
         """Assess a valid `payload` whose norm is `norm_share` of the bound.
 
-        Return None until enough updates are known for a comparison.
+        One in `sampling_interval` updates joins the statistics. The others are decoded only if they
+        are large or their device `is_suspect`. Return None until enough updates are known.
         """
+        typical, has_history = self._medians, len(self._history) >= _MINIMUM_HISTORY_LENGTH
+        is_large = norm_share >= min(_LARGE_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
+        self._update_count += 1
+        is_sampled = self._update_count % sampling_interval == 0 or not has_history
+        if not (is_sampled or is_large or is_suspect):
+            return Assessment(None, b"")
         indices, values = _decode_prefix(payload, len(self._direction))
         if len(indices) < _MINIMUM_VALUE_COUNT:
             return Assessment(None, b"")
         values /= np.linalg.norm(values)
-        typical = _Measurement(0, 0, 0, 0)
-        if self._history:
-            typical = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
-        is_large = norm_share >= min(_LARGE_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
         sketch = _create_sketch(indices, values) if is_large else b""
         measurement = _Measurement(
             norm_share,
@@ -88,11 +98,11 @@ class UpdateScreen:
             float(values @ self._direction[indices] / (np.linalg.norm(self._direction) or 1)),
             _compare_sketches(sketch, previous_sketch),
         )
-        self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
-        self._history.append(measurement)
-        if len(self._history) <= _MINIMUM_HISTORY_LENGTH:
-            return None
-        return Assessment(_find_anomaly(measurement, typical), sketch)
+        if is_sampled:
+            self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
+            self._history.append(measurement)
+            self._medians = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
+        return Assessment(_find_anomaly(measurement, typical), sketch) if has_history else None
 
     def _add_to_reference(
         self, indices: NDArray[np.int64], values: NDArray[np.float32], weight: float
