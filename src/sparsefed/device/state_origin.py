@@ -3,7 +3,7 @@
 Any copy gives a file a new change time, which no tool can preserve.
 """
 
-import contextlib
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,18 +31,19 @@ def discard_copied_meter(
     """Delete the meter unless this is the first start, or the files are those of the last one."""
     anchor_path = enrollment_directory / STATE_DIRECTORY_NAME / _ANCHOR_FILE_NAME
     started_path = enrollment_directory / _STARTED_FILE_NAME
+    # Without the marker file, every start could be mistaken for the first.
+    is_first_start = not started_path.exists() and os.access(enrollment_directory, os.W_OK)
     origin = load_record(storage, _ORIGIN_FILE_NAME, _OriginRecord, observer)
     if origin is None or not anchor_path.exists() or origin != _read_origin(anchor_path):
-        is_copy = origin is not None or started_path.exists()
+        is_copy = origin is not None or not is_first_start
         if is_copy and has_meter(storage, observer):
             observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
             storage.delete(METER_FILE_NAME)
         storage.replace(_ANCHOR_FILE_NAME, [])
         storage.append(_ANCHOR_FILE_NAME, b"")  # Makes the change time of the rename durable.
         write_state(storage, _ORIGIN_FILE_NAME, _read_origin(anchor_path))
-    if not started_path.exists():
-        with contextlib.suppress(OSError):  # Only the state directory has to be writable.
-            write_atomically(started_path, [])
+    if is_first_start:
+        write_atomically(started_path, [])
 
 
 def _read_origin(anchor_path: Path) -> _OriginRecord:

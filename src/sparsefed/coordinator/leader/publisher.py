@@ -9,6 +9,7 @@ from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.master import MasterModel, load_master
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.coordinator.state import head_transitions
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
@@ -71,9 +72,9 @@ class Publisher:
         else:
             target_version = None
             moves = await asyncio.to_thread(model.advance, merge, view.control.plan)
-        _logger.info("round_merged", version=model.version, update_count=update_count)
+        _logger.info(RoundEvent.MERGED, version=model.version, update_count=update_count)
         if await self._publish(view, model, merge, moves, target_version):
-            _logger.info("version_published", version=model.version, update_count=update_count)
+            _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
             await self._start_checkpoint(model)
 

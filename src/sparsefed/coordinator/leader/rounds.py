@@ -5,6 +5,7 @@ import dataclasses
 import structlog
 
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.coordinator.state import head_transitions
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import Head
@@ -55,9 +56,9 @@ async def advance_round(
     if await write_head(context, view, head):
         fields = {"version": head.version, "update_count": count_updates(segments)}
         if head.sealed:
-            _logger.info("round_sealed", is_early=now < (view.head.deadline or now), **fields)
+            _logger.info(RoundEvent.SEALED, is_early=now < (view.head.deadline or now), **fields)
         elif head.aborted_count > view.head.aborted_count:
-            _logger.info("round_aborted", quorum=view.control.plan.quorum, **fields)
+            _logger.info(RoundEvent.ABORTED, quorum=view.control.plan.quorum, **fields)
     return True
 
 

@@ -6,10 +6,11 @@ import signal
 import time
 from collections.abc import Callable
 
+from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.local_cluster.local_node import LocalNode
 
-_EVENT_PATTERN = re.compile(rb'"(round_sealed|round_merged|round_aborted|version_published)"')
-_STARTING_EVENTS = {"merge": b"round_sealed", "publish": b"round_merged"}
+_EVENT_PATTERN = re.compile(f'"({"|".join(RoundEvent)})"'.encode())
+_STARTING_EVENTS = {"merge": RoundEvent.SEALED.encode(), "publish": RoundEvent.MERGED.encode()}
 _POLL_SECONDS = 0.0002
 _SIGNAL_DELIVERY_SECONDS = 0.005
 
