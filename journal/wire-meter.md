@@ -72,3 +72,37 @@ worry was that window-limited short segments would inflate the count. They did n
 The meter is low where a closing reset is lost: the gateway then retransmits to a socket that no longer
 exists, and no counter sees it. The margin absorbed that in every run. It is the reason why the margin
 is a tenth of the smallest budget.
+
+## Reboot loops
+
+Each boot without a meter got one free exchange, and a restored meter knew nothing of earlier boots: 150
+boots sent 146,745 of 100,000 bytes.
+
+**A lost meter** now earns each exchange with uptime, at the reserve's daily rate. All boots of a day have
+one day of uptime together, so the sum is bounded without any state. The reserve is the whole exchanges in
+1% of the budget: 38 at real size, one per 38 minutes. A reserve of one exchange takes a day to earn, so
+budgets below 260,000 bytes have none, and get its 2,600 bytes for training.
+
+**A restored meter** looks valid. Two boots with equal files behave equally, so only a wait at *every* boot
+bounds all cases. That would be 38 minutes at real size and a day at 100,000 bytes, also for the first
+start of a new device, and was rejected. Instead the agent looks for evidence:
+
+| Evidence | Detects |
+|---|---|
+| The change time of a file in `state/`, which no copy preserves. Inode numbers are reused at once on ext4, and are not stable on FAT | Any file-level copy made after the first start |
+| A file beside `state/`. If it cannot be written, no start counts as the first | `state/` as enrollment wrote it |
+
+What remains is a block-level snapshot, or a writable directory that is restored whole to before its first
+start. No local evidence can exist there. The agent makes no contact in the machine's first 60 s, so such
+a loop costs at most 1,440 exchanges, 3.7 MB (computed). The ledger serves it one transfer and 8 repeats,
+and `status` adds up what the meter has forgotten.
+
+## The other limits of P2
+
+| Limit | Why it stays |
+|---|---|
+| A transfer expires with its day | Each day is charged only for bytes that can move on it |
+| Retransmissions beyond the margin, and packets that no socket sees | The peer and the network send them; no code on the device can refuse them |
+| A lowered budget binds from the next reply | The device cannot learn of it without an exchange |
+| A gateway reads a refused upload | The unmodified agent meters it. Nothing can limit what a modified client sends |
+| One early renewal if most node clocks are wrong | Outside the failure model; see `cluster-time.md` |

@@ -1,0 +1,29 @@
+# A quorum and pace that follow participation
+
+The plan counted every device that was ever enrolled. With 4 of 400 running, the quorum was 9, and a
+device counts once per version, so there was never a version.
+
+| Option | Result |
+|---|---|
+| Halve the quorum after each abort | Not built. The pace stays that of the large fleet, so most rounds are empty and each version gets a small share of the downlink |
+| Counters in the control record, updated by gateways and revocations | Not built. Every first contact would conflict on one key, and silence writes nothing |
+| Give the participants new, dense ranks | Not built. A write per device for each change |
+| **The leader counts participants in the device records, and plans for them** | Chosen |
+
+A participant has checked in, is not overdue, revoked or quarantined, and can train. The count runs before
+a round would abort, so the same round can commit under the new quorum. The plan follows only changes of
+more than 25%, because each new round length moves the slots.
+
+Ranks stay as they are, and wrap around a ring of the participants' size. A ring of the enrolled size
+would put the first 14 of 40,000 devices into one slot. The size of a slot's cohort is then only an
+average, so rounds do not seal early: that could refuse scheduled devices that are still training.
+
+The recipe stays that of the enrolled fleet. The weight decay for 10 devices is 4,000 times that for
+40,000, and would erode the model during an outage.
+
+## The limits of P5
+
+None gives a wrong answer. Each version records the quorum in force at its seal, and the audit checks it.
+A commit below quorum needs the operator's consent, and a shell without updates keeps its weights. The
+cost of the new rule is that a few devices steer the model while the rest are away. An explicit `quorum`
+prevents that.
