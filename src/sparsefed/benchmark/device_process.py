@@ -90,6 +90,13 @@ class _ContactHost(ForecastHost):
     def poll(self) -> None:
         """Leave all forecasts to `forecast_next_row`, which times them."""
 
+    def get_wall_time(self) -> float:
+        """The generated rows match no clock, so their dates are not checked."""
+        return 0.0
+
+    def record_coordinator_time(self, unix_time: float) -> None:
+        """Ignore it, for the same reason."""
+
     def sleep(self, seconds: float) -> None:
         raise _ContactFinishedError
 
