@@ -4,10 +4,13 @@ The result is part of the device record, and is committed with the update's verd
 later selections, so every acknowledged update is still applied.
 """
 
+import math
+
 import structlog
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
+from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
 
 OPERATOR_CAUSE = "operator"
@@ -15,6 +18,7 @@ QUARANTINE_SCORE = 4
 """An anomalous update adds 1 to a device's score, and any other subtracts 1."""
 PROBE_PERIOD_COUNT = 8
 """After an anomalous update, a quarantined device skips this many of its turns."""
+_SAMPLED_UPDATE_COUNT = 200  # Per round, over all gateways.
 
 _logger = structlog.get_logger()
 
@@ -27,16 +31,18 @@ def is_excluded(record: DeviceRecord, time: float) -> bool:
 
 
 def screen_update(
+    context: RequestContext,
     screen: UpdateScreen,
     record: DeviceRecord,
     payload: bytes,
     norm_share: float,
-    time: float,
-    period_seconds: float,
 ) -> DeviceRecord:
     """Return `record` after the valid update `payload`, whose norm is `norm_share` of the bound."""
     screening, quarantine = record.screening or Screening(), record.quarantine
-    assessment = screen.assess_update(payload, norm_share, screening.sketch)
+    sampling_interval = math.ceil(context.view.control.plan.cohort_size / _SAMPLED_UPDATE_COUNT)
+    assessment = screen.assess_update(
+        payload, norm_share, screening.sketch, max(sampling_interval, 1), screening.score > 0
+    )
     if assessment is None or screening.is_exempt:
         return record
     if assessment.anomaly is None:
@@ -44,11 +50,12 @@ def screen_update(
         quarantine = quarantine if score else None
     else:
         score = min(screening.score + 1, QUARANTINE_SCORE)
-        probe_time = time + PROBE_PERIOD_COUNT * period_seconds
+        period_seconds = context.view.schedule.get_period_seconds(record.tier)
+        probe_time = context.time + PROBE_PERIOD_COUNT * period_seconds
         if quarantine is not None:
             quarantine = replace(quarantine, probe_time=probe_time)
         elif score == QUARANTINE_SCORE:
-            quarantine = Quarantine(time, assessment.anomaly, probe_time)
+            quarantine = Quarantine(context.time, assessment.anomaly, probe_time)
     screening = replace(screening, score=score, sketch=assessment.sketch)
     return replace(record, screening=screening, quarantine=quarantine)
 
