@@ -30,9 +30,7 @@ def decide_upload(
     norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
     if norm > norm_bound:
         return _record_verdict(context, record, header, Verdict.REFUSED, Reason.NORM_EXCEEDED)
-    period_seconds = context.view.schedule.get_period_seconds(record.tier)
-    norm_share = norm / max(norm_bound, 1)
-    record = screen_update(screen, record, payload, norm_share, context.time, period_seconds)
+    record = screen_update(context, screen, record, payload, norm / max(norm_bound, 1))
     record = replace(
         record,
         acknowledged_version=header.base_version,
