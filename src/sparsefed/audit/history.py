@@ -95,6 +95,7 @@ class HistoryWriter:
                 message.day,
                 message.spent_bytes,
                 message.carried_bytes,
+                message.regression_percent,
             )
         )
 
@@ -131,6 +132,9 @@ class HistoryWriter:
         checksums = compute_lattice_checksums(lattice, self.description.shell_bounds)
         self._append(events.VersionActivated(device_number, version, checksums))
 
+    def record_epoch(self, device_number: int, epoch_id: int) -> None:
+        self._append(events.EpochEntered(device_number, epoch_id))
+
     def record_production(self, device_number: int, change: IntegerArray) -> None:
         """Record a fixed-point local change exactly once, when the device has saved it."""
         if device_number not in self._produced:
@@ -164,7 +168,7 @@ class HistoryWriter:
         self._produced.pop(device_number, None)
         self._append(events.DiskWiped(device_number, day))
 
-    def record_claim(self, claim: events.VerdictClaimed | events.ClusterObserved) -> None:
+    def record_claim(self, claim: events.Claim) -> None:
         """Record what the coordinator says. The audit checks it against the devices' side."""
         self._append(claim)
 
