@@ -15,16 +15,27 @@ procd_set_param() { if [ "$1" = command ]; then shift; "$@"; fi; }
 """
 
 
-def test_procd_output_restarts_at_offset_0_after_a_truncation(tmp_path):
-    agent_path, output_path = tmp_path / "sparsefed", tmp_path / "sparsefed-forecasts.jsonl"
-    agent_path.write_text(f'#!/bin/sh\necho first\n: > {output_path}\necho "$1"\n')
+def start_procd_service(directory, agent_script):
+    agent_path = directory / "sparsefed"
+    agent_path.write_text(f"#!/bin/sh\n{agent_script}\n")
     agent_path.chmod(0o700)
     script = (DEPLOY_DIRECTORY / "sparsefed-device.init").read_text()
-    for directory in ("/usr/bin/", "/var/run/"):
-        script = script.replace(directory, f"{tmp_path}{os.sep}")
-    (tmp_path / "init").write_text(script)
-    subprocess.run(["sh", "-c", PROCD_SCRIPT, tmp_path / "init"], check=True)
+    for system_directory in ("/usr/bin/", "/var/run/", "/lib/upgrade/"):
+        script = script.replace(system_directory, f"{directory}{os.sep}")
+    (directory / "init").write_text(script)
+    subprocess.run(["sh", "-c", PROCD_SCRIPT, directory / "init"], check=True)
+
+
+def test_procd_output_restarts_at_offset_0_after_a_truncation(tmp_path):
+    output_path = tmp_path / "sparsefed-forecasts.jsonl"
+    start_procd_service(tmp_path, f'echo first\n: > {output_path}\necho "$1"')
     assert output_path.read_text() == "device\n"
+
+
+def test_procd_service_keeps_the_enrollment_across_a_sysupgrade(tmp_path):
+    (tmp_path / "keep.d").mkdir()
+    start_procd_service(tmp_path, "")
+    assert (tmp_path / "keep.d" / "sparsefed").read_text() == "/etc/sparsefed/\n"
 
 
 def test_systemd_opens_the_output_for_appending():
