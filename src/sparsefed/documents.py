@@ -24,14 +24,14 @@ _DEPTH_MESSAGE = f"values are nested more than {MAXIMUM_DEPTH} levels deep"
 
 def read_text(path: Path, maximum_bytes: int = MAXIMUM_JSON_BYTES) -> str:
     """Return the content of a UTF-8 file, without its byte-order mark."""
-    with path.open("rb") as file:
-        content = file.read(maximum_bytes + 1)
-    if len(content) > maximum_bytes:
-        raise InputError(f"{path} exceeds the limit of {maximum_bytes:,} bytes")
     try:
-        return content.decode("utf-8-sig")
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(maximum_bytes + 1)
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from error
+    if len(text) > maximum_bytes:
+        raise InputError(f"{path} exceeds the limit of {maximum_bytes:,} bytes")
+    return text
 
 
 def read_toml(path: Path) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 """A file past a limit of size, nesting or magnitude gets a one-line error that names the cause."""
 
 import codecs
+import json
 import struct
 import zlib
 
@@ -12,6 +13,9 @@ from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.node.checksummed_json import CorruptFileError, read_checksummed_json
 from sparsefed.cluster.node.membership import Membership
+from sparsefed.errors import InputError
+from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, load_credential
+from sparsefed.simulation.evaluation.results import RESULT_FILE_NAME, read_result
 from tests.support.etcd import create_local_cluster
 
 INVALID_TOML = pytest.mark.parametrize(
@@ -46,10 +50,54 @@ def read_error(capsys):
 
 
 @INVALID_TOML
-def test_cluster_configuration(path, read_error, text, expected):
+@pytest.mark.parametrize("command", ["node --config", "plan"])
+def test_toml_file(path, read_error, command, text, expected):
     path.write_text(text)
 
-    assert expected in read_error("node", "--config", path)
+    assert expected in read_error(*command.split(), path)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("days = 1e-12", ">= 0.0001 - at `days`"),
+        ("telemetry.directory = '~no-such-user/files'", "determine home directory"),
+    ],
+)
+def test_scenario_value(path, read_error, text, expected):
+    path.write_text(text)
+
+    assert expected in read_error("plan", path)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"shape": [1000] * 2000}, "2000 axes"),
+        ({"lattice_step": 10**400}, "more than 256 bits"),
+        ({"lattice_step": 1e300}, "lattice_step 1e+300 must be"),
+        ({"name": json.loads("[" * 500 + "]" * 500)}, "nested more than 32"),
+    ],
+)
+def test_manifest(tmp_path, path, read_error, fields, expected):
+    tensor = {"name": "a", "shape": [200_000]} | fields
+    path.write_text(json.dumps({"tensors": [tensor], "widths": [1.0]}))
+
+    assert expected in read_error("init", tmp_path / "cluster", "--manifest", path)
+
+
+def test_nested_credential(tmp_path):
+    (tmp_path / CREDENTIAL_FILE_NAME).write_text("[" * 100_000)
+
+    with pytest.raises(InputError, match="nested more than 32"):
+        load_credential(tmp_path)
+
+
+def test_nested_shard_result(tmp_path):
+    (tmp_path / RESULT_FILE_NAME).write_text('{"a":' + "[" * 100_000)
+
+    with pytest.raises(InputError, match="is not a shard's result"):
+        read_result(tmp_path)
 
 
 def test_byte_order_marks_in_a_configuration_directory_are_ignored(tmp_path):
