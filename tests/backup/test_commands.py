@@ -93,6 +93,7 @@ def test_refused_restore_changes_nothing(cluster, path, tmp_path):
     assert "is not empty: it has 2 devices" in cluster.read_error("restore", path)
     assert_cluster_holds(cluster, path)
     lose_all_disks(cluster)
+    assert "has no devices" in cluster.read_error("backup", "--output", path)
     damaged_path = tmp_path / "damaged"
     damaged_path.write_bytes(path.read_bytes()[:-1])
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument, check_output_file, connect_operator
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.operations.backup.transfer import create_backup
+from sparsefed.operations.backup.transfer import count_devices, create_backup
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,6 +31,6 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def describe_backup(view: ClusterView) -> str:
-    device_count = sum(view.control.device_counts.values())
+    device_count = count_devices(view)
     time = datetime.fromtimestamp(view.convert_to_utc(view.time), UTC)
     return f"version {view.head.version} and {device_count:,} devices as of {time:%F %T} UTC"

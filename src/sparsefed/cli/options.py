@@ -27,13 +27,13 @@ def format_option(name: str) -> str:
     return f"--{name.replace('_', '-')}"
 
 
-def add_config_argument(parser: argparse.ArgumentParser) -> None:
+def add_config_argument(parser: argparse.ArgumentParser, is_required: bool = True) -> None:
     default = os.environ.get(_CONFIG_VARIABLE)
     parser.add_argument(
         "--config",
         type=Path,
         default=default,
-        required=not default,
+        required=is_required and not default,
         help=f"the cluster's cluster.toml, or its directory (default: ${_CONFIG_VARIABLE})",
     )
 
@@ -44,4 +44,6 @@ def check_output_file(path: Path) -> None:
 
 
 def connect_operator(arguments: argparse.Namespace) -> OperatorClient:
+    if arguments.config is None:
+        raise InputError(f"--config or ${_CONFIG_VARIABLE} is required")
     return create_operator_client(load_config(arguments.config), _RETRY_SECONDS)

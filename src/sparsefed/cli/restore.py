@@ -18,7 +18,7 @@ All other devices continue by themselves."""
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("file", type=Path, metavar="FILE", help="from 'sparsefed backup'")
-    add_config_argument(parser)
+    add_config_argument(parser, is_required=False)
     parser.add_argument(
         "--verify-only", action="store_true", help="check FILE, and contact no cluster"
     )

@@ -55,6 +55,11 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
     route = f"/v1/backups/{secrets.token_hex(16)}"
     contents = client.request_binary("PUT", route, None, BackupContents)
     try:
+        if not count_devices(decode_view(contents.header)) and _has_devices(path):
+            raise InputError(
+                f"the cluster has no devices, so its backup would replace {path} with an empty "
+                "one. If the cluster has lost its disks, restore that file"
+            )
         write_archive(path, _download_parts(client, route, contents))
     finally:
         with contextlib.suppress(ClusterUnavailableError):  # The hold then expires by itself.
@@ -106,6 +111,18 @@ def verify_backup(path: Path, device_ids: Iterable[str] = ()) -> BackupHeader:
             "devices). One that was enrolled later needs no revocation"
         )
     return header
+
+
+def count_devices(view: ClusterView) -> int:
+    return sum(view.control.device_counts.values())
+
+
+def _has_devices(path: Path) -> bool:
+    try:
+        header = next(read_archive(path), None)
+    except (FileNotFoundError, InputError):
+        return False
+    return isinstance(header, BackupHeader) and count_devices(decode_view(header)) > 0
 
 
 def _download_parts(
