@@ -3,16 +3,18 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import takewhile
 from pathlib import Path
 
 from sparsefed.audit import events
 from sparsefed.audit.catch_up import (
-    ShellSighting,
+    ObservedShell,
     check_activation_order,
     check_catch_up,
-    list_sightings,
+    list_observed_shells,
 )
 from sparsefed.audit.charges import ChargeTracker
+from sparsefed.audit.epochs import check_epoch_order, split_epochs
 from sparsefed.audit.history import read_history
 from sparsefed.audit.result import Violation
 from sparsefed.audit.updates import Update, UpdateTracker
@@ -22,16 +24,24 @@ _ALLOWED_ERROR_PERCENTS = (None, *range(0, 201, 5))
 
 
 @dataclass(slots=True)
+class EpochSummary:
+    """The versions that a shard's devices saw in one epoch."""
+
+    observed_shells: dict[ObservedShell, int] = field(default_factory=dict)
+    """Maps to the number of one device that saw the shell."""
+    announced_versions: set[int] = field(default_factory=set)
+
+
+@dataclass(slots=True)
 class ShardSummary:
     directory: Path
     description: events.RunDescription
     is_closed: bool = False
-    cluster: events.ClusterObserved | None = None
+    clusters: dict[int, events.ClusterObserved] = field(default_factory=dict)
+    """By epoch ID, in the order of the epochs."""
     violations: list[Violation] = field(default_factory=list)
     updates: list[Update] = field(default_factory=list)
-    sightings: dict[ShellSighting, int] = field(default_factory=dict)
-    """Maps to the number of one device that saw the shell."""
-    announced_versions: set[int] = field(default_factory=set)
+    epochs: dict[int, EpochSummary] = field(default_factory=dict)
     device_count: int = 0
     maximum_wire_bytes: int = 0
     maximum_charged_bytes: int = 0
@@ -52,7 +62,7 @@ def audit_shard(directory: Path) -> ShardSummary:
         if isinstance(event, events.DeviceEvent):
             events_by_device[event.device_number].append(event)
         elif isinstance(event, events.ClusterObserved):
-            summary.cluster = event
+            summary.clusters[event.epoch_id] = event
         else:
             summary.is_closed = True
     summary.device_count = len(events_by_device)
@@ -95,13 +105,24 @@ def _audit_budget(
 def _audit_versions(
     summary: ShardSummary, device_number: int, device_events: Sequence[events.DeviceEvent]
 ) -> None:
-    summary.violations += check_activation_order(device_events)
-    summary.sightings |= dict.fromkeys(list_sightings(device_events), device_number)
-    for request, reply in events.pair_exchanges(device_events):
-        if reply:
-            summary.announced_versions.add(reply.head_version)
-            if isinstance(request, events.CheckInSent):
-                summary.violations += check_catch_up(request, reply)
+    summary.violations += check_epoch_order(device_events)
+    epoch = summary.epochs.setdefault(0, EpochSummary())
+    for epoch_id, epoch_events in split_epochs(device_events):
+        if epoch_id:
+            # Until its first reply, a device may still be dropping the previous epoch's versions.
+            leading = [*takewhile(lambda e: not isinstance(e, events.ReplyReceived), epoch_events)]
+            epoch.observed_shells |= dict.fromkeys(list_observed_shells(leading), device_number)
+            if len(leading) == len(epoch_events):
+                continue
+            epoch_events = epoch_events[len(leading) - 1 :]
+        epoch = summary.epochs.setdefault(epoch_id, EpochSummary())
+        summary.violations += check_activation_order(epoch_events)
+        epoch.observed_shells |= dict.fromkeys(list_observed_shells(epoch_events), device_number)
+        for request, reply in events.pair_exchanges(epoch_events):
+            if reply:
+                epoch.announced_versions.add(reply.head_version)
+                if isinstance(request, events.CheckInSent):
+                    summary.violations += check_catch_up(request, reply)
 
 
 def _check_disclosure(device_events: Sequence[events.DeviceEvent]) -> Iterator[Violation]:

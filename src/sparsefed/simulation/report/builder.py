@@ -86,6 +86,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             "applied": audit.applied_count,
             "staged": audit.staged_count,
             "refused": audit.refused_count,
+            "lost_in_restore": audit.lost_in_restore_count,
             "duplicate_requests": audit.duplicate_request_count,
         },
         "devices": {

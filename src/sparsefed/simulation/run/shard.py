@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from sparsefed.audit.collector import collect_cluster_state, collect_verdicts
+from sparsefed.audit.collector import HistoryRecorder, collect_cluster_state, collect_verdicts
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
@@ -90,6 +90,10 @@ class Shard:
         return ShardProgress(
             min(self._scheduler.due_time, action_time), self._scheduler.acknowledged_count
         )
+
+    def record_history(self, record: HistoryRecorder) -> None:
+        numbers = [credential.device_number for credential in self._assignment.credentials]
+        record(self._history, self._client, numbers)
 
     def write_output(self, observes_cluster: bool) -> None:
         """End the run. Every shard of it must have run its last window."""
