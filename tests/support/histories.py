@@ -67,6 +67,8 @@ class ScriptedRun:
         )
         self.devices = {}
         self.claims = []
+        self.epoch = 0, 0
+        """The ID and the first version."""
         self.generator = np.random.default_rng(1)
 
     def get_device(self, number):
@@ -183,7 +185,9 @@ class ScriptedRun:
         for number in self.devices:
             self.record_mass(number)
         staged = tuple((update.device_number, update.header.digest) for update in staged)
-        self.writer.record_claim(events.ClusterObserved(tuple(self.claims), downloads, staged))
+        self.writer.record_claim(
+            events.ClusterObserved(tuple(self.claims), downloads, staged, *self.epoch)
+        )
         self.writer.close()
 
     def run_audit(self, **cluster_state):

@@ -8,7 +8,7 @@ from sparsefed.audit.result import Violation
 from sparsefed.protocol.messages import Action, Reason
 
 
-class ShellSighting(NamedTuple):
+class ObservedShell(NamedTuple):
     """A shell of a version, as a device activated it or as a gateway described it."""
 
     version: int
@@ -16,14 +16,14 @@ class ShellSighting(NamedTuple):
     checksum: int
 
 
-def list_sightings(device_events: Iterable[events.DeviceEvent]) -> Iterator[ShellSighting]:
+def list_observed_shells(device_events: Iterable[events.DeviceEvent]) -> Iterator[ObservedShell]:
     for event in device_events:
         if isinstance(event, events.VersionActivated):
             for shell, checksum in enumerate(event.checksums):
-                yield ShellSighting(event.version, shell, checksum)
+                yield ObservedShell(event.version, shell, checksum)
         elif isinstance(event, events.ReplyReceived):
             for part in event.parts:
-                yield ShellSighting(part.to_version, part.shell, part.checksum)
+                yield ObservedShell(part.to_version, part.shell, part.checksum)
 
 
 def check_activation_order(device_events: Iterable[events.DeviceEvent]) -> Iterator[Violation]:

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from sparsefed.audit import events
+from sparsefed.audit.epochs import split_epochs
 from sparsefed.audit.result import Violation
 from sparsefed.budget.costs import compute_contact_bytes
 from sparsefed.protocol.messages import Reason
@@ -65,12 +66,17 @@ class ChargeTracker:
     def replay_events(self, device_events: Sequence[events.DeviceEvent]) -> None:
         # A wipe abandons transfers whose replies the history may lack.
         wiped_days = {event.day for event in device_events if isinstance(event, events.DiskWiped)}
-        for request, reply in events.pair_exchanges(device_events):
-            if reply is not None:
-                self._check_total(reply)
-                self._check_exchange(request, reply, is_excused=reply.day in wiped_days)
-            elif isinstance(request, events.CheckInSent):
-                self._lost_transfer_numbers.add(request.transfer_number)
+        for epoch_id, epoch_events in split_epochs(device_events):
+            # A restored ledger has the charges of the backup, which only its first reply shows.
+            self._allowance, is_restored = _DayAllowance(day=-1), epoch_id != 0
+            self._answered_updates.clear()
+            for request, reply in events.pair_exchanges(epoch_events):
+                if reply is not None:
+                    self._check_total(reply)
+                    self._check_exchange(request, reply, is_restored or reply.day in wiped_days)
+                    is_restored = False
+                elif isinstance(request, events.CheckInSent):
+                    self._lost_transfer_numbers.add(request.transfer_number)
 
     def _check_total(self, reply: events.ReplyReceived) -> None:
         day, charged_bytes = self._allowance.day, self._allowance.charged_bytes
@@ -86,7 +92,7 @@ class ChargeTracker:
         self,
         request: events.CheckInSent | events.UploadSent,
         reply: events.ReplyReceived,
-        is_excused: bool,
+        allows_excess: bool,
     ) -> None:
         number = reply.transfer_number
         is_unseen = (
@@ -101,10 +107,10 @@ class ChargeTracker:
             self._add_transfer(reply)
             self._lost_transfer_numbers.discard(number)
             if is_unseen and reply.reason in _WITHHOLDING_REASONS:
-                is_excused = True
+                allows_excess = True
             elif is_unseen:
                 self._add_lost_assignment(request, reply)
-        self._check_allowance(reply, is_excused)
+        self._check_allowance(reply, allows_excess)
 
     def _add_upload(self, update: events.UpdateName | None, reply: events.ReplyReceived) -> None:
         if update is None or update in self._answered_updates:
@@ -151,14 +157,14 @@ class ChargeTracker:
                 return range(0)
         return range(wider_count, len(check_in.shell_versions) + 1)
 
-    def _check_allowance(self, reply: events.ReplyReceived, is_excused: bool) -> None:
+    def _check_allowance(self, reply: events.ReplyReceived, allows_excess: bool) -> None:
         allowance = self._allowance
         excess_bytes = allowance.count_excess_bytes()
         # An excess is reported only once, and an unused allowance cannot hide a later excess.
         allowance.settled_bytes += excess_bytes
         if excess_bytes > 0:
             allowance.credit_tolerance_bytes += excess_bytes
-            if not is_excused:
+            if not allows_excess:
                 self._report(reply, f"{excess_bytes} more than its distinct transfers cost")
         download_bytes = sum(allowance.download_bytes.values())
         if reply.parts and download_bytes > reply.charged_bytes:

@@ -7,9 +7,11 @@ received. It shares the payload codec with the product, but none of its merge or
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import partial
+from itertools import zip_longest
 from pathlib import Path
 
-from sparsefed.audit.events import ClusterObserved
+from sparsefed.audit.epochs import check_restored_versions
+from sparsefed.audit.events import ClusterObserved, VersionClaim
 from sparsefed.audit.history import EVENTS_FILE_NAME, PAYLOADS_FILE_NAME
 from sparsefed.audit.result import AuditResult
 from sparsefed.audit.shard import ShardSummary, audit_shard
@@ -31,11 +33,11 @@ def audit_histories(directories: Sequence[Path]) -> AuditResult:
         shards: list[ShardSummary] = list(map_function(audit_shard, directories))
         _validate_shards(shards)
         result = _merge_shards(shards)
-        observations = [shard.cluster for shard in shards if shard.cluster]
-        if observations:
-            cluster = max(observations, key=lambda c: (len(c.versions), len(c.staged_updates)))
-            _audit_cluster(result, shards, cluster, map_function)
-        else:
+        clusters = _select_observations(shards)
+        for cluster, restored in zip_longest(clusters, clusters[1:]):
+            _audit_epoch(result, shards, cluster, restored, map_function)
+        epoch_ids = {0}.union(*(shard.epochs for shard in shards))
+        if epoch_ids - {cluster.epoch_id for cluster in clusters}:
             result.gaps.append("no history has the cluster's versions, so no sum was recomputed")
     return result
 
@@ -82,41 +84,80 @@ def _merge_shards(shards: Sequence[ShardSummary]) -> AuditResult:
     )
 
 
-def _audit_cluster(
+def _select_observations(shards: Sequence[ShardSummary]) -> list[ClusterObserved]:
+    """Return the last state of each epoch, in the order of the epochs."""
+    by_epoch: dict[int, list[ClusterObserved]] = defaultdict(list)
+    for shard in shards:
+        for epoch_id, cluster in shard.clusters.items():
+            by_epoch[epoch_id].append(cluster)
+    return [
+        max(clusters, key=lambda c: (len(c.versions), len(c.staged_updates)))
+        for clusters in by_epoch.values()
+    ]
+
+
+def _audit_epoch(
     result: AuditResult,
     shards: Sequence[ShardSummary],
     cluster: ClusterObserved,
+    restored: ClusterObserved | None,
     map_function: MapFunction,
 ) -> None:
+    """Check all of the epoch `cluster`, but count only what the next one, `restored`, has kept."""
     description = shards[0].description
     has_all_uploads = sum(shard.is_closed for shard in shards) == description.shard_count
-    announced_versions = {version for shard in shards for version in shard.announced_versions}
-    sightings = {key: device for shard in shards for key, device in shard.sightings.items()}
-    result.violations += check_durability(cluster, sightings, max(announced_versions, default=0))
+    epochs = [epoch for shard in shards if (epoch := shard.epochs.get(cluster.epoch_id))]
+    announced_versions = {version for epoch in epochs for version in epoch.announced_versions}
+    observed_shells = {
+        key: device for epoch in epochs for key, device in epoch.observed_shells.items()
+    }
+    result.violations += check_durability(
+        cluster, observed_shells, max(announced_versions, default=0)
+    )
 
     head_version = max((claim.version for claim in cluster.versions), default=0)
     updates_by_base: dict[int, list[Update]] = defaultdict(list)
-    for shard in shards:
-        for update in shard.updates:
-            updates_by_base[min(update.name.base_version, head_version)].append(update)
+    updates = [u for shard in shards for u in shard.updates if u.epoch_id == cluster.epoch_id]
+    for update in updates:
+        updates_by_base[min(update.name.base_version, head_version)].append(update)
 
     # Versions from before the first contact hold other devices' updates.
-    first_version = min(announced_versions, default=head_version)
+    first_contact_version = min(announced_versions, default=head_version)
+    first_version = cluster.first_version if cluster.epoch_id else first_contact_version
     claims = [claim for claim in cluster.versions if claim.version > first_version]
     check = partial(check_sums, bounds=description.shell_bounds, has_all_uploads=has_all_uploads)
     outcomes = map_function(check, claims, [updates_by_base[c.version - 1] for c in claims])
     for claim, outcome in zip(claims, outcomes, strict=True):
         result.violations += [*outcome.violations, *check_quorum(claim, description.quorum)]
-        result.acknowledged_count += outcome.unanswered_applied_count
         if outcome.gap:
             result.gaps.append(outcome.gap)
             result.unverified_version_count += 1
-    result.committed_version_count = len(claims)
-    result.applied_count = sum(claim.update_counts[0] for claim in claims)
-    result.minimum_update_count = min((c.update_counts[0] for c in claims if c.quorum), default=0)
+        if restored is None or claim.version <= restored.first_version:
+            result.acknowledged_count += outcome.unanswered_applied_count
+            _count_version(result, claim)
 
     open_updates = updates_by_base[head_version]
     result.violations += check_staged_updates(cluster, head_version, open_updates, has_all_uploads)
-    unanswered = {(u.device_number, u.name.digest) for u in open_updates if u.verdict is None}
-    result.acknowledged_count += len(unanswered.intersection(cluster.staged_updates))
-    result.staged_count = len(cluster.staged_updates)
+    if restored is None:
+        unanswered = {(u.device_number, u.name.digest) for u in open_updates if u.verdict is None}
+        result.acknowledged_count += len(unanswered.intersection(cluster.staged_updates))
+        result.staged_count = len(cluster.staged_updates)
+    else:
+        result.violations += check_restored_versions(cluster, restored)
+        _count_lost_updates(result, updates, restored.first_version)
+
+
+def _count_version(result: AuditResult, claim: VersionClaim) -> None:
+    update_count = claim.update_counts[0]
+    result.committed_version_count += 1
+    result.applied_count += update_count
+    if claim.quorum:
+        result.minimum_update_count = min(result.minimum_update_count or update_count, update_count)
+
+
+def _count_lost_updates(result: AuditResult, updates: list[Update], restored_version: int) -> None:
+    """An update that the backup has staged is not lost: it counts in the next epoch."""
+    for update in updates:
+        if update.verdict is Verdict.ACKNOWLEDGED and update.name.base_version >= restored_version:
+            result.acknowledged_count -= 1
+            result.lost_in_restore_count += not update.is_in_backup

@@ -1,16 +1,21 @@
 """Adds the coordinator's claims to a history, through the operator API."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from sparsefed.audit import events
 from sparsefed.audit.history import HistoryWriter, compute_lattice_checksums
-from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.state.records import Epoch, VersionRecord
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError
 
 # The checksums of all other versions are compared with the lattices that devices activated.
 _DOWNLOADED_VERSION_COUNT = 8
+
+HistoryRecorder = Callable[[HistoryWriter, OperatorClient, list[int]], None]
+"""Adds to the history of the shard that has the given device numbers."""
 
 
 def collect_verdicts(writer: HistoryWriter, client: OperatorClient) -> None:
@@ -43,7 +48,33 @@ def collect_cluster_state(writer: HistoryWriter, client: OperatorClient) -> None
         if not client.list_versions(head_version + 1):
             break
     versions = tuple(map(_create_claim, records))
-    writer.record_claim(events.ClusterObserved(versions, downloads, staged))
+    epoch = client.request("GET", "/v1/epoch", None, Epoch)
+    writer.record_claim(
+        events.ClusterObserved(versions, downloads, staged, epoch.epoch_id, epoch.first_version)
+    )
+
+
+def record_backup_start(writer: HistoryWriter, _: OperatorClient, numbers: list[int]) -> None:
+    for number in numbers:
+        writer.record_claim(events.BackupStarted(number))
+
+
+def record_lost_cluster(writer: HistoryWriter, client: OperatorClient, _: list[int]) -> None:
+    """Record the state that a restore is about to discard."""
+    collect_verdicts(writer, client)
+    if writer.description.shard_index == 0:
+        collect_cluster_state(writer, client)
+
+
+def record_restore(
+    digests: dict[int, bytes], writer: HistoryWriter, client: OperatorClient, numbers: list[int]
+) -> None:
+    """Record the start of an epoch. `digests` has the backup's staged updates, by device."""
+    epoch = client.request("GET", "/v1/epoch", None, Epoch)
+    for number in numbers:
+        writer.record_claim(
+            events.BackupRestored(number, epoch.epoch_id, epoch.first_version, digests.get(number))
+        )
 
 
 def _select_evenly(versions: list[int]) -> list[int]:

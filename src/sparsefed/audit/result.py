@@ -31,3 +31,5 @@ class AuditResult:
     committed_version_count: int = 0
     unverified_version_count: int = 0
     minimum_update_count: int = 0
+    lost_in_restore_count: int = 0
+    """Acknowledged after a backup that was then restored. `acknowledged_count` omits them."""

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.audit import events
+from sparsefed.audit.epochs import find_merging_epoch
 from sparsefed.audit.history import read_payload
 from sparsefed.audit.result import Promise, Violation
 from sparsefed.compression.codec import CodecError, add_payload
@@ -25,6 +26,10 @@ class Update:
     """None if the device never started an upload."""
     verdict: Verdict | None = None
     """ACKNOWLEDGED or REFUSED, as received by the device or else claimed by the coordinator."""
+    epoch_id: int = 0
+    """An update that is pending across a restore can have a verdict in each epoch."""
+    is_in_backup: bool = False
+    """Whether the next epoch starts with this update staged."""
 
     def __str__(self) -> str:
         return (
@@ -38,7 +43,8 @@ class Update:
 
 class UpdateTracker:
     def __init__(self, directory: Path, device_number: int) -> None:
-        self.updates: dict[events.UpdateName, Update] = {}
+        self.updates: dict[tuple[int, events.UpdateName], Update] = {}
+        """By the ID of the epoch that decides on the update, and its name."""
         self.violations: list[Violation] = []
         self.duplicate_request_count = 0
         self.is_reconciled = True
@@ -47,6 +53,10 @@ class UpdateTracker:
         self._directory = directory
         self._device_number = device_number
         self._is_wiped = False
+        self._epoch_id = 0
+        self._restores: list[events.BackupRestored] = []
+        self._newest_updates: dict[events.UpdateName, Update] = {}
+        self._backed_up_updates: list[Update] = []
         self._active_version: int | None = None
         self._requested: Update | None = None
         """The update that the last request named."""
@@ -75,13 +85,20 @@ class UpdateTracker:
                     self._handle_wipe()
                 case events.VerdictClaimed():
                     self._handle_claim(event)
+                case events.EpochEntered():
+                    self._epoch_id = event.epoch_id
+                case events.BackupStarted():
+                    self._handle_backup()
+                case events.BackupRestored():
+                    self._handle_restore(event)
         self._check_one_update_per_version()
 
     def _handle_request(self, name: events.UpdateName) -> Update:
-        if update := self.updates.get(name):
+        is_duplicate = name in self._newest_updates
+        update = self._get_update(self._epoch_id, name)
+        if is_duplicate:
             self.duplicate_request_count += 1
             return update
-        update = self.updates[name] = Update(self._directory, self._device_number, name)
         if self._unanswered:
             self._report("P3", f"{self._unanswered} was replaced by {update} without a verdict")
         if self._active_version not in (None, name.base_version):
@@ -90,16 +107,53 @@ class UpdateTracker:
         self.has_unmeasured_mass = True
         return update
 
+    @property
+    def _cluster_epoch_id(self) -> int:
+        return self._restores[-1].epoch_id if self._restores else 0
+
+    def _get_update(self, epoch_id: int, name: events.UpdateName) -> Update:
+        """Return the update `name` in the history of `epoch_id`, which may not know it yet."""
+        epoch_id = find_merging_epoch(self._restores, epoch_id, name.base_version)
+        if (epoch_id, name) not in self.updates:
+            payload = earlier.payload if (earlier := self._newest_updates.get(name)) else None
+            update = Update(self._directory, self._device_number, name, payload, epoch_id=epoch_id)
+            self.updates[epoch_id, name] = self._newest_updates[name] = update
+        return self.updates[epoch_id, name]
+
+    def _handle_backup(self) -> None:
+        self._backed_up_updates = [
+            update
+            for (epoch_id, name), update in self.updates.items()
+            if update.verdict is Verdict.ACKNOWLEDGED
+            and epoch_id
+            == find_merging_epoch(self._restores, self._cluster_epoch_id, name.base_version)
+        ]
+
+    def _handle_restore(self, restore: events.BackupRestored) -> None:
+        lost_epoch_id = self._cluster_epoch_id
+        self._restores.append(restore)
+        for name in reversed(self._newest_updates):
+            if (name.base_version, name.digest) == (restore.version, restore.staged_digest):
+                self._get_update(lost_epoch_id, name).is_in_backup = True
+                for epoch_id in (lost_epoch_id, restore.epoch_id):
+                    self._set_verdict(self._get_update(epoch_id, name), Verdict.ACKNOWLEDGED)
+                break
+        for update in self._backed_up_updates:
+            if update.name.base_version >= restore.version and not update.is_in_backup:
+                self._report("P1", f"{update} was acknowledged before a backup that lacks it")
+
     def _handle_verdict(self, update: Update, verdict: Verdict) -> None:
         self._set_verdict(update, verdict)
         self._unanswered = None
         if verdict is Verdict.ACKNOWLEDGED:
             self._acknowledged[update.name] = update
+        elif update.verdict is Verdict.REFUSED:
+            self._acknowledged.pop(update.name, None)  # Only a lost epoch had acknowledged it.
 
     def _handle_claim(self, claim: events.VerdictClaimed) -> None:
-        for name, update in self.updates.items():
+        for name in list(self._newest_updates):
             if (name.sequence, name.digest) == (claim.sequence, claim.digest):
-                self._set_verdict(update, claim.verdict)
+                self._set_verdict(self._get_update(self._cluster_epoch_id, name), claim.verdict)
 
     def _set_verdict(self, update: Update, verdict: Verdict) -> None:
         if update.verdict not in (None, verdict):
@@ -155,11 +209,11 @@ class UpdateTracker:
 
     def _check_one_update_per_version(self) -> None:
         counts = Counter(
-            name.base_version
-            for name, update in self.updates.items()
+            (epoch_id, name.base_version)
+            for (epoch_id, name), update in self.updates.items()
             if update.verdict is Verdict.ACKNOWLEDGED
         )
-        for version, count in counts.items():
+        for (_, version), count in counts.items():
             if count > 1:
                 self._report(
                     "P5",

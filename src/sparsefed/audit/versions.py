@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from sparsefed.audit.catch_up import ShellSighting
+from sparsefed.audit.catch_up import ObservedShell
 from sparsefed.audit.events import ClusterObserved, VersionClaim
 from sparsefed.audit.result import Violation
 from sparsefed.audit.updates import Update
@@ -10,18 +10,20 @@ from sparsefed.protocol.messages import Verdict
 
 
 def check_durability(
-    cluster: ClusterObserved, sightings: Mapping[ShellSighting, int], highest_announced_version: int
+    cluster: ClusterObserved,
+    observed_shells: Mapping[ObservedShell, int],
+    highest_announced_version: int,
 ) -> Iterator[Violation]:
-    """Every version that a device saw still exists unchanged. `sightings` maps to a witness."""
+    """Every version that a device saw still exists unchanged."""
     claims = {claim.version: claim for claim in cluster.versions}
-    last_version = max(highest_announced_version, 0, *claims, *(s.version for s in sightings))
+    last_version = max(highest_announced_version, 0, *claims, *(s.version for s in observed_shells))
     if missing := sorted(set(range(1, last_version + 1)) - claims.keys()):
         yield Violation(
             "P4",
             f"version {last_version} was published, but {len(missing)} versions have no record, "
             f"first version {missing[0]}",
         )
-    for (version, shell, checksum), device_number in sightings.items():
+    for (version, shell, checksum), device_number in observed_shells.items():
         if version in claims and checksum != claims[version].checksums[shell]:
             yield Violation(
                 "P4",

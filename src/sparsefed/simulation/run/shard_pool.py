@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from operator import methodcaller
 from typing import Any
 
+from sparsefed.audit.collector import HistoryRecorder
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
 
@@ -37,6 +38,9 @@ class ShardPool(WorkerPool):
         request = methodcaller("run_window", start_time, end_time)
         self._progress |= self.call_workers(dict.fromkeys(due, request))
         return sum(progress.acknowledged_count for progress in self._progress.values())
+
+    def record_history(self, record: HistoryRecorder) -> None:
+        self.call_workers(dict.fromkeys(self._progress, methodcaller("record_history", record)))
 
     def write_output(self) -> None:
         """End the run of every shard. The first one also records the cluster's state."""
