@@ -48,6 +48,26 @@ async def scrub_member(client: EtcdClient, address: str) -> NoReturn:
     await repeat_check(lambda: _verify_member(client, address, is_learner=False))
 
 
+async def replace_leader(client: EtcdClient) -> None:
+    """Make another voter the source of a learner's next copy, because the last one was unusable.
+
+    The damage may be in a part of the leader's file that only a starting member reads.
+    """
+    with suppress(MetadataUnavailableError):
+        probes = await _call_peers(client.list_endpoints(), PROBE_REQUEST, READ_TIMEOUT_SECONDS, 2)
+        voter_ids = {probe.header.member_id for probe in probes.values()}
+        for endpoint in probes:
+            status = await _fetch_status(endpoint)
+            if status.leader == status.header.member_id:
+                request = rpc_pb2.MoveLeaderRequest(targetID=min(voter_ids - {status.leader}))
+                await endpoint.call("MoveLeader", request, READ_TIMEOUT_SECONDS)
+                return
+
+
+async def _fetch_status(endpoint: Endpoint) -> Any:
+    return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
+
+
 async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> int:
     """Return the number of keys."""
     peer_count = 2 if is_learner else 1
@@ -74,6 +94,9 @@ async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> 
         start = page.kvs[-1].key + b"\0"
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
+    if not is_learner:
+        # This reads old revisions too. A bad offset in one then stops this etcd, not every joiner.
+        await member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
     return key_count
 
 
@@ -95,7 +118,7 @@ async def _call_peers(
 async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
     """Wait until `member` has applied `revision`, and check that it is not ahead of the cluster."""
     for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
-        status = await member.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
+        status = await _fetch_status(member)
         if status.header.revision >= revision:
             break
         await asyncio.sleep(_CATCH_UP_POLL_SECONDS)

@@ -86,6 +86,5 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
         if missing_count == 0:
             node.state.repaired_revision = membership_revision
             if is_scrub:
-                _logger.info("blobs_verified")
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
