@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 from numpy.typing import NDArray
@@ -81,4 +81,6 @@ def invert_log_scale(values: NDArray[np.floating]) -> NDArray[np.float64]:
 
 def format_timestamp(time: float) -> str:
     """Return the Unix time `time` in ISO 8601, in UTC."""
-    return datetime.fromtimestamp(time, UTC).isoformat().replace("+00:00", "Z")
+    # `fromtimestamp` fails after 2038 where time_t has 32 bits.
+    instant = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(seconds=float(time))
+    return instant.isoformat().replace("+00:00", "Z")
