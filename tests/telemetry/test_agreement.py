@@ -80,3 +80,28 @@ def test_reader_and_follower_agree(tmp_path_factory, lines, options, lines_per_p
             assert message in started.faults.values()
         else:
             assert telemetry.row_count == 0  # It waits for rows.
+
+
+CELLS = st.one_of(
+    st.sampled_from(["", "1e38", "-1e38", "1,5", '"', "1/2/3 4:05", "9999-12-31", "time", "load"]),
+    st.sampled_from(["1969-12-31 23:00", "2026-10-25 02:30", "2026-01-05 08:00-09:00", "1e999"]),
+    st.sampled_from([0, START_TIME]).flatmap(lambda time: st.integers(time, time + 9)).map(str),
+    st.integers(0, 10**20).map(str),
+    st.floats().map(str),
+    st.text(max_size=4),
+)
+ROWS = st.lists(CELLS, min_size=1, max_size=4).map(lambda cells: ",".join(cells).encode())
+
+
+@given(st.lists(ROWS | st.binary(max_size=20), max_size=20), OPTIONS)
+def test_follower_recovers_from_arbitrary_lines(tmp_path_factory, lines, options):
+    path = tmp_path_factory.getbasetemp() / "arbitrary_lines.csv"
+    rows = [f"\n{START_TIME + 600 * row};wlan0;{row % 7};1" for row in range(1000, 1100)]
+    with (
+        path.open("wb", buffering=0) as file,
+        closing(TelemetryFollower(path, COLUMNS, options)) as follower,
+    ):
+        for line in [b"time,load,rx,radio", *lines, "".join(["ts;radio;load;rx", *rows]).encode()]:
+            file.write(line + b"\n")
+            telemetry = follower.poll()
+    assert telemetry.values[-1, 0] == 1099 % 7

@@ -103,8 +103,14 @@ def test_restart_reads_the_rotated_file_first(path):
 
 @pytest.mark.parametrize(
     "damage",
-    [f"{START_TIME + 180},3{START_TIME + 190},3\n", '17,"\n', "\0" * 200_000 + "1\n"],
-    ids=["joined_lines", "open_quote", "zeroed_blocks"],
+    [
+        f"{START_TIME + 180},3{START_TIME + 190},3\n",
+        '17,"\n',
+        "\0" * 200_000 + "1\n",
+        ",3\ntime\n",
+        f"timestamp,lo{START_TIME},3\n",
+    ],
+    ids=["joined_lines", "open_quote", "zeroed_blocks", "torn_header", "joined_header"],
 )
 def test_damaged_line_is_skipped_with_a_fault(path, follower, damage):
     path.write_text(HEADER + format_rows(0, 3) + damage + format_rows(4, 6))
@@ -207,6 +213,16 @@ def test_lasting_correction_of_the_clock_is_followed(path, follower, offset_seco
     for row in range(101, 150):
         append_rows(path, follower, [row], offset_seconds)
         assert poll_loads(follower)[-1] == row
+
+
+@pytest.mark.parametrize("wrong_count", [60, 300])
+@pytest.mark.parametrize("offset_seconds", [86_400, -START_TIME])
+def test_fault_ends_after_a_long_run_of_wrong_dates(path, follower, offset_seconds, wrong_count):
+    path.write_text(HEADER + format_rows(0, 100))
+    append_rows(path, follower, range(100, 100 + wrong_count), offset_seconds)
+    assert append_rows(path, follower, [400]) == ([400], {FileFault.WRONG_DATES})
+    assert append_rows(path, follower, [401, 402]) == ([401, 402], set())
+    assert poll_loads(follower)[:100] == list(range(100))
 
 
 def test_gap_keeps_the_history(path, follower):

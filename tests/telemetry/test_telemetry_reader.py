@@ -123,6 +123,7 @@ def test_number_formats(inspect_lines, delimiter, format_number):
     ("header", "rows", "separator", "expected"),
     [
         ("timestamp;load", ["0;1.234", "60;987"], ",", 1234),
+        ("timestamp;load", ["0;1,234", "60;2,500"], ",", 1.234),
         ("timestamp,load", ['0,"1,234"', '60,"2,345"'], ",", 1.234),
         ("timestamp\tload", ["0\t1,234", "60\t2,345"], ".", 1234),
     ],
@@ -132,12 +133,6 @@ def test_ambiguous_number_needs_the_option(inspect_lines, header, rows, separato
         inspect_lines(rows, header=header)
     file = inspect_lines(rows, header=header, decimal_separator=separator)
     assert file.telemetry.values[0, 0] == pytest.approx(expected)
-
-
-def test_three_fixed_decimal_places_are_reported_as_an_assumption(inspect_lines):
-    file = inspect_lines(["0;1,250", "60;2,500"], header="timestamp;load")
-    assert file.telemetry.values[:, 0].tolist() == [1.25, 2.5]
-    assert any("decimal_separator" in note for note in file.notes)
 
 
 def test_title_unit_and_total_rows(inspect_lines):

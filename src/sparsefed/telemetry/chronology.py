@@ -1,11 +1,12 @@
 """What the order of a file's rows says about their timestamps."""
 
 from bisect import bisect_left
-from datetime import datetime, tzinfo
+from datetime import tzinfo
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.telemetry.measurements import convert_to_datetime
 from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
@@ -22,7 +23,8 @@ def resolve_repeated_hour(times: _Times, time_zone: tzinfo) -> None:
     """Give the `times` that recur at the end of daylight saving time their second meaning."""
     for first_row in np.flatnonzero(np.diff(times) <= 0) + 1:
         for row in range(first_row, len(times)):
-            time = datetime.fromtimestamp(times[row], time_zone).replace(fold=1).timestamp()
+            moment = convert_to_datetime(times[row]).astimezone(time_zone)
+            time = moment.replace(fold=1).timestamp()
             if not times[row] <= times[row - 1] < round(time, 3):
                 break
             times[row] = time

@@ -79,8 +79,11 @@ def invert_log_scale(values: NDArray[np.floating]) -> NDArray[np.float64]:
     return np.asarray(np.copysign(np.expm1(np.abs(values), dtype=np.float64), values))
 
 
+def convert_to_datetime(time: float) -> datetime:
+    """Unlike `datetime.fromtimestamp`, this works after 2038 on a system with a 32-bit time."""
+    return datetime(1970, 1, 1, tzinfo=UTC) + timedelta(seconds=float(time))
+
+
 def format_timestamp(time: float) -> str:
     """Return the Unix time `time` in ISO 8601, in UTC."""
-    # `fromtimestamp` fails after 2038 where time_t has 32 bits.
-    instant = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(seconds=float(time))
-    return instant.isoformat().replace("+00:00", "Z")
+    return convert_to_datetime(time).isoformat().replace("+00:00", "Z")

@@ -19,8 +19,6 @@ _MISSING_VALUE = re.compile(
 _MAXIMUM_MAGNITUDE = float(np.finfo(np.float32).max)
 _MINUS_SIGN = "\N{MINUS SIGN}"
 _GROUP_SEPARATORS = " '\N{NARROW NO-BREAK SPACE}\N{RIGHT SINGLE QUOTATION MARK}"
-# Locales with a decimal comma delimit with semicolons for that reason.
-_SEPARATORS_BY_DELIMITER: dict[str, DecimalSeparator] = {",": ".", ";": ","}
 
 
 def _compile_number(decimal: str, group: str) -> re.Pattern[str]:
@@ -63,28 +61,23 @@ class NumberParser:
         )
 
     def _infer_separator(self, columns: Mapping[str, Sequence[str]]) -> DecimalSeparator | None:
-        """Return the separator of the first value with one reading, or else the delimiter's."""
-        ambiguous_rows: dict[tuple[str, str], int] = {}
+        """Return the separator of the first value with one reading, or `None` for integers."""
+        error, has_points = None, False
         for name, cells in columns.items():
             for row, cell in enumerate(cells):
                 if ("." in cell or "," in cell) and (separators := _list_separators(cell)):
                     if len(separators) == 1:
                         return separators[0]
-                    ambiguous_rows.setdefault((name, "." if "." in cell else ","), row)
-
-        conventional = _SEPARATORS_BY_DELIMITER.get(self.delimiter)
-        for (name, separator), row in ambiguous_rows.items():
-            # Integers beside values such as 1,234 may be the values below a thousand.
-            has_integers = any(cell.lstrip("-+").isdigit() for cell in columns[name])
-            if separator != conventional or (separator == "," and has_integers):
-                raise AmbiguityError(
-                    f"in {name} {columns[name][row]!r}, {separator!r} "
-                    "may separate decimals or thousands; set decimal_separator to '.' or ','",
-                    row,
-                )
-        if ambiguous_rows and conventional == ",":
-            self.diagnostics.notes.add("',' is taken to separate decimals (decimal_separator).")
-        return conventional if ambiguous_rows else None
+                    # Locales that group digits with points do not delimit cells with commas.
+                    if self.delimiter == "," and "." in cell:
+                        has_points = True
+                    elif error is None:
+                        cause = f"{cell[-4]!r} may separate decimals or thousands"
+                        fix = "set decimal_separator to '.' or ','"
+                        error = AmbiguityError(f"in {name} {cell!r}, {cause}; {fix}", row)
+        if error:
+            raise error
+        return "." if has_points else None
 
     def _parse_column(
         self, name: str, cells: Sequence[str], line_numbers: Sequence[int]

@@ -32,7 +32,7 @@ class TelemetryFile(Diagnostics):
         self.misdated_note: str | None = None
         if not parser.batches:
             return
-        samples = self._order_rows(parser, self._select_series(parser))
+        samples = self._order_rows(parser, self._select_series(parser), limit_seconds)
         samples = _select_last_seconds(samples, limit_seconds)
         self.row_count = len(samples)
         if interval or len(samples) > 1:
@@ -46,8 +46,8 @@ class TelemetryFile(Diagnostics):
     def _select_series(self, parser: SampleParser) -> Samples:
         """Return the samples of one series, in the order of their measurement."""
         samples = parser.merge_batches()
-        if chronology.is_newest_first(samples["time"]):
-            samples = samples[::-1]
+        self._direction = -1 if chronology.is_newest_first(samples["time"]) else 1
+        samples = samples[:: self._direction]
         if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
             self.report_fault(
                 "the file holds several series for the same period; split it, or select one with "
@@ -63,29 +63,28 @@ class TelemetryFile(Diagnostics):
                 chronology.resolve_repeated_hour(samples["time"], self._options.load_time_zone())
         return samples
 
-    def _order_rows(self, parser: SampleParser, samples: Samples) -> Samples:
+    def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:
         """Sort `samples`, without misdated rows. Of rows with the same time, the last counts."""
         if not (is_sorted := (np.diff(samples["time"]) > 0).all()):
             samples = self._drop_repeated_rows(samples)
         is_misdated = chronology.find_misdated_rows(samples["time"], self._options.interval_seconds)
         if count := is_misdated.sum():
+            later_count = is_misdated[::-1].argmax()
             cause = (
                 f"{count:,} of the rows, from {_describe_row(samples, is_misdated.argmax())} on, "
-                "have dates that contradict the rows written after them"
+                f"have dates that contradict the later {_describe_row(samples, -later_count)}"
             )
-            if _is_systematic(count, samples):
-                self.report_fault(
-                    f"{cause}, up to {_describe_row(samples, -1)}; remove the rows with wrong "
-                    "dates, or sort the file by time",
-                    FileFault.WRONG_DATES,
-                )
-            else:
+            if count <= max(2, len(samples) / 4):
                 self.misdated_note = f"{cause}, and are ignored."
                 self.notes.add(self.misdated_note)
+            else:
+                message = f"{cause}; remove the rows with wrong dates, or sort the file by time"
+                self.report_fault(message, FileFault.WRONG_DATES)
+            if later_count > max(count, _MINIMUM_CONFIRMING_ROW_COUNT):
+                # A row dated ahead must not return on its date. A distant one may be the history.
+                is_distant = np.abs(samples["time"] - samples["time"][-1]) > limit_seconds
+                parser.batches = [samples.compress(is_distant | ~is_misdated)[:: self._direction]]
             samples = samples.compress(~is_misdated)
-            is_confirmed = is_misdated[::-1].argmax() > max(count, _MINIMUM_CONFIRMING_ROW_COUNT)
-            if is_confirmed and self.misdated_note:
-                parser.batches = [samples]  # A row dated ahead must not return on its date.
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")
@@ -111,7 +110,7 @@ class TelemetryFile(Diagnostics):
             if np.sum(samples["time"] == first["time"]) == 2 and self._options.time_zone == "UTC":
                 message += ", or set time_zone if the end of daylight saving time repeats them"
             # A clock that steps back repeats a period, not the timestamp of the previous line.
-            is_clock = not _is_systematic(np.sum((later - earlier == 1) & ~is_copy), samples)
+            is_clock = np.sum((later - earlier == 1) & ~is_copy) <= max(2, 0.4 * len(samples))
             self.report_fault(message, FileFault.WRONG_DATES if is_clock else FileFault.AMBIGUOUS)
         return np.delete(samples, later[is_copy])
 
@@ -156,10 +155,6 @@ class TelemetryFile(Diagnostics):
             self.report_fault(message, FileFault.COUNTER)
         else:
             self.notes.add(f"The column {cause} but is read unchanged (counter_columns).")
-
-
-def _is_systematic(row_count: int | np.integer, samples: Samples) -> bool:
-    return bool(row_count > max(2, len(samples) / 4))
 
 
 def _select_last_seconds(samples: Samples, seconds: float) -> Samples:

@@ -26,7 +26,9 @@ _TIMESTAMP_ALIASES = (
     *("time", "time_utc", "date"),
 )
 _SUMMARY_LABEL = re.compile(r"(?:grand )?(?:total|sum|average|mean)s?\b", re.IGNORECASE)
+_LETTER = re.compile(r"[^\W\d]")
 _DIGIT = re.compile(r"\d")
+_NUMBER = re.compile(r"[-\d.,]+")
 _TIMESTAMP_START = re.compile(r"\d|[\w ,.]{1,40} \d\d?:\d\d\b")
 
 
@@ -76,8 +78,9 @@ class SampleParser:
                 next_header = self._parse_header(
                     line_number, lines[line_number - first_line_number]
                 )
-                if next_header:
+                if next_header and not ((rows or self.batches) and _is_torn(next_header)):
                     break
+                next_header = None
                 if _SUMMARY_LABEL.match(time_cell) or not _DIGIT.search("".join(cells)):
                     continue  # A title, or a row of totals, names or units.
             if isinstance(cells, list):
@@ -98,15 +101,19 @@ class SampleParser:
 
     def _add_plain_lines(self, first_line_number: int, lines: list[str]) -> bool:
         """The fast path. Return False unless each line is a row whose time starts with a digit."""
-        if not (self.header and (cells := self.header.split_plain_lines(lines))):
+        if self.header is None:
             return False
-        time_cells = cells[self._time_indices[0]]
-        if not "0" <= min(time_cells)[:1] <= max(time_cells)[:1] <= "9":
-            return False
+        for part in (lines[:32], lines):  # Frequent headers must not make this quadratic.
+            cells = self.header.split_plain_lines(part)
+            time_cells = cells[self._time_indices[0]] if cells else [""]
+            if not "0" <= min(time_cells)[:1] <= max(time_cells)[:1] <= "9":
+                return False
         self._add_rows(self.header, range(first_line_number, first_line_number + len(lines)), cells)
         return True
 
     def _parse_header(self, line_number: int, line: str) -> Header | None:
+        if not _LETTER.search(line):
+            return None
         aliases = () if self.options.timestamp_column else _TIMESTAMP_ALIASES
         try:
             return tables.parse_header(line, line_number, {self._time_column: aliases})
@@ -198,3 +205,8 @@ class SampleParser:
         samples["values"] = self._numbers.parse_columns(columns, line_numbers)
         samples["labels"] = self.labels.encode_cells(cells)
         return samples.compress(~np.isnan(samples["time"]))
+
+
+def _is_torn(header: Header) -> bool:
+    """Return whether `header` is only the start of one, alone or joined with the next row."""
+    return len(header.cells) < 2 or any(map(_NUMBER.fullmatch, header.cells))

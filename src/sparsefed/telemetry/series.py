@@ -11,7 +11,8 @@ _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
 _MINIMUM_COVERAGE = 0.75
 _KEY_NAME = re.compile(
-    r"(?:id|index|key|name|item|sensor|host|device|interface|port|radio|band|channel|vlan)$"
+    r"(?:id|index|key|name|item|metric|field|measurement|sensor|host|instance|device"
+    r"|interface|iface|port|radio|band|channel|vlan)$"
 )
 
 _Times = NDArray[np.float64]
@@ -73,4 +74,4 @@ def _are_concurrent(first: _Times, second: _Times) -> bool:
 def _are_clustered(times: _Times) -> bool:
     """Return whether the gaps alternate between short and long, as when one poll writes rows."""
     short_gap, long_gap = np.quantile(np.diff(np.sort(times)), [0.1, 0.95], method="lower")
-    return bool(short_gap < long_gap / 2)
+    return bool(short_gap < 0.7 * long_gap)

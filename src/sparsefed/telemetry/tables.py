@@ -93,8 +93,8 @@ class Header:
             )
         return cells[:column_count] + [""] * (column_count - len(cells))
 
-    def split_plain_lines(self, lines: Sequence[str]) -> list[list[str]] | None:
-        """Return the cells by column, or `None` unless every line is a complete, unquoted row.
+    def split_plain_lines(self, lines: Sequence[str]) -> list[list[str]]:
+        """Return the cells by column, or none unless every line is a complete, unquoted row.
 
         Several times faster than `parse_rows`, but it keeps empty and repeated header rows.
         """
@@ -102,7 +102,7 @@ class Header:
         column_count = len(self.columns)
         delimiter_counts = {line.count(self.delimiter) for line in lines}
         if '"' in text or "#" in text or delimiter_counts != {column_count - 1}:
-            return None
+            return []
         cells = list(map(str.strip, text.split(self.delimiter)))
         return [cells[index::column_count] for index in range(column_count)]
 
