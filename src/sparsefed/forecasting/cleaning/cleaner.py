@@ -118,7 +118,7 @@ def _remove_counter_runs(column: Floats) -> _Findings:
 def _correct_level_shifts(column: Floats, rows_per_day: int) -> _Findings:
     for _ in range(_MAXIMUM_SHIFT_COUNT):
         rows, values = _select_nonzero(column)
-        shift = find_level_shift(values, rows, rows_per_day)
+        shift = find_level_shift(values, rows, int(np.count_nonzero(column == 0)), rows_per_day)
         if shift is None:
             return
         start, stop = rows[shift.start], rows[shift.stop - 1] + 1

@@ -18,15 +18,16 @@ _MINIMUM_SHIFT = math.log(5)
 _MINIMUM_SHORT_SHIFT = math.log(200)
 """A smaller shift can be a surge, unless it lasts for `_LONG_DAY_SHARE` of a day."""
 _LONG_DAY_SHARE = 0.75
+_MINIMUM_DAY_COUNT = 5  # Before that, a weekend looks like a small shift.
 _MINIMUM_ACTIVE_SHARE = 0.85
 _MINIMUM_SPARSE_PEAK = math.log(50)  # Below it, a wrong unit changes log1p too little to matter.
 _SEARCH_THRESHOLDS = (math.log(1000) / 2, math.log(8) / 2)
 _MINIMUM_MARGIN = math.log(3)
 _SHORT_PEAK_MARGIN = math.log(10)
-_MARGIN_SPREAD_FACTOR = 1.5
+_MARGIN_SPREAD_FACTOR = 0.75
 _MINIMUM_REFERENCE_LENGTH = 24
 _PROFILE_LIMIT = 3.0
-_UNIT_SHIFTS = [math.log(1000**power * bits) for power in range(5) for bits in (1 / 8, 1, 8)]
+_PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
 
 _ScalarT = TypeVar("_ScalarT", bound=np.generic)
 
@@ -56,24 +57,29 @@ class LevelShift:
     factor: float
 
 
-def find_level_shift(values: Floats, rows: Rows, rows_per_day: int) -> LevelShift | None:
+def find_level_shift(
+    values: Floats, rows: Rows, zero_count: int, rows_per_day: int
+) -> LevelShift | None:
     """Return an abrupt shift of the nonzero `values`, at `rows`, beyond their usual variation."""
     if len(values) <= _MINIMUM_REFERENCE_LENGTH:
         return None
     logs = np.log(np.abs(values))
     # On a link that is often idle, one client changes the level by orders of magnitude.
-    is_sparse = len(rows) < _MINIMUM_ACTIVE_SHARE * rows[-1]
-    minimum_shift = _MINIMUM_SHORT_SHIFT if is_sparse else _MINIMUM_SHIFT
+    is_sparse = len(rows) < _MINIMUM_ACTIVE_SHARE * (len(rows) + zero_count)
+    is_new = len(rows) < _MINIMUM_DAY_COUNT * rows_per_day
+    minimum_shift = _MINIMUM_SHORT_SHIFT if is_sparse or is_new else _MINIMUM_SHIFT
     if np.ptp(logs) < minimum_shift or (is_sparse and logs.max() < _MINIMUM_SPARSE_PEAK):
         return None
     levels = _remove_daily_profile(logs, rows, rows_per_day)
     levels -= select_quantile(levels, 0.5)
     for threshold, sign in itertools.product(_SEARCH_THRESHOLDS, (1, -1)):
         rise = _find_rise(sign * levels, rows_per_day, threshold)
+        if rise and rise.shift >= _MINIMUM_SHORT_SHIFT and not is_sparse:
+            rise = _split_at_return(rise, sign * levels)
         if (
             rise
             and rise.shift >= minimum_shift
-            and _is_abrupt(rise, sign * levels, rows_per_day)
+            and (is_sparse or _is_abrupt(rise, sign * levels, rows_per_day))
             and _changes_range(rise, sign * logs, rows, rows_per_day)
             and _exceeds_variation(rise, sign * levels, rows, rows_per_day)
         ):
@@ -120,6 +126,16 @@ def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | N
     )
     stop = stop if has_returned else length
     return _Rise(start, stop, shift) if stop - start <= length - _MINIMUM_REFERENCE_LENGTH else None
+
+
+def _split_at_return(rise: _Rise, levels: Floats) -> _Rise:
+    """Return the later part of `rise`, if it is two faults with valid rows between them."""
+    inside = levels[rise.start : rise.stop]
+    threshold = select_quantile(inside, 0.5) - 0.75 * rise.shift
+    start, stop = _find_highest_span(-inside, -threshold)
+    is_split = min(stop - start, rise.length - stop) >= _MINIMUM_REFERENCE_LENGTH
+    later_part = _Rise(rise.start + stop, rise.stop, rise.shift)
+    return later_part if is_split and inside[stop] - inside[stop - 1] > rise.shift / 2 else rise
 
 
 def _find_highest_span(levels: Floats, threshold: float) -> Span:
@@ -173,11 +189,13 @@ def _exceeds_variation(rise: _Rise, levels: Floats, rows: Rows, rows_per_day: in
     peaks = compute_daily_maxima(means, rise.select_others(rows)[length:], rows_per_day)
     spread = select_quantile(means, 0.75) - select_quantile(means, 0.25)
     # A quantile and not the maximum, because other days can have faults too.
-    limit = select_quantile(peaks, 0.75) + max(_MINIMUM_MARGIN, _MARGIN_SPREAD_FACTOR * spread)
+    limit = select_quantile(peaks, 0.5) + max(_MINIMUM_MARGIN, _MARGIN_SPREAD_FACTOR * spread)
     return len(peaks) > 1 and select_quantile(levels[rise.start : rise.stop], 0.5) > limit
 
 
 def _round_to_unit(shift: float) -> float:
     """Return the nearest ratio of bits or bytes with SI prefixes, if it is within the noise."""
-    nearest = min(_UNIT_SHIFTS, key=lambda unit_shift: abs(unit_shift - shift))
-    return nearest if abs(nearest - shift) < shift / 6 else shift
+    nearest = _PREFIX_SHIFT * round(shift / _PREFIX_SHIFT)
+    if abs(shift - nearest) >= _MINIMUM_SHIFT:
+        nearest += math.copysign(_BYTE_SHIFT, shift - nearest)
+    return nearest if abs(nearest - shift) < nearest / 4 else shift

@@ -12,6 +12,7 @@ Span = tuple[int, int]
 _MINIMUM_RUN_HOURS = 3
 _MINIMUM_RUN_LENGTH = 12
 _UNUSUAL_LENGTH_FACTOR = 4
+_WEEKEND_DAY_COUNT = 3
 _MINIMUM_RISE_COUNT = 20
 _COUNTER_PEAK_FACTOR = 2
 
@@ -31,36 +32,41 @@ def get_minimum_run_length(rows_per_day: int) -> int:
 
 
 def find_constant_runs(values: Floats, rows_per_day: int) -> list[Span]:
-    """Return the runs of one value that are much longer than this column's usual ones.
-
-    Idle nights are usual because they recur every few days, and idle weekends because they recur
-    after a week.
-    """
+    """Return the runs of one value that are much longer than this column's usual ones."""
     is_repeat = values[1:] == values[:-1]
-    minimum_length = get_minimum_run_length(rows_per_day)
-    runs = list_runs(is_repeat, minimum_length // _UNUSUAL_LENGTH_FACTOR)
-    lengths = sorted((stop - start for start, stop in runs), reverse=True)
-    if not runs or len(values) < 2 * rows_per_day or is_repeat.all():
+    if len(values) < 2 * rows_per_day or is_repeat.all():
         return []
-    usual_rank = max((len(values) - lengths[0]) // (3 * rows_per_day), 1)
-    if usual_rank < len(lengths):
-        minimum_length = max(minimum_length, _UNUSUAL_LENGTH_FACTOR * lengths[usual_rank])
+    minimum_length = get_minimum_run_length(rows_per_day) // _UNUSUAL_LENGTH_FACTOR
+    runs = [(start, stop + 1) for start, stop in list_runs(is_repeat, minimum_length)]
+    zero_runs = [run for run in runs if values[run[0]] == 0]
+    nonzero_runs = sorted(set(runs) - set(zero_runs))
+    return [
+        *_select_unusual_runs(zero_runs, len(values), rows_per_day),
+        *_select_unusual_runs(nonzero_runs, len(values), rows_per_day),
+    ]
+
+
+def _select_unusual_runs(runs: list[Span], row_count: int, rows_per_day: int) -> list[Span]:
+    """Omit idle nights, which recur every few days, and idle weekends, which recur weekly."""
+    lengths = sorted((stop - start for start, stop in runs), reverse=True)
+    usual_rank = max((row_count - sum(lengths[:1])) // (3 * rows_per_day), 1)
+    usual_length = lengths[usual_rank] if usual_rank < len(lengths) else 0
+    minimum_length = get_minimum_run_length(rows_per_day)
+    if _UNUSUAL_LENGTH_FACTOR * usual_length > minimum_length:  # The first weekend may be idle.
+        minimum_length = max(
+            _UNUSUAL_LENGTH_FACTOR * usual_length, _WEEKEND_DAY_COUNT * rows_per_day
+        )
 
     def recurs_weekly(start: int, stop: int) -> bool:
         week, length = 7 * rows_per_day, stop - start
         return any(
             abs(abs(other_start + other_stop - start - stop) / 2 - week) < length / 4
             and other_stop - other_start > length / 2
-            and values[other_start] == values[start]
             for other_start, other_stop in runs
             if other_start != start
         )
 
-    return [
-        (start, stop + 1)
-        for start, stop in runs
-        if stop - start >= minimum_length and not recurs_weekly(start, stop)
-    ]
+    return [run for run in runs if run[1] - run[0] >= minimum_length and not recurs_weekly(*run)]
 
 
 def find_counter_runs(values: Floats) -> list[Span]:
