@@ -111,7 +111,8 @@ def main() -> None:
             print(
                 f"{fault:18} {np.sqrt(error / clean_errors.sum()):11.3f}"
                 f" {np.sqrt(errors / clean_errors).max():13.3f}"
-                f" {np.sqrt(error / persistence_error):18.3f} {surge_count:7.0f} {named_count:6.0f}",
+                f" {np.sqrt(error / persistence_error):18.3f}"
+                f" {surge_count:7.0f} {named_count:6.0f}",
                 flush=True,
             )
 

@@ -95,6 +95,13 @@ def test_lasting_change_of_load_survives(factors):
     assert clean_telemetry(telemetry).telemetry is telemetry
 
 
+def test_nightly_backup_on_an_idle_link_survives():
+    rows = np.arange(7 * ROWS_PER_DAY + 1)
+    load = np.where(rows % ROWS_PER_DAY < 6, 600, 0.3)
+    load *= np.random.default_rng(0).lognormal(0, 0.1, len(rows))
+    assert clean_telemetry(create_single_column(load)).faults == ()
+
+
 def test_idle_nights_and_weekends_are_no_fault():
     days = np.arange(21 * ROWS_PER_DAY) / ROWS_PER_DAY
     is_open = (days % 1 > 0.25) & (days % 1 < 0.9) & (days % 7 < 5)

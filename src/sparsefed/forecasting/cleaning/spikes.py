@@ -15,6 +15,7 @@ CONFIRMATION_ROW_COUNT = 3
 _SPIKE_FACTOR = 100.0
 _DAILY_PEAK_FACTOR = 30.0
 _MAXIMUM_SPIKE_LENGTH = 24
+_RECURRENT_BURST_COUNT = 3
 _MAXIMUM_NEGATIVE_SHARE = 0.01
 # Errors are measured on log1p, so smaller values are an idle link and not a scale.
 _MINIMUM_PEAK = 1.0
@@ -26,6 +27,9 @@ def find_spikes(values: Floats, includes_last_row: bool) -> list[Span]:
         return []
     magnitudes, is_negative = np.abs(values), values < 0
     is_spike = magnitudes > _find_usual_peak(magnitudes, _SPIKE_FACTOR)
+    if len(list_runs(is_spike, CONFIRMATION_ROW_COUNT)) >= _RECURRENT_BURST_COUNT:
+        # A scheduled transfer on an otherwise idle link also leaves an empty range.
+        is_spike = magnitudes > _find_usual_peak(magnitudes, _SPIKE_FACTOR**2)
     if np.count_nonzero(is_negative) <= _MAXIMUM_NEGATIVE_SHARE * len(values):
         is_spike |= is_negative
     last_limit = CONFIRMATION_ROW_COUNT if includes_last_row else _MAXIMUM_SPIKE_LENGTH
