@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
 from tests.support.etcd import serve_exchanges
 
 
@@ -99,6 +100,17 @@ def test_a_quorum_starts_and_every_possible_quorum_has_the_highest_log(voter_cou
     assert len(starters) >= quorum
     for names in combinations(starters, quorum):
         assert max(logs[name].position[1] for name in names) == max(indices)
+
+
+def test_reason_names_the_operator_command_for_logs_that_cannot_start():
+    logs = {
+        "a": create_log(1, 9, (1, 2), (1, 2, 4)),
+        "b": create_log(2, 8, (1, 2)),
+        "c": create_log(4, 10, (1, 2), (1, 2, 4)),
+    }
+
+    assert "stop c and run 'sparsefed cluster recover" in describe_unsafe_logs(logs)
+    assert "run 'sparsefed restore'" in describe_unsafe_logs({"a": create_log(1, 9)})
 
 
 def test_cluster_is_new_only_if_no_log_has_had_a_leader():

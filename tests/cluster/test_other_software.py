@@ -5,14 +5,23 @@ import signal
 import socket
 
 import pytest
+from aetcd.rpc import rpc_pb2
 from cryptography import x509
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.cluster.etcd import versions
+from sparsefed.cluster.etcd.members import get_peer_url, list_members
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
-from tests.support.etcd import create_local_cluster, read_exit_error, wait_for_reason
+from tests.support.etcd import (
+    connect_etcd,
+    create_local_cluster,
+    kill_nodes,
+    read_exit_error,
+    retry_until_available,
+    wait_for_reason,
+)
 from tests.support.injection import inject_patch
 from tests.support.node_patches import report_etcd_version
 from tests.support.operated_cluster import MANIFEST, SETTINGS
@@ -57,6 +66,24 @@ def test_node_with_an_older_etcd_series_exits_and_keeps_its_data(tmp_path, monke
 
         assert "3.3.0, which cannot join the other voters' etcd 3." in read_exit_error(node)
         assert any(node.data_directory.glob("etcd/member/wal/*.wal"))
+
+
+async def test_joining_node_removes_a_dead_member_whose_name_does_not_resolve(tmp_path):
+    with create_local_cluster(tmp_path, node_count=5) as cluster:
+        async with connect_etcd(cluster) as client:
+            *expected_urls, dead_url = map(get_peer_url, cluster.config.nodes)
+            members = await retry_until_available(lambda: list_members(client))
+            [dead_id] = [member.member_id for member in members if member.peer_url == dead_url]
+            kill_nodes(cluster, "node3", "node4")
+            # Resolvers refuse an empty label without a query.
+            request = rpc_pb2.MemberUpdateRequest(ID=dead_id, peerURLs=["https://a..invalid:1"])
+            await retry_until_available(lambda: client.write("MemberUpdate", request))
+
+            cluster.nodes["node3"].start()
+            cluster.wait_until_ready(names=["node3"])
+
+            members = await retry_until_available(lambda: list_members(client))
+            assert {member.peer_url for member in members} == set(expected_urls)
 
 
 def test_cluster_with_non_canonical_ipv6_hosts_has_a_quorum(tmp_path):

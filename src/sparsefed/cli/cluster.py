@@ -105,7 +105,7 @@ def _run_local_cluster(arguments: argparse.Namespace) -> None:
         print(f"  export SPARSEFED_CONFIG={shlex.quote(str(cluster.config.directory))}")
         print("The cluster is ready. Press Ctrl-C to stop it.", flush=True)
         try:
-            _follow_membership(cluster)
+            _watch_configured_nodes(cluster)
         finally:
             cluster.drain()
 
@@ -136,7 +136,7 @@ def _load_or_create_config(arguments: argparse.Namespace) -> ClusterConfig:
     )
 
 
-def _follow_membership(cluster: LocalCluster) -> None:
+def _watch_configured_nodes(cluster: LocalCluster) -> None:
     """Start and stop nodes as `add-node` and `remove-node` change cluster.toml."""
     while True:
         running_nodes = [node for node in cluster.nodes.values() if node.is_running]

@@ -19,7 +19,7 @@ Logs = Mapping[str, LogSummary]
 class StartPlan(NamedTuple):
     starter_names: frozenset[str] = frozenset()
     """The nodes that start from their own logs. Empty if no safe choice can elect a leader."""
-    vacant_ids: frozenset[int] = frozenset()
+    empty_log_ids: frozenset[int] = frozenset()
     """Members without a log that the quorum needs. Their nodes start them with empty logs."""
 
 
@@ -39,10 +39,10 @@ def plan_cold_start(logs: Logs) -> StartPlan:
     if names := _select_starters(ranked_logs, []):
         return StartPlan(names)
     # While a third node rejoins, the quorum is both other voters, even if one has lost its disk.
-    vacant_ids = voter_ids - {log.member_id for log in logs.values()}
-    empty_logs = [replace(highest_log, member_id=item, position=(0, 0)) for item in vacant_ids]
+    empty_log_ids = voter_ids - {log.member_id for log in logs.values()}
+    empty_logs = [replace(highest_log, member_id=item, position=(0, 0)) for item in empty_log_ids]
     if names := _select_starters(ranked_logs, empty_logs):
-        return StartPlan(names, vacant_ids)
+        return StartPlan(names, empty_log_ids)
     return StartPlan()
 
 

@@ -1,6 +1,9 @@
 """etcd's own list of members. A node's member is identified by its peer URL."""
 
+import asyncio
+import socket
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -75,6 +78,25 @@ async def remove_member(client: EtcdClient, peer_url: str) -> None:
     for member in await list_members(client):
         if member.peer_url == peer_url:
             await client.write("MemberRemove", rpc_pb2.MemberRemoveRequest(ID=member.member_id))
+
+
+async def remove_unresolvable_members(client: EtcdClient, minimum_voter_count: int) -> None:
+    """A joining etcd retries such a member's name for 30 s. If its node returns, it rejoins."""
+    voters = [member for member in await list_members(client) if not member.is_learner]
+    if len(voters) <= minimum_voter_count:
+        return
+    urls = [member.peer_url for member in voters if not await _is_resolvable(member.peer_url)]
+    if len(voters) - len(urls) >= minimum_voter_count:
+        for url in urls:
+            await remove_member(client, url)
+
+
+async def _is_resolvable(url: str) -> bool:
+    try:
+        await asyncio.to_thread(socket.getaddrinfo, urlsplit(url).hostname, None)
+    except (socket.gaierror, UnicodeError):
+        return False
+    return True
 
 
 async def add_learner(client: EtcdClient, peer_url: str) -> dict[int, str]:

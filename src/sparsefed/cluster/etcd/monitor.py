@@ -12,6 +12,7 @@ from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.process import get_quota_bytes
 from sparsefed.cluster.etcd.quota import QuotaAlarm
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum
 from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_client import EtcdClient
@@ -120,23 +121,3 @@ class MemberMonitor:
             for member_id in member_ids:
                 await self._alarm.disarm_member(member_id)
         self._node.set_etcd_unready_reason("")
-
-
-def describe_missing_quorum(exchange: ReportExchange) -> str:
-    """Name the unreachable voters, and say whether only an operator can replace their logs."""
-    if not exchange.missing_names:
-        return "etcd has no quorum"
-    names = ", ".join(exchange.missing_names)
-    reports = exchange.voter_reports
-    stopped_names = [name for name, report in reports.items() if not report.is_etcd_running]
-    if not stopped_names:
-        return f"etcd has no quorum: waiting for {names}. Start these voters, or repair the network"
-    reason = (
-        f"etcd has no quorum: waiting for {names}. The disk of {', '.join(stopped_names)} cannot "
-        "be proved current, so a cold start needs every voter. An operator must start the "
-        "missing voters, if necessary with empty disks"
-    )
-    if len(reports) <= len(exchange.missing_names):
-        return reason
-    options = " ".join(f"--missing-node {name}" for name in exchange.missing_names)
-    return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"

@@ -18,7 +18,7 @@ from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
-from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause, describe_missing_quorum
+from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.run_marker import (
@@ -26,6 +26,7 @@ from sparsefed.cluster.etcd.run_marker import (
     create_run_marker,
     is_log_of_last_run,
 )
+from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, describe_unsafe_logs
 from sparsefed.cluster.etcd.versions import check_cluster_version
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.peers import create_peer_session
@@ -161,11 +162,7 @@ class MemberService:
     def _describe_wait(self, logs: Logs | None) -> str:
         has_run = self._node.membership.load().revision > 0
         if has_run and _is_start_impossible(logs):
-            names = ", ".join(sorted(logs or ())) or "no node"
-            return (
-                "too many disks are lost, old or corrupt to start etcd safely; "
-                f"there is a usable log on {names}"
-            )
+            return describe_unsafe_logs(logs or {})
         return describe_missing_quorum(self._exchange)
 
     async def _wait_for_quorum(self) -> Membership:
@@ -191,9 +188,9 @@ class MemberService:
         if self._node.name in plan.starter_names:
             return EtcdStart(initial_urls, "existing")
         for node in membership.voters:
-            if plan.vacant_ids and node.name in plan.starter_names:
+            if plan.empty_log_ids and node.name in plan.starter_names:
                 peer_urls = await etcd_members.fetch_peer_urls(self._session, node)
-                if self._peer_url in map(peer_urls.get, plan.vacant_ids):
+                if self._peer_url in map(peer_urls.get, plan.empty_log_ids):
                     return await self._prepare_empty_start(peer_urls)
         return None
 
@@ -203,6 +200,8 @@ class MemberService:
         self._node.set_etcd_unready_reason("rejoining etcd as a learner")
         await self._wait_for_other_learner(membership)
         await etcd_members.remove_member(self._client, self._peer_url)
+        minimum_voter_count = membership.tolerated_loss_count + 1
+        await etcd_members.remove_unresolvable_members(self._client, minimum_voter_count)
         peer_urls = await etcd_members.add_learner(self._client, self._peer_url)
         logger.info("etcd_rejoin")
         # Only now is every entry that this disk may have acknowledged on a quorum of the others.

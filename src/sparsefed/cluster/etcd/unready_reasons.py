@@ -1,0 +1,41 @@
+"""What /readyz says while etcd has no quorum, and what an operator must do about it."""
+
+from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
+
+
+def describe_missing_quorum(exchange: ReportExchange) -> str:
+    """Name the unreachable voters, and say whether only an operator can replace their logs."""
+    if not exchange.missing_names:
+        return "etcd has no quorum"
+    names = ", ".join(exchange.missing_names)
+    reports = exchange.voter_reports
+    stopped_names = [name for name, report in reports.items() if not report.is_etcd_running]
+    if not stopped_names:
+        return f"etcd has no quorum: waiting for {names}. Start these voters, or repair the network"
+    reason = (
+        f"etcd has no quorum: waiting for {names}. The disk of {', '.join(stopped_names)} cannot "
+        "be proved current, so a cold start needs every voter. An operator must start the "
+        "missing voters, if necessary with empty disks"
+    )
+    if len(reports) <= len(exchange.missing_names):
+        return reason
+    options = " ".join(f"--missing-node {name}" for name in exchange.missing_names)
+    return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"
+
+
+def describe_unsafe_logs(logs: Logs) -> str:
+    """Describe agreed `logs` of which no choice can start safely."""
+    names = ", ".join(sorted(logs)) or "no node"
+    highest_name = max(logs, key=lambda name: logs[name].position, default=None)
+    other_logs = {name: log for name, log in logs.items() if name != highest_name}
+    if len(plan_cold_start(other_logs).starter_names) > 1:
+        return (
+            f"{highest_name} has the newest etcd log but cannot be elected. An operator must stop "
+            f"{highest_name} and run 'sparsefed cluster recover --missing-node {highest_name}'"
+        )
+    return (
+        "too many disks are lost, old or corrupt to start etcd safely; there is a usable log on "
+        f"{names}. An operator must bring back the other disks, or start all nodes with empty "
+        "data directories and run 'sparsefed restore'"
+    )
