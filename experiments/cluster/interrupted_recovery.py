@@ -1,12 +1,15 @@
 """Interrupt rejoins and cold starts at random times, and check that no acknowledged write is lost.
 
-Each trial has a series of overlapping kills, pauses and partitions. At most one node of three, or
-two of five, loses its disk, at the start of a trial. See journal/cold-start.md.
+Each trial has a series of overlapping kills, restarts, etcd crashes, pauses and partitions. At most
+one node of three, or two of five, loses its disk, at the start of a trial. See
+journal/cold-start.md and journal/stop-records.md.
 """
 
 import argparse
 import asyncio
+import os
 import random
+import signal
 import statistics
 import time
 from contextlib import suppress
@@ -38,22 +41,37 @@ def run_trial(cluster: LocalCluster, generator: random.Random, disk_faults: bool
     if disk_faults:
         victims = generator.sample(nodes, len(nodes) // 2)
         for node in victims:
+            if generator.random() < 0.5:
+                node.drain()  # The copy then matches a stop record.
             node.snapshot_disk()
+        cluster.start()
+        cluster.wait_until_ready()
         time.sleep(0.3)
         stopped_nodes = generator.sample(nodes, generator.randint(0, len(nodes)))
         for node in stopped_nodes:
-            node.kill()
+            generator.choice([node.kill, node.drain])()
         for node in victims:
             generator.choice([node.wipe_disk, node.restore_disk])()
-        events.append(f"disks {[n.name for n in victims]} kill {[n.name for n in stopped_nodes]}")
+        events.append(f"disks {[n.name for n in victims]} stop {[n.name for n in stopped_nodes]}")
         cluster.start()
     for _ in range(generator.randint(1, 3)):
         time.sleep(generator.uniform(0.8, 2.2))  # A node that starts reaches etcd in this time.
         targets = generator.sample(nodes, generator.randint(1, len(nodes)))
-        kind = generator.choice(["kill", "kill", "kill", "pause", "partition"])
+        kind = generator.choice(["kill", "kill", "drain", "drain", "crash", "pause", "partition"])
         events.append(f"{kind} {[node.name for node in targets]}")
         if kind == "partition":
             cluster.partition(*(node.name for node in targets))
+        elif kind == "drain":
+            for node in targets:
+                node.terminate()
+                time.sleep(generator.uniform(0, 0.5))
+            for node in targets:
+                node.wait()
+        elif kind == "crash":
+            for node in targets:
+                if process_id := node.get_process_id(generator.choice(["etcd", "member"])):
+                    with suppress(ProcessLookupError):
+                        os.kill(process_id, signal.SIGKILL)
         else:
             for node in targets:
                 node.pause()

@@ -7,6 +7,7 @@ The tests' partition proxy keeps TCP connections healthy, so this uses network n
 
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -41,8 +42,8 @@ def start_node(stack, node, directory):
     run_ip(f"-n {namespace} address add {node.host}/24 dev eth0")
     for peer in NODES:  # A failed ARP request would report the partition to TCP.
         run_ip(f"-n {namespace} neigh add {peer.host} lladdr {get_link_address(peer)} dev eth0")
-    command = ["ip", "netns", "exec", namespace, sys.executable, "-m", "sparsefed", "node"]
-    command += [f"--config={directory}", f"--name={node.name}"]
+    command = [shutil.which("ip"), "netns", "exec", namespace, sys.executable, "-m", "sparsefed"]
+    command += ["node", f"--config={directory}", f"--name={node.name}"]
     log_file = stack.enter_context((directory / f"{node.name}.log").open("wb"))
     process = subprocess.Popen(tie_to_this_process(command), stdout=log_file, stderr=log_file)
     stack.enter_context(process)
