@@ -34,6 +34,7 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.services.shared_secret import create_secret_route
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.etcd_verification import replace_leader
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
@@ -45,6 +46,7 @@ LEARNER_WAIT_SECONDS = 3.0
 MAXIMUM_FAILED_START_COUNT = 2
 FAILED_START_RETRY_SECONDS = 20.0
 REJOIN_PREFERENCE_SECONDS = 2.0
+MAXIMUM_FAILED_REJOIN_COUNT = 2
 REMOVED_MEMBER_EXIT_STATUS = 0
 
 logger = structlog.get_logger()
@@ -78,6 +80,8 @@ class MemberService:
         self._peer_url = etcd_members.get_peer_url(node.config)
         self._failed_start_count = 0
         """Consecutive starts from the node's own data that ended with an error status."""
+        self._failed_rejoin_count = 0
+        """Rejoins since the member last voted, or last had the leader replaced."""
 
     async def run(self) -> None:
         try:
@@ -199,11 +203,15 @@ class MemberService:
         await self._check_cluster_version(membership)
         self._node.set_etcd_unready_reason("rejoining etcd as a learner")
         await self._wait_for_other_learner(membership)
+        if self._failed_rejoin_count >= MAXIMUM_FAILED_REJOIN_COUNT:
+            self._failed_rejoin_count = 0
+            await replace_leader(self._client)
         await etcd_members.remove_member(self._client, self._peer_url)
         minimum_voter_count = membership.tolerated_loss_count + 1
         await etcd_members.remove_unresolvable_members(self._client, minimum_voter_count)
         peer_urls = await etcd_members.add_learner(self._client, self._peer_url)
         logger.info("etcd_rejoin")
+        self._failed_rejoin_count += 1
         # Only now is every entry that this disk may have acknowledged on a quorum of the others.
         return await self._prepare_empty_start(peer_urls)
 
@@ -253,6 +261,8 @@ class MemberService:
                     await asyncio.wait([task], timeout=EXIT_POLL_SECONDS)
             finally:
                 task.cancel()
+            if monitor.has_voted:
+                self._failed_rejoin_count = 0
             if task.done():
                 logger.warning("etcd_stopping", cause=task.result())
                 if task.result() is not StopCause.STALLED_CONNECTIONS:
