@@ -63,6 +63,8 @@ def main(argv: Sequence[str] | None = None) -> int:
             f"module {error.name!r} is not installed. This command needs the coordinator extra: "
             "pip install 'sparsefed[coordinator]'"
         )
+        if error.name == "numpy":
+            message = "NumPy 2.1 or later is not installed; OpenWrt has none for soft-float targets"
     except (InputError, OSError) as error:
         message = describe_error(error)
     print(f"sparsefed {command}: error: {message}", file=sys.stderr)
