@@ -58,8 +58,8 @@ class TelemetrySource:
             # Every boot starts without current rows.
             self._fault_log.clear_fault(DeviceFault.STALE)
         if fault is not None:
-            effect = "training stops" + ("" if fault.stops_training else " unless new rows arrive")
-            message = f"{self._path}: {fault.message}; {effect}"
+            effect = "stops" if fault.stops_training else "continues only while new rows arrive"
+            message = f"{self._path}: {fault.message}; training {effect}"
             self._fault_log.record_fault(fault.kind, effect, message)
 
     def allows_training(self) -> bool:

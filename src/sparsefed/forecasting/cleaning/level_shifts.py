@@ -88,14 +88,19 @@ def find_level_shift(
 
 
 def _remove_daily_profile(levels: Floats, rows: Rows, rows_per_day: int) -> Floats:
-    def compute_group_means(groups: Rows, values: Floats) -> Floats:
-        means = np.bincount(groups, values) / np.maximum(np.bincount(groups), 1)
+    """Subtract the usual difference between each hour of the day and the day's mean."""
+    hours = rows * HOURS_PER_DAY // rows_per_day
+    starts = np.concatenate([[0], np.flatnonzero(hours[1:] != hours[:-1]) + 1])
+    counts = np.diff(starts, append=len(rows))
+
+    def compute_group_means(groups: Rows, values: NDArray[np.floating]) -> Floats:
+        means = np.bincount(groups, values * counts) / np.maximum(np.bincount(groups, counts), 1)
         return means.astype(np.float32).take(groups)
 
-    days = rows // rows_per_day
-    hours = rows * HOURS_PER_DAY // rows_per_day - days * HOURS_PER_DAY
-    deviations = (levels - compute_group_means(days, levels)).clip(-_PROFILE_LIMIT, _PROFILE_LIMIT)
-    return levels - compute_group_means(hours, deviations)
+    days, hours_of_day = np.divmod(hours[starts], HOURS_PER_DAY)
+    means = np.add.reduceat(levels, starts) / counts
+    deviations = (means - compute_group_means(days, means)).clip(-_PROFILE_LIMIT, _PROFILE_LIMIT)
+    return levels - compute_group_means(hours_of_day, deviations).repeat(counts)
 
 
 def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | None:
@@ -140,12 +145,16 @@ def _split_at_return(rise: _Rise, levels: Floats) -> _Rise:
 
 def _find_highest_span(levels: Floats, threshold: float) -> Span:
     """Return the span with the largest sum of `levels - threshold`."""
-    if np.count_nonzero(levels > threshold) < CONFIRMATION_ROW_COUNT:
+    is_above = levels > threshold
+    if not is_above.any():
         return 0, 0
-    sums = np.zeros(len(levels) + 1, np.float32)
-    np.cumsum(levels - threshold, out=sums[1:])
-    stop = int((sums - np.fmin.accumulate(sums)).argmax())
-    return int(sums[: stop + 1].argmin()), stop
+    # The span starts and stops at crossings, which are far fewer than the levels.
+    crossings = np.flatnonzero(is_above[1:] != is_above[:-1]) + 1
+    bounds = np.concatenate([[0], crossings, [len(levels)]])
+    sums = np.zeros(len(bounds), np.float32)
+    np.cumsum(np.add.reduceat(levels - threshold, bounds[:-1]), out=sums[1:])
+    stop = (sums - np.fmin.accumulate(sums)).argmax()
+    return int(bounds[sums[: stop + 1].argmin()]), int(bounds[stop])
 
 
 def _is_abrupt(rise: _Rise, levels: Floats, rows_per_day: int) -> bool:

@@ -12,7 +12,7 @@ Span = tuple[int, int]
 _MINIMUM_RUN_HOURS = 3
 _MINIMUM_RUN_LENGTH = 12
 _UNUSUAL_LENGTH_FACTOR = 4
-_WEEKEND_DAY_COUNT = 3
+_HOLIDAY_DAY_COUNT = 6
 _MINIMUM_RISE_COUNT = 20
 _COUNTER_PEAK_FACTOR = 2
 
@@ -52,9 +52,9 @@ def _select_unusual_runs(runs: list[Span], row_count: int, rows_per_day: int) ->
     usual_rank = max((row_count - sum(lengths[:1])) // (3 * rows_per_day), 1)
     usual_length = lengths[usual_rank] if usual_rank < len(lengths) else 0
     minimum_length = get_minimum_run_length(rows_per_day)
-    if _UNUSUAL_LENGTH_FACTOR * usual_length > minimum_length:  # The first weekend may be idle.
+    if _UNUSUAL_LENGTH_FACTOR * usual_length > minimum_length:  # A holiday is idle too.
         minimum_length = max(
-            _UNUSUAL_LENGTH_FACTOR * usual_length, _WEEKEND_DAY_COUNT * rows_per_day
+            _UNUSUAL_LENGTH_FACTOR * usual_length, _HOLIDAY_DAY_COUNT * rows_per_day
         )
 
     def recurs_weekly(start: int, stop: int) -> bool:
