@@ -34,6 +34,7 @@ SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 # These two describe the nodes, not the training.
 MEMBERSHIP_KEY = "cluster/membership"
+SECRET_DIGEST_KEY = "cluster/secret-digest"
 """Holds the JSON of `cluster.node.membership.Membership`."""
 INCARNATION_PREFIX = get_incarnation_key("")
 """The values are empty: a node's incarnation is the revision of its key."""
