@@ -10,6 +10,7 @@ from sparsefed.local_cluster.launcher import LocalCluster
 
 SPARSEFED = (sys.executable, "-m", "sparsefed")
 REPEAT_COUNT = 3
+PAUSE_SECONDS = 10
 
 
 def time_command(cluster: LocalCluster, *arguments: object) -> None:
@@ -30,6 +31,7 @@ def main() -> None:
         with subprocess.Popen([*command, *options]) as load:
             while load.poll() is None:
                 time_command(cluster, "backup", "--output", path)
+                time.sleep(PAUSE_SECONDS)
         time_command(cluster, "backup", "--output", path)
         for _ in range(REPEAT_COUNT):
             for node in cluster.nodes.values():

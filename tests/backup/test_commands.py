@@ -8,6 +8,7 @@ import pytest
 from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
+from sparsefed.operations.client import OperatorClient
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
@@ -47,18 +48,18 @@ def lose_all_disks(cluster):
     cluster.cluster.wait_until_ready()
 
 
-def call_after_request(monkeypatch, client, path_pattern, function):
+def call_after_request(monkeypatch, path_pattern, function):
     """Call `function` once, after the first request whose path matches."""
-    request_binary = client.request_binary
+    request_binary = OperatorClient.request_binary
 
-    def send_request(method, path, *arguments):
-        response = request_binary(method, path, *arguments)
+    def send_request(client, method, path, *arguments):
+        response = request_binary(client, method, path, *arguments)
         if re.search(path_pattern, path):
             monkeypatch.undo()
             function()
         return response
 
-    monkeypatch.setattr(client, "request_binary", send_request)
+    monkeypatch.setattr(OperatorClient, "request_binary", send_request)
 
 
 def assert_cluster_holds(cluster, path):
@@ -117,7 +118,7 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(cluster, path, m
 
     lose_all_disks(cluster)
     for step in ("begin", "blobs", "entries"):
-        call_after_request(monkeypatch, cluster.client, step, interrupt_restore)
+        call_after_request(monkeypatch, step, interrupt_restore)
         with pytest.raises(InterruptedError):
             restore_backup(cluster.client, path, revoked_ids=["a"])
         restart_nodes(cluster, wipes_disks=False)
@@ -144,7 +145,7 @@ def test_backup_outlasts_checkpoints_that_retire_its_segments(cluster, tmp_path,
         wait_for_garbage_collection()
 
     versions, path = cluster.client.list_versions(), tmp_path / "file"
-    call_after_request(monkeypatch, cluster.client, "backups", pass_checkpoint)
+    call_after_request(monkeypatch, "backups", pass_checkpoint)
 
     assert create_backup(cluster.client, path).head.version == 3
 
@@ -166,7 +167,7 @@ def test_hold_of_an_abandoned_backup_expires(cluster):
 @pytest.mark.parametrize("cluster", [3], indirect=True)
 def test_backup_survives_the_loss_of_the_node_that_serves_it(cluster, tmp_path, monkeypatch):
     with cluster.create_client(0) as client:
-        call_after_request(monkeypatch, client, "backups", cluster.cluster.nodes["node0"].kill)
+        call_after_request(monkeypatch, "backups", cluster.cluster.nodes["node0"].kill)
         create_backup(client, tmp_path / "file")
 
     assert_cluster_holds(cluster, tmp_path / "file")

@@ -56,6 +56,8 @@ class OperatorClient:
         token: str,
         retry_seconds: float = 30.0,
     ) -> None:
+        self._addresses = list(addresses)
+        self._options = authority_certificate, token, retry_seconds
         self._connection = FailoverConnection(
             addresses, authority_certificate, token, retry_seconds
         )
@@ -68,6 +70,11 @@ class OperatorClient:
 
     def close(self) -> None:
         self._connection.close()
+
+    def create_copy(self, first_node_index: int) -> "OperatorClient":
+        """Return a client for another thread, which asks the node at this index first."""
+        index = first_node_index % len(self._addresses)
+        return OperatorClient(self._addresses[index:] + self._addresses[:index], *self._options)
 
     def request(
         self,

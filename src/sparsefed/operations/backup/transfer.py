@@ -1,10 +1,11 @@
 """The operator's side: moves a backup between a cluster and a file, in repeatable requests."""
 
 import contextlib
+import itertools
 import secrets
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 import msgspec
 import xxhash
@@ -32,6 +33,7 @@ from sparsefed.operations.backup.messages import (
     EntryRequest,
     RestoreRequest,
 )
+from sparsefed.operations.backup.parallel_requests import post_in_parallel
 from sparsefed.operations.backup.restore import decode_view, merge_incarnations
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError
@@ -82,14 +84,15 @@ def restore_backup(
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(decode_view(header), was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
-    for part in read_archive(path):
-        if isinstance(part, BlobBatch):
-            written = client.request_binary("POST", f"{route}/blobs", part, dict[str, int])
-            merge_incarnations(incarnations, written)
-        elif isinstance(part, EntryBatch):
-            body = EntryRequest(_revoke_devices(part.values, revoked_ids), incarnations)
-            client.request_binary("POST", f"{route}/entries", body, object)
-        elif part != header:
+    for part_type, parts in itertools.groupby(read_archive(path), type):
+        if part_type is BlobBatch:
+            for written in post_in_parallel(client, f"{route}/blobs", parts, dict[str, int]):
+                merge_incarnations(incarnations, written)
+        elif part_type is EntryBatch:
+            for part in cast(Iterator[EntryBatch], parts):
+                body = EntryRequest(_revoke_devices(part.values, revoked_ids), incarnations)
+                client.request_binary("POST", f"{route}/entries", body, object)
+        elif list(parts) != [header]:
             raise InputError(f"{path} was replaced during the restore")
     client.request_binary("POST", "/v1/restore/finish", request, object)
     return RestoreResult(decode_view(header), was_complete=False)
@@ -129,8 +132,8 @@ def _download_parts(
     client: OperatorClient, route: str, contents: BackupContents
 ) -> Iterator[BackupPart]:
     yield contents.header
-    for pointers in _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE):
-        yield client.request_binary("POST", f"{route}/blobs", pointers, BlobBatch)
+    batches = _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE)
+    yield from post_in_parallel(client, f"{route}/blobs", batches, BlobBatch)
     versions = _download_versions(client, route, decode_view(contents.header).head.version)
     for values in (contents.values.items(), versions):
         for batch in _split_batches(values, lambda item: len(item[1]), _ENTRY_BATCH_SIZE):
