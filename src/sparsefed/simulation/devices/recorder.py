@@ -72,6 +72,9 @@ class DeviceRecorder(Observer):
         if unsaved_change is not None and updates.sequence >= unsaved_change[0]:
             self._history.record_production(self._number, unsaved_change[1])
 
+    def record_epoch(self, epoch_id: int) -> None:
+        self._history.record_epoch(self._number, epoch_id)
+
     def record_wire_bytes(self, bytes_by_day: Mapping[int, int]) -> None:
         for day, byte_count in bytes_by_day.items():
             self._totals.wire_bytes += byte_count

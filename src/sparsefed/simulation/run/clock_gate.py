@@ -3,8 +3,10 @@
 import math
 import threading
 import time
+from collections.abc import Callable
 
 from sparsefed.coordinator.state.records import Window
+from sparsefed.simulation.run.shard_pool import ShardPool
 
 
 class GateClosedError(Exception):
@@ -18,6 +20,7 @@ class ClockGate:
         self._condition = threading.Condition()
         self._limit = -math.inf
         self._is_closed = False
+        self._task: Callable[[ShardPool], None] | None = None
         self._window_start_seconds = time.monotonic()
         self.window = Window(-1, -math.inf, -math.inf)
         self.wall_clock_errors: tuple[float, ...] = (0.0,)
@@ -30,11 +33,25 @@ class ClockGate:
             self.window, self._window_start_seconds = window, time.monotonic()
             self._condition.notify_all()
 
-    def wait_until_released(self) -> None:
+    def wait_until_released(self, shards: ShardPool) -> None:
         """Block until the current window may be finished."""
         self.window_seconds = time.monotonic() - self._window_start_seconds
         with self._condition:
-            self._condition.wait_for(lambda: self.window.end <= self._limit or self._is_closed)
+            while not self._is_closed and (self._task or self.window.end > self._limit):
+                if self._task is None:
+                    self._condition.wait()
+                else:
+                    self._task(shards)
+                    self._task = None
+                    self._condition.notify_all()
+
+    def run_between_windows(self, task: Callable[[ShardPool], None]) -> None:
+        """Block until the thread that drives the shards has run `task`, with all devices idle."""
+        with self._condition:
+            self._task = task
+            self._condition.notify_all()
+            self._condition.wait_for(lambda: self._task is None or self._is_closed)
+        self.check_open()
 
     def set_limit(self, limit: float) -> None:
         with self._condition:

@@ -5,12 +5,14 @@ A new kind needs a name in `FaultKind` and a class in `FAULT_ACTIONS`. The campa
 
 import os
 import signal
+from functools import partial
 
 import numpy as np
 
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.run.clock_gate import ClockGate
+from sparsefed.simulation.run.restore_fault import back_up_cluster, wipe_and_restore_cluster
 from sparsefed.simulation.scenario.fault_kinds import FaultKind
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -29,6 +31,9 @@ class FaultAction:
 
     def prepare_fault(self) -> None:
         """Run on the healthy cluster, as soon as the previous fault has recovered."""
+
+    def wait_for_fault_time(self, fault_time: float) -> None:
+        self._gate.hold_at(fault_time)
 
     def start_fault(self, nodes: list[LocalNode]) -> None:
         """Run with all `nodes` paused, which makes a fault on several of them simultaneous."""
@@ -117,6 +122,21 @@ class _RestoreOldDisk(FaultAction):
             node.restore_disk()
 
 
+class _RestoreBackup(FaultAction):
+    """After the target's pause, every node loses its disk, and an earlier backup is restored."""
+
+    def wait_for_fault_time(self, fault_time: float) -> None:
+        start = max(self._gate.window.start, self._cluster.config.simulated_start_time or 0)
+        backup_time = start + self._generator.uniform(0, 0.9) * (fault_time - start)
+        self._gate.hold_at(backup_time)
+        back_up_cluster(self._cluster, self._gate, (backup_time + fault_time) / 2)
+        super().wait_for_fault_time(fault_time)
+
+    def end_fault(self, nodes: list[LocalNode]) -> None:
+        super().end_fault(nodes)
+        self._gate.run_between_windows(partial(wipe_and_restore_cluster, self._cluster))
+
+
 FAULT_ACTIONS: dict[FaultKind, type[FaultAction]] = {
     "kill": _Kill,
     "pause": FaultAction,
@@ -125,4 +145,5 @@ FAULT_ACTIONS: dict[FaultKind, type[FaultAction]] = {
     "overlapping_restart": _OverlappingRestart,
     "wipe_disk": _WipeDisk,
     "restore_old_disk": _RestoreOldDisk,
+    "restore_backup": _RestoreBackup,
 }

@@ -78,8 +78,8 @@ def _run_local_windows(
         faults.gate.start_window(window)
         acknowledged_count = shards.run_window(window.start, end_time)
         display.show_day(setup.get_day(end_time), acknowledged_count)
-        faults.gate.wait_until_released()
         window = clock.finish_window(window, faults.gate.wall_clock_errors)
+        faults.gate.wait_until_released(shards)
 
 
 def _choose_shard_count(scenario: Scenario, options: RunOptions) -> int:

@@ -60,8 +60,9 @@ class FaultInjector:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._node_lock:
-            self.gate.close()
+        self.gate.close()
+        with self._node_lock:  # An action that has begun must end before the nodes are removed.
+            pass
 
     def needs_clock(self) -> bool:
         """Return whether a fault has yet to fire or recover. Raise the thread's error, if any."""
@@ -87,7 +88,7 @@ class FaultInjector:
         action = FAULT_ACTIONS[fault.kind](self._cluster, gate, self._generator)
         with self._lock_nodes():
             action.prepare_fault()
-        gate.hold_at(self._setup.get_time(fault.at_day))
+        action.wait_for_fault_time(self._setup.get_time(fault.at_day))
         leader = self._wait_for_phase(fault.phase)
         nodes = self._select_nodes(fault.target, leader)
         fired_time = gate.window.start

@@ -10,6 +10,7 @@ FaultKind = Literal[
     "overlapping_restart",
     "wipe_disk",
     "restore_old_disk",
+    "restore_backup",
 ]
 
 _DESTROYS_DATA = "would destroy the only copy of the data"
