@@ -1,0 +1,175 @@
+"""A flipped bit in one etcd member's database is never served or copied, and is repaired."""
+
+import asyncio
+import operator
+import os
+import signal
+from contextlib import contextmanager
+
+import pytest
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.storage.checksummed_store import FORMAT_KEY
+from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
+from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
+from tests.support.corruption import flip_bits, truncate_etcd_log
+from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
+from tests.support.polling import wait_until
+
+VALUE = b"acknowledged"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with create_local_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+
+
+class Member:
+    """One node's etcd, and a store that asks it first."""
+
+    def __init__(self, cluster, client, name):
+        self.node = cluster.nodes[name]
+        self.store = EtcdStore(client)
+        self._client = client
+        self._path = self.node.data_directory / "etcd/member/snap/db"
+        address = cluster.config.get_node(name).get_peer_address(PeerService.ETCD_CLIENT)
+        [self.endpoint] = [item for item in client.list_endpoints() if item.address == address]
+
+    def prefer_endpoint(self):
+        for endpoint in self._client.list_endpoints():
+            if endpoint is not self.endpoint:
+                self._client.demote_endpoint(endpoint)
+
+    async def read_record(self, key):
+        request = rpc_pb2.RangeRequest(key=key.encode())
+        response = await retry_until_available(lambda: self.endpoint.call("Range", request, 2))
+        return response.kvs[0] if response.kvs else None
+
+    def flip_field(self, record, field):
+        """Flip the lowest bit of `field`, in every copy of the record that the file has."""
+        altered = type(record)()
+        altered.CopyFrom(record)
+        old = getattr(record, field)
+        setattr(
+            altered, field, old ^ 1 if field == "mod_revision" else old[:-1] + bytes([old[-1] ^ 1])
+        )
+        encoded = record.SerializeToString()
+        distance = list(map(operator.xor, encoded, altered.SerializeToString())).index(1)
+        with pause_process(self.node, "etcd"):
+            while (offset := self._path.read_bytes().find(encoded)) >= 0:
+                flip_bits(self._path, offset + distance)
+
+    async def corrupt_field(self, key, field):
+        """Return the intact record. etcd serves it from memory until it has written the file."""
+        record = await self.read_record(key)
+        while await self.read_record(key) == record:
+            await asyncio.sleep(0.05)
+            self.flip_field(record, field)
+        return record
+
+
+@contextmanager
+def pause_process(node, role):
+    process_id = node.get_process_id(role)
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        if node.get_process_id(role) == process_id:
+            os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.fixture
+async def members(cluster):
+    """etcd's leader is the first."""
+    cluster.wait_until_ready()
+    async with connect_etcd(cluster) as client:
+        members = []
+        for name in cluster.nodes:
+            member = Member(cluster, client, name)
+            status = await member.endpoint.call("Status", rpc_pb2.StatusRequest(), 10)
+            members.insert(int(status.leader != status.header.member_id), member)
+        yield members
+
+
+@pytest.fixture
+async def entry(members, request):
+    key = f"test/{request.node.name}"
+    revision = await retry_until_available(lambda: members[0].store.transact({}, {key: VALUE}))
+    return Entry(key, VALUE, revision)
+
+
+async def check_reads(member, entry):
+    member.prefer_endpoint()
+    assert await retry_until_available(lambda: member.store.read([entry.key])) == [entry]
+    member.prefer_endpoint()
+    key_range = get_key_range(entry.key)
+    assert await retry_until_available(lambda: member.store.read_range(*key_range)) == [entry]
+
+
+async def wait_for_repair(cluster, members, record):
+    async def compare_members():
+        records = [await member.read_record(record.key.decode()) for member in members]
+        if any(other != records[0] for other in records):
+            raise MetadataUnavailableError
+        assert (records[0].key, records[0].value) == (record.key, record.value)
+
+    await retry_until_available(compare_members)
+    cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("field", ["key", "value", "mod_revision"])
+async def test_corrupt_member_is_outvoted_and_repaired(cluster, members, entry, field):
+    with pause_process(members[0].node, "member"):  # Delays the repair.
+        record = await members[0].corrupt_field(entry.key, field)
+        await check_reads(members[0], entry)
+
+    await wait_for_repair(cluster, members, record)
+    assert "etcd_data_corrupt" in members[0].node.log_path.read_text()
+
+
+async def test_key_that_a_restart_hides_on_one_member_is_still_read(cluster, members, entry):
+    with pause_process(members[0].node, "member"):
+        record = await members[0].corrupt_field(entry.key, "key")
+        cluster.stop()
+    cluster.start()
+
+    await check_reads(members[0], entry)
+    await wait_for_repair(cluster, members, record)
+
+
+async def test_comparison_that_holds_only_on_a_corrupt_member_is_no_commit(cluster, members, entry):
+    member = members[1]
+    with pause_process(member.node, "member"):
+        record = await member.corrupt_field(entry.key, "mod_revision")
+        member.prefer_endpoint()
+        with pytest.raises(MetadataUnavailableError):
+            await member.store.transact({entry.key: entry.revision ^ 1}, {entry.key: b"lost"})
+        await check_reads(member, entry)
+
+    await wait_for_repair(cluster, members, record)
+
+
+@pytest.mark.parametrize("field", ["value", "mod_revision"])
+async def test_copy_of_a_corrupt_leader_gets_no_vote(cluster, members, entry, field):
+    leader, joiner, _ = members
+    await truncate_etcd_log(cluster)
+    with pause_process(leader.node, "member"):
+        record = await leader.corrupt_field(entry.key, field)
+        joiner.node.wipe_disk()
+        joiner.node.start()
+        wait_until(lambda: any(joiner.node.data_directory.glob("etcd/member/snap/*.snap")))
+
+    await wait_for_repair(cluster, members, record)
+
+
+async def test_format_1_values_are_migrated(cluster):
+    values = {f"released/{index:03}": b"\x01" * index for index in range(300)}
+    async with connect_etcd(cluster) as client:
+        await EtcdBackend(client).transact({}, values, [get_key_range(FORMAT_KEY)])
+
+        entries = await EtcdStore(client).read_range("released/", "released0")
+
+    assert {entry.key: entry.value for entry in entries} == values

@@ -1,0 +1,47 @@
+"""Usage: python -m tools.bit_flips --node-count 3 --flip-count 1000 --seed 1
+
+Prints a JSON line for each flip, then the totals. The exit status is 1 after any violation.
+A seed repeats the choices, but the layout of a database also depends on timing.
+"""
+
+import argparse
+import json
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from tools.bit_flips import replicated, single_node
+from tools.bit_flips.observation import VIOLATION
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--node-count", type=int, choices=(1, 3), required=True)
+    parser.add_argument("--flip-count", type=int, default=1000)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    run_trials = single_node.run_trials if arguments.node_count == 1 else replicated.run_trials
+    generator = np.random.default_rng(arguments.seed)
+    directory = Path(tempfile.mkdtemp(prefix="bit-flips-"))
+    print(f"{directory} has the nodes' logs, and remains after a violation", file=sys.stderr)
+    outcome_counts: Counter[str] = Counter()
+    start_time = time.monotonic()
+    for mode, flip, outcome in run_trials(directory, arguments.flip_count, generator):
+        seconds = round(time.monotonic() - start_time, 1)
+        fields = {"seconds": seconds, "mode": mode, "outcome": outcome} | flip._asdict()
+        print(json.dumps(fields, default=str), flush=True)
+        outcome_counts[outcome] += 1
+    print(json.dumps(outcome_counts))
+    if any(outcome.startswith(VIOLATION) for outcome in outcome_counts):
+        return 1
+    shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

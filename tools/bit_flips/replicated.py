@@ -1,0 +1,138 @@
+"""Three nodes train through the flips. They must repair each one, and pass the audit."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.coordinator.leader.retention import list_live_blobs
+from sparsefed.errors import InputError
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.local_cluster.local_node import LocalNode
+from sparsefed.simulation.run.bit_flips import BitFlip, flip_random_bit
+from sparsefed.storage.blob_directory import BlobDirectory
+from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS
+from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.metadata import MetadataUnavailableError
+from tests.support.corruption import truncate_etcd_log
+from tests.support.etcd import connect_etcd
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
+from tests.support.scripted_fleet import ScriptedDevice, ScriptedFleet, run_fleet
+from tools.bit_flips.observation import (
+    VIOLATION,
+    Trial,
+    ViolationError,
+    check_values,
+    read_values,
+)
+
+DEVICE_COUNT = 30
+QUORUM = 3
+POLL_SECONDS = 0.3
+MODE_SHARES = {
+    "running": 0.6,
+    "node restarts": 0.15,
+    "another node rejoins empty": 0.15,
+    "all nodes restart": 0.1,
+}
+
+
+def run_trials(directory: Path, flip_count: int, generator: np.random.Generator) -> Iterator[Trial]:
+    """After a violation, the remaining trials get a new cluster."""
+    while flip_count:
+        with run_fleet(directory / str(flip_count), DEVICE_COUNT, QUORUM, node_count=3) as fleet:
+            asyncio.run(truncate_etcd_log(fleet.cluster))
+            while flip_count:
+                flip_count -= 1
+                yield (trial := _run_trial(fleet, generator))
+                if trial.outcome.startswith(VIOLATION):
+                    break
+            else:
+                result = fleet.run_audit()
+                if result.violations or result.applied_count != result.acknowledged_count:
+                    raise ViolationError(f"the audit failed: {result}")
+
+
+def _run_trial(fleet: ScriptedFleet, generator: np.random.Generator) -> Trial:
+    cluster = fleet.cluster
+    nodes = list(cluster.nodes.values())
+    node, other_node, _ = (nodes[index] for index in generator.permutation(len(nodes)))
+    mode = str(generator.choice(list(MODE_SHARES), p=list(MODE_SHARES.values())))
+    for device in fleet.devices[:QUORUM]:
+        _contribute_update(device)
+    expected = dict(read_values(cluster, node.name))
+    log_size = node.log_path.stat().st_size
+    flip = _inject_flip(cluster, node, other_node, mode, generator)
+    try:
+        check_values(read_values(cluster, node.name), expected)
+        cluster.wait_until_ready()
+        for name in cluster.nodes:
+            check_values(read_values(cluster, name), expected)
+        fleet.finish_round()
+        wait_until(lambda: asyncio.run(_are_copies_intact(cluster, node)))
+        cluster.wait_until_ready()
+    except (ViolationError, AssertionError, OSError, InputError) as error:
+        return Trial(mode, flip, f"{VIOLATION}: {error!r}")
+    log = node.log_path.read_bytes()[log_size:]
+    return Trial(mode, flip, "member rejoined" if b'"etcd_rejoin"' in log else "intact")
+
+
+def _inject_flip(
+    cluster: LocalCluster,
+    node: LocalNode,
+    other_node: LocalNode,
+    mode: str,
+    generator: np.random.Generator,
+) -> BitFlip:
+    if mode == "all nodes restart":
+        cluster.stop()
+    elif mode == "node restarts":
+        node.drain()
+    node.pause()
+    node.wait_until_paused()
+    flip = flip_random_bit(node.data_directory, generator)
+    node.resume()
+    if mode == "another node rejoins empty":
+        other_node.kill()  # Without a stop record, it discards its data once the others have it.
+    cluster.start()
+    return flip
+
+
+def _contribute_update(device: ScriptedDevice) -> None:
+    """Like an agent, repeat a request that gets no verdict."""
+    send_request = device.post
+
+    def send_until_answered(body: bytes) -> tuple[int, bytes]:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (response := send_request(body))[0] == 503 and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
+        return response
+
+    with mock.patch.object(device, "post", send_until_answered):
+        device.contribute()
+
+
+async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
+    """Return whether all members have equal entries, and `node` has every blob in use."""
+    request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0")
+    contents = set()
+    try:
+        async with connect_etcd(cluster) as client:
+            for endpoint in client.list_endpoints():
+                response = await endpoint.call("Range", request, READ_TIMEOUT_SECONDS)
+                request.revision = request.revision or response.header.revision
+                contents.add(tuple((kv.key, kv.value, kv.mod_revision) for kv in response.kvs))
+            _, pointers = await list_live_blobs(EtcdStore(client))
+        blobs = BlobDirectory(node.data_directory / "blobs")
+        for pointer in pointers:
+            blobs.read(pointer.key)
+    except (MetadataUnavailableError, BlobUnavailableError):
+        contents.clear()
+    if len(contents) != 1:
+        await asyncio.sleep(POLL_SECONDS)
+    return len(contents) == 1
