@@ -27,6 +27,10 @@ normally a part of one contact. An offset, saved before the shells are deleted, 
 version numbers increasing. At first that number was a new property, but programs that follow the
 documentation cache by `model.version`, so that is the one that never repeats.
 
+A gateway's caches were first keyed by the epoch alone. A non-voting node that runs on while old
+directories are copied to the voters would then serve the lost history. So each batch also reads the
+record of the newest cached version, and a difference's file is named after its version's record.
+
 The enrollment ID is in the request, so that a signature is still checked without a read. Its 4 bytes
 come from the signature, which has 96 bits and travels inside TLS.
 
@@ -38,6 +42,7 @@ Real agents and a real gateway in virtual time, with generated updates, on a bus
 |---|---|
 | Wire bytes of the contact that changes the epoch, against the one before | 3,353 and 2,849 |
 | 24 devices, all ahead by over a day, 15,376 parameters, 9,230 bytes a day; with a new epoch, and copied back | All acknowledged in their first contact; at most 6,037 bytes on any day |
+| The same with 162,409 parameters and 100,000 bytes a day | All acknowledged in their first contact; at most 89,809 bytes |
 | Digest of 16 million pretrained weights at an agent's start | 0.24 s of CPU |
 | `get_weights` of that model: memory map, and checked reads | 0.016 s and 0.11 s |
 
@@ -66,4 +71,4 @@ The question for each: does it allow a wrong answer or a loss within the tolerat
 - Two restores can apply one update's mass twice. The device lost the acknowledgement, an earlier
   backup is restored and refuses the update, and then a later backup that holds it is restored. By then
   the mass is in the residual, and may be part of later updates.
-- Copied directories keep their epoch, so a node that runs on meanwhile keeps its caches.
+- The first upgraded node of an existing cluster records the digest. Nothing older could check it.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import shutil
 import threading
 
 import numpy as np
@@ -37,9 +36,7 @@ class ThreadedCoordinator:
         config = create_cluster(directory, [create_local_node("node")], manifest, settings=settings)
         self._harness = self._run(CoordinatorHarness.create(directory, tiers, settings, manifest))
         self._context = self._harness.context
-        self._identity_path = config.get_identity_path("node", "device")
-        port = self._run(self._start_gateway(host, 0))
-        self._address = host, port
+        port = self._run(self._start_gateway(host, config.get_identity_path("node", "device")))
         self.credentials = [
             Credential(
                 f"ap{number}",
@@ -97,7 +94,7 @@ class ThreadedCoordinator:
         return {entry.key: entry.value for entry in entries if entry.key != records.CLOCK_KEY}
 
     def restore_metadata(self, values, is_new_epoch=True):
-        """Restore `values` under the running gateway, or as old files that it restarts on."""
+        """Restore `values` under the running gateway: from a backup, or as copied files."""
         deleted_ranges = [get_key_range(key) for key in self.copy_metadata().keys() - values]
         if is_new_epoch:
             head = records.decode_value(records.Head, values[records.HEAD_KEY])
@@ -105,21 +102,15 @@ class ThreadedCoordinator:
             values = values | {records.EPOCH_KEY: records.encode_value(epoch)}
         self._run(self._context.metadata.transact({}, values, deleted_ranges))
         self._harness.publisher = Publisher(self._context)
-        if not is_new_epoch:
-            self._run(self._server.aclose())
-            shutil.rmtree(self._context.cache_directory)
-            self._run(self._start_gateway(*self._address))
 
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    async def _start_gateway(self, host, port):
-        server_socket = create_server_socket(host, port)
+    async def _start_gateway(self, host, identity_path):
+        server_socket = create_server_socket(host, 0)
         self._server = contextlib.AsyncExitStack()
         await self._server.enter_async_context(
-            serve_devices(
-                Gateway(self._context), server_socket, create_tls_context(self._identity_path)
-            )
+            serve_devices(Gateway(self._context), server_socket, create_tls_context(identity_path))
         )
         return server_socket.getsockname()[1]
 

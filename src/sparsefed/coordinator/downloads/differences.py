@@ -50,8 +50,7 @@ class _ShellMoves(NamedTuple):
 class DifferenceStore:
     """An instance serves one epoch, whose versions are immutable: nothing is ever invalidated."""
 
-    def __init__(self, context: CoordinatorContext, epoch_id: int = 0) -> None:
-        self._epoch_id = epoch_id
+    def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
@@ -80,13 +79,14 @@ class DifferenceStore:
         return np.concatenate([await self._read_shell(shell, version) for shell in shells])
 
     async def _load_difference(self, key: DifferenceKey) -> Difference:
-        checksum = await self.read_checksum(key.shell, key.to_version)
+        [record] = await self._read_records(key.to_version, key.to_version)
         if self._shell_sizes[key.shell] < _MINIMUM_SHARED_SHELL_SIZE:
             payload = await self._compute_difference(key)
         else:
-            name = "-".join(map(str, (self._epoch_id, *key)))
+            # The time distinguishes the versions that have one number in different epochs.
+            name = "-".join(map(str, (*key, record.time, record.checksums[key.shell])))
             payload = await self._files.read_or_compute(name, lambda: self._compute_difference(key))
-        return Difference(payload, checksum)
+        return Difference(payload, record.checksums[key.shell])
 
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key

@@ -30,6 +30,7 @@ from sparsefed.coordinator.state.records import (
     DeviceRecord,
     decode_value,
     get_device_key,
+    get_version_key,
 )
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol.binary import DecodeError
@@ -161,13 +162,16 @@ class Admission:
     async def _read_records(
         self, numbers: list[int]
     ) -> list[tuple[ClusterView, EpochCache, Entry | None]]:
-        keys = [EPOCH_KEY, *map(get_device_key, numbers)]
-        view, (epoch_entry, *entries) = await read_view_with(self._context, keys)
+        cache = self._epoch_cache
+        version_key = get_version_key(cache.newest_version if cache else 0)
+        keys = [EPOCH_KEY, version_key, *map(get_device_key, numbers)]
+        view, (epoch_entry, version_entry, *entries) = await read_view_with(self._context, keys)
         epoch = decode_epoch(epoch_entry)
-        if self._epoch_cache is None or self._epoch_cache.epoch != epoch:
-            self._epoch_cache = EpochCache(self._context, epoch)
+        if cache is None or not cache.is_valid(epoch, version_entry):
+            cache = self._epoch_cache = EpochCache(self._context, epoch)
+        await cache.record_head(view.head)
         self._update_upload_limit(view)
-        return [(view, self._epoch_cache, entry) for entry in entries]
+        return [(view, cache, entry) for entry in entries]
 
     def _update_upload_limit(self, view: ClusterView) -> None:
         self._upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)

@@ -5,21 +5,38 @@ import structlog
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Epoch, Head
+from sparsefed.coordinator.state.records import Epoch, Head, get_version_key
 from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
+from sparsefed.storage.metadata import Entry
 
 _logger = structlog.get_logger()
 
 
 class EpochCache:
-    """A new epoch replaces the whole instance."""
+    """An instance that is no longer valid is replaced as a whole."""
 
     def __init__(self, context: CoordinatorContext, epoch: Epoch) -> None:
         self.epoch = epoch
-        self.differences = DifferenceStore(context, epoch.epoch_id)
+        self.differences = DifferenceStore(context)
         self.screen = UpdateScreen(context.manifest.shell_bounds[1])
         self._shell_count = context.manifest.shell_count
         self._highest_lost_version = 0
+        self._metadata = context.metadata
+        self.newest_version = 0
+        self._newest_entry: Entry | None = None
+
+    def is_valid(self, epoch: Epoch, newest_entry: Entry | None) -> bool:
+        """Return whether `epoch` and the stored entry of `newest_version` are the cached ones.
+
+        The entry changes if old data directories are copied to the voters while this node runs.
+        """
+        return epoch == self.epoch and newest_entry == self._newest_entry
+
+    async def record_head(self, head: Head) -> None:
+        """Extend `is_valid` to `head`, before any of its versions is cached."""
+        if head.version != self.newest_version:
+            (self._newest_entry,) = await self._metadata.read([get_version_key(head.version)])
+            self.newest_version = head.version
 
     async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
         """Return the coordinator's identity if `message` has the fingerprint of another.

@@ -32,10 +32,10 @@ VERSION_PREFIX = "version/"
 """Every other key must sort before it, because a backup reads those in one range."""
 SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
-# These two describe the nodes, not the training.
+# These describe the nodes, not the training.
 MEMBERSHIP_KEY = "cluster/membership"
-SECRET_DIGEST_KEY = "cluster/secret-digest"
 """Holds the JSON of `cluster.node.membership.Membership`."""
+SECRET_DIGEST_KEY = "cluster/secret-digest"
 INCARNATION_PREFIX = get_incarnation_key("")
 """The values are empty: a node's incarnation is the revision of its key."""
 
