@@ -4,7 +4,7 @@ import random
 import pytest
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.schedule import Schedule
+from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.storage import MemoryStorage
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY
@@ -14,9 +14,11 @@ ROUND_SECONDS = 600
 
 
 def create_schedule(host, storage=None, wait_seconds=None, seed=0):
-    schedule = Schedule(storage or MemoryStorage(), host, Observer(), random.Random(seed))
+    schedule = ContactSchedule(storage or MemoryStorage(), host, Observer(), random.Random(seed))
     if wait_seconds is not None:
-        schedule.follow(Reply(1e9, 0, 0, 0, 0, 0, 0, 1e9 + wait_seconds, ROUND_SECONDS))
+        schedule.adopt_regular_contact(
+            Reply(1e9, 0, 0, 0, 0, 0, 0, 1e9 + wait_seconds, ROUND_SECONDS)
+        )
         schedule.wait_for_regular_contact()
     return schedule
 
@@ -62,7 +64,7 @@ def test_upgraded_agent_does_not_keep_the_backoff_of_its_earlier_protocol(monkey
     storage, host = MemoryStorage(), ManualHost()
 
     def load_schedule():
-        return Schedule(storage, host, Observer(), random.Random(0))
+        return ContactSchedule(storage, host, Observer(), random.Random(0))
 
     load_schedule().back_off(900, 0.0, math.inf)
     assert load_schedule().next_contact >= 900

@@ -154,7 +154,7 @@ class WireMeter:
         if min(covered_bytes + margin_bytes // 2, available_bytes) > self._reserved_bytes:
             self._save_reservation(min(covered_bytes + margin_bytes, available_bytes))
 
-    def settle(self, size: int, reserved_bytes: int = 0) -> None:
+    def settle_bytes(self, size: int, reserved_bytes: int = 0) -> None:
         """Replace the reservation with `size` spent bytes and a new one of `reserved_bytes`."""
         self._state = self._add_usage(size, 0.0)
         self._reserved_bytes = 0

@@ -41,7 +41,7 @@ class _ScheduleRecord:
     protocol_version: int = 1
 
 
-class Schedule:
+class ContactSchedule:
     """All times are uptimes of the host."""
 
     def __init__(
@@ -67,7 +67,7 @@ class Schedule:
                     0, min(_SPREAD_SECONDS, self._round_seconds / 4)
                 )
 
-    def follow(self, reply: Reply) -> None:
+    def adopt_regular_contact(self, reply: Reply) -> None:
         """Adopt the regular contact that `reply`, which has just arrived, names."""
         wait_seconds = min(reply.next_check_in - reply.time, _MAXIMUM_WAIT_SECONDS)
         self._regular_contact = self._host.get_uptime() + wait_seconds

@@ -12,7 +12,6 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state_files import load_record, write_state
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.files import write_atomically
-from sparsefed.protocol.credentials import STATE_DIRECTORY_NAME
 
 _ANCHOR_FILE_NAME = "anchor"
 _ORIGIN_FILE_NAME = "origin"
@@ -25,11 +24,10 @@ class _OriginRecord:
     anchor_change_nanoseconds: int
 
 
-def discard_copied_meter(
-    enrollment_directory: Path, storage: DirectoryStorage, observer: Observer
-) -> None:
+def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
     """Delete the meter unless this is the first start, or the files are those of the last one."""
-    anchor_path = enrollment_directory / STATE_DIRECTORY_NAME / _ANCHOR_FILE_NAME
+    enrollment_directory = storage.directory.parent
+    anchor_path = storage.directory / _ANCHOR_FILE_NAME
     started_path = enrollment_directory / _STARTED_FILE_NAME
     # Without the marker file, every start could be mistaken for the first.
     is_first_start = not started_path.exists() and os.access(enrollment_directory, os.W_OK)
