@@ -135,7 +135,7 @@ class MeteredSocket:
         self._read_bytes += len(data)
         return data
 
-    def settle(self) -> None:
+    def settle_bytes(self) -> None:
         """Charge the bytes so far, when no response is outstanding and the connection stays."""
         self._response_end = self._read_bytes
         wire_bytes = max(self._count_wire_bytes(self._read_counters()), self._settled_bytes)
@@ -143,7 +143,7 @@ class MeteredSocket:
         closing_bytes = 3 * _CLOSING_PACKET_COUNT * self._header_bytes
         # The meter counts the bytes even if it fails to save them.
         size, self._settled_bytes = wire_bytes - self._settled_bytes, wire_bytes
-        self._meter.settle(size, closing_bytes)
+        self._meter.settle_bytes(size, closing_bytes)
 
     def close(self, error: Exception | None) -> None:
         """Close the connection and charge its bytes, with those that `error` leaves in flight."""
@@ -158,7 +158,7 @@ class MeteredSocket:
                 # A silent peer has stopped sending; one retransmission later it gets the reset.
                 in_flight_bytes = min(in_flight_bytes, _SEGMENT_PAYLOAD_BYTES)
             wire_bytes += estimate_wire_bytes(in_flight_bytes)
-        self._meter.settle(max(wire_bytes - self._settled_bytes, 0))
+        self._meter.settle_bytes(max(wire_bytes - self._settled_bytes, 0))
 
     def _wait_for(self, operation: Callable[[Any], Any], argument: Any, outgoing_bytes: int) -> Any:
         """Repeat a socket operation until it returns, or the timeout passes without progress."""

@@ -12,7 +12,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.metered_socket import estimate_wire_bytes
-from sparsefed.device.schedule import Schedule
+from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.training_timer import BUSY_POLL_SECONDS, TrainingTimer
 from sparsefed.device.transport import (
@@ -66,7 +66,9 @@ class Runner:
         self.meter = WireMeter(
             agent.storage, agent.credential, self._host.get_uptime, agent.observer
         )
-        self._schedule = Schedule(agent.storage, self._host, agent.observer, random.Random(seed))
+        self._schedule = ContactSchedule(
+            agent.storage, self._host, agent.observer, random.Random(seed)
+        )
         self._message: CheckIn | UpdateHeader | None = None
         self._deadline = math.inf
         self._seconds_per_byte = 0.0
@@ -126,7 +128,7 @@ class Runner:
             return False
         upload_bytes = reply.assignment.upload_bytes + CHECK_IN_WIRE_BYTES
         upload_seconds = _MINIMUM_UPLOAD_SECONDS + 2 * upload_bytes * self._seconds_per_byte
-        self._transport.settle()
+        self._transport.settle_bytes()
         yield self._host.get_uptime()
         timer = TrainingTimer(self._host, self._deadline, upload_seconds)
         if not timer.has_time():
@@ -136,7 +138,7 @@ class Runner:
         return True
 
     def _check_in(self) -> Reply:
-        self._transport.settle()
+        self._transport.settle_bytes()
         spent_bytes, carried_bytes = self.meter.get_unavailable_bytes()
         error_percent = self._measure_error_percent()
         message = self._agent.create_check_in(
@@ -185,7 +187,7 @@ class Runner:
             agent.observer.record_reply(message, reply)
         else:
             agent.model.adopt_identity(reply.identity)
-        self._schedule.follow(reply)
+        self._schedule.adopt_regular_contact(reply)
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)
         agent.receive_verdict(reply)

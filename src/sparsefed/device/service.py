@@ -65,11 +65,7 @@ def open_agent(enrollment_directory: Path, observer: Observer | None = None) -> 
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential, observer = load_credential(enrollment_directory), observer or LoggingObserver()
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
-
-        def prepare_storage() -> None:
-            discard_copied_meter(enrollment_directory, storage, observer)
-            _discard_foreign_state(storage, credential, observer)
-
+        prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
         with _open_initial_weights(weights_path, manifest) as weights:
             agent = Agent(credential, manifest, storage, observer, weights, prepare_storage)
@@ -88,13 +84,20 @@ def run_agent(agent: Agent, trainer: Trainer, host: Host | None = None) -> NoRet
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
     transport = Transport(agent.credential.addresses, context)
-    steps = _generate_steps(functools.partial(Runner, agent, transport, trainer, host), host)
+
+    def create_runner() -> Runner:
+        if isinstance(agent.storage, DirectoryStorage):
+            discard_copied_meter(agent.storage, agent.observer)
+        return Runner(agent, transport, trainer, host)
+
+    steps = _generate_steps(create_runner, host)
     while True:
         _wait_until(host, next(steps))
 
 
 def _generate_steps(create_runner: Callable[[], Runner], host: Host) -> Iterator[float]:
     """Yield the runner's uptimes, and a delay after each error. Nothing is sent then."""
+    yield _MINIMUM_UPTIME_SECONDS
     runner = None
     while True:
         try:

@@ -32,39 +32,39 @@ class DirectoryStorage:
     """State files in a directory that no other process writes. The first write creates it."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
+        self.directory = directory
         self._is_prepared = False
 
     def open(self, name: str) -> BinaryIO | None:
         try:
-            return (self._directory / name).open("rb")
+            return (self.directory / name).open("rb")
         except FileNotFoundError:
             return None
 
     def replace(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
         self._prepare_directory()
-        write_atomically(self._directory / name, chunks)
+        write_atomically(self.directory / name, chunks)
 
     def append(self, name: str, data: bytes) -> None:
-        with (self._directory / name).open("ab") as file:
+        with (self.directory / name).open("ab") as file:
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
 
     def delete(self, name: str) -> None:
-        (self._directory / name).unlink(missing_ok=True)
-        sync_directory(self._directory)
+        (self.directory / name).unlink(missing_ok=True)
+        sync_directory(self.directory)
 
     def list_names(self) -> list[str]:
-        return [path.name for path in self._directory.iterdir() if path.is_file()]
+        return [path.name for path in self.directory.iterdir() if path.is_file()]
 
     def _prepare_directory(self) -> None:
         if self._is_prepared:
             return
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        sync_directory(self._directory.parent)
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(self.directory.parent)
         # A power loss during `replace` leaves a temporary file that can be as large as the model.
-        for path in self._directory.glob(".*.tmp"):
+        for path in self.directory.glob(".*.tmp"):
             path.unlink()
         self._is_prepared = True
 

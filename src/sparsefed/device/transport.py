@@ -164,10 +164,10 @@ class Transport:
             raise StatusError(response.status, response.retry_seconds)
         return response
 
-    def settle(self) -> None:
+    def settle_bytes(self) -> None:
         """Charge the bytes so far, before the connection becomes idle."""
         if self._socket is not None:
-            self._socket.settle()
+            self._socket.settle_bytes()
 
     def close(self, error: Exception | None = None) -> None:
         """Close the connection, if there is one. `error` is the failure that ends it."""
@@ -185,7 +185,7 @@ class Transport:
             if endpoint.is_name:
                 # The resolver has its own socket, so its packets get a fixed charge.
                 meter.reserve(_NAME_LOOKUP_BYTES)
-                meter.settle(_NAME_LOOKUP_BYTES)
+                meter.settle_bytes(_NAME_LOOKUP_BYTES)
             results = socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM)
             self._resolved[endpoint] = [(family, address) for family, _, _, _, address in results]
         return self._resolved[endpoint][0]
