@@ -247,3 +247,11 @@ def test_check_in_reports_only_a_coarse_error_ratio(start_fleet):
     run_devices([device], START_TIME + 5 * SECONDS_PER_HOUR)
     check_ins = [m for m, _ in device.observer.exchanges if isinstance(m, CheckIn)]
     assert {message.error_percent for message in check_ins} == {None, 80}
+
+
+def test_check_in_reports_the_error_against_the_regression_if_the_trainer_has_one(start_fleet):
+    _, [device] = start_fleet()
+    device.trainer.measure_regression_ratio = lambda weights, shell_count: 1.037
+    run_devices([device], START_TIME + 5 * SECONDS_PER_HOUR)
+    check_ins = [m for m, _ in device.observer.exchanges if isinstance(m, CheckIn)]
+    assert {(m.error_percent, m.regression_percent) for m in check_ins} == {(None, None), (80, 105)}

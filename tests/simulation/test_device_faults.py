@@ -59,3 +59,17 @@ def test_slow_devices_are_not_starved(tmp_path):
     slowest = participation["by_bandwidth"][0]
     assert slowest["maximum_kbit_per_second"] < 1
     assert slowest["updates_per_day"] >= participation["median_updates_per_day"] / 2 > 0
+
+
+@pytest.mark.parametrize("kind", ["sign_flip", "constant"])
+def test_devices_that_work_against_the_fleet_are_quarantined(tmp_path, kind):
+    fleet = {
+        "device_count": 30,
+        "late_join_share": 0,
+        "faulty_share": 0.2,
+        "faulty_kind": kind,
+        "faulty_start_day": 0.2,
+    }
+    report = simulate_scenario(tmp_path, days=1.0, fleet=fleet, model={"parameter_count": 100_000})
+    assert report["devices"]["quarantined_faulty_count"] == report["devices"]["faulty_count"] == 6
+    assert report["devices"]["quarantined_healthy_count"] == 0

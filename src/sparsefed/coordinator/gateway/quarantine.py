@@ -14,7 +14,7 @@ from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
 
 OPERATOR_CAUSE = "operator"
-QUARANTINE_SCORE = 4
+QUARANTINE_SCORE = 3
 """An anomalous update adds 1 to a device's score, and any other subtracts 1."""
 PROBE_PERIOD_COUNT = 8
 """After an anomalous update, a quarantined device skips this many of its turns."""
