@@ -18,7 +18,7 @@ _MINIMUM_PARTIAL_BYTES = 128
 DifferenceReader = Callable[[DifferenceKey], Awaitable[Difference]]
 
 
-class Download(NamedTuple):
+class DownloadPlan(NamedTuple):
     parts: tuple[Part, ...]
     shell_count: int
     """The number of leading shells that are at the head version after the parts."""
@@ -45,16 +45,16 @@ async def plan_download(
     period_slots: float,
     byte_limits: Sequence[int],
     read_difference: DifferenceReader,
-) -> Download:
+) -> DownloadPlan:
     """Return a new transfer. `byte_limits[s]` bounds the total of the parts up to shell `s`."""
     parts: list[Part] = []
     for shell, (progress, byte_limit) in enumerate(zip(shells, byte_limits, strict=True)):
         if progress.version > head.version:
-            return Download(tuple(parts), shell)
+            return DownloadPlan(tuple(parts), shell)
         for key, offset in _list_steps(head, shell, progress, period_slots):
             available = byte_limit - sum(part.length for part in parts)
             if available < 0:
-                return Download(tuple(parts), shell)
+                return DownloadPlan(tuple(parts), shell)
             payload, checksum = await read_difference(key)
             offset = offset if offset < len(payload) else 0
             length = min(len(payload) - offset, available)
@@ -62,13 +62,13 @@ async def plan_download(
             if is_complete or length >= _MINIMUM_PARTIAL_BYTES:
                 parts.append(Part(*key, offset, length, len(payload), checksum))
             if not is_complete:
-                return Download(tuple(parts), shell)
-    return Download(tuple(parts), len(shells))
+                return DownloadPlan(tuple(parts), shell)
+    return DownloadPlan(tuple(parts), len(shells))
 
 
 def resume_download(
     head: Head, shells: Sequence[ShellProgress], parts: Sequence[Part], byte_limit: int
-) -> Download:
+) -> DownloadPlan:
     """Return up to `byte_limit` bytes of what a device still lacks of its charged `parts`."""
     progress = list(shells)
     remaining_parts = []
@@ -83,7 +83,7 @@ def resume_download(
             byte_limit -= part.length
             if part.offset + part.length == part.size:
                 progress[shell] = ShellProgress(part.to_version)
-    return Download(tuple(remaining_parts), count_leading_shells(progress, head.version))
+    return DownloadPlan(tuple(remaining_parts), count_leading_shells(progress, head.version))
 
 
 def count_leading_shells(shells: Sequence[ShellProgress], version: int) -> int:
