@@ -1,6 +1,7 @@
 """While a voter is dead, another restarts from its own disk if, and only if, that is current."""
 
 import os
+import re
 import shutil
 import signal
 
@@ -134,9 +135,11 @@ async def test_holder_passes_a_record_on_when_it_stops(tmp_path):
             kill_nodes(cluster, "node3", "node4")
             await write_value(client, "key", b"acknowledged")
 
-            for name in ["node1", "node0"]:  # node0 is the first choice as a holder.
-                cluster.nodes[name].drain()
-            for name in ["node1", "node0"]:
+            cluster.nodes["node0"].drain()
+            log = cluster.nodes["node0"].log_path.read_text()
+            [holder_name] = re.findall(r'"stop_record_holder": "(\w+)"', log)
+            cluster.nodes[holder_name].drain()
+            for name in ["node0", holder_name]:
                 cluster.nodes[name].start()
 
             assert await read_value(client, "key") == b"acknowledged"
@@ -155,10 +158,12 @@ def test_log_without_a_committed_entry_is_not_of_the_last_run(tmp_path):
 async def test_record_has_one_holder_at_a_time(exchanges):
     holder, stopping, owner = exchanges
     stopping.stop_records.add_record("node2", LOG)
+    owner.stop_records.close()
 
     assert await stopping.transfer_stop_records() == "node0"
     assert [item.stop_records.node_names for item in exchanges] == [{"node2"}, set(), set()]
 
+    owner.stop_records = StopRecords()
     assert await owner.poll_agreement() is None
     assert [item.stop_records.node_names for item in exchanges] == [set(), set(), {"node2"}]
     assert owner.is_disk_current

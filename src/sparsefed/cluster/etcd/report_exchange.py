@@ -27,6 +27,8 @@ REPORT_PATH = "/v1/report"
 EXCLUSIONS_PATH = "/v1/exclusions"
 TRANSFER_PATH = "/v1/stop-records/transfer"
 CLAIM_PATH = "/v1/stop-records/claim"
+# A timeout loses the record. Two of them fit in the time that the supervisor allows for a stop.
+HOLDER_TIMEOUT_SECONDS = 4.0
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -110,26 +112,39 @@ class ReportExchange:
     async def transfer_stop_records(self) -> str | None:
         """Move this node's stop records to one other voter. Return its name, if it confirms."""
         records = self.stop_records.close()
-        while records:
-            reports = await self.collect_reports()
-            for node in self._membership.load().voters:
-                if node.name in reports and (token := reports[node.name].transfer_token):
-                    break
-            else:
-                return None
+        while records and (receiver := await self._find_receiver()):
+            node, token = receiver
             transfer = RecordTransfer(token, records)
-            is_accepted = await self._call_voter(node, TRANSFER_PATH, bool, transfer)
+            is_accepted = await self._call_holder(node, TRANSFER_PATH, bool, transfer)
             # Without an answer the receiver may hold the records, so no other voter may get them.
             if is_accepted is not False:
                 return node.name if is_accepted else None
         return None
+
+    async def _find_receiver(self) -> tuple[NodeConfig, str] | None:
+        """Return the first voter that offers a transfer token, and the token."""
+
+        async def fetch_token(node: NodeConfig) -> tuple[NodeConfig, str] | None:
+            report = await self._call_holder(node, REPORT_PATH, Report)
+            return (node, report.transfer_token) if report and report.transfer_token else None
+
+        peers = [node for node in self._membership.load().voters if node.name != self._node_name]
+        tasks = [asyncio.create_task(fetch_token(node)) for node in peers]
+        try:
+            for answer in asyncio.as_completed(tasks):
+                if receiver := await answer:
+                    return receiver
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def _claim_stop_record(self, reports: Mapping[str, Report]) -> None:
         name = self._node_name
         holder_names = {key for key, report in reports.items() if name in report.stop_record_names}
         for node in self._membership.load().voters:
             if node.name in holder_names - {name} and (
-                record := await self._call_voter(node, CLAIM_PATH, LogSummary, name)
+                record := await self._call_holder(node, CLAIM_PATH, LogSummary, name)
             ):
                 self.stop_records.add_record(name, record)
 
@@ -147,13 +162,20 @@ class ReportExchange:
     async def fetch_report(self, node: NodeConfig) -> Report | None:
         if node.name == self._node_name:
             return self.report
-        return await self._call_voter(node, REPORT_PATH, Report)
+        return await call_peer(self._session, node, PeerService.COLD_START, REPORT_PATH, Report)
 
-    async def _call_voter(
+    async def _call_holder(
         self, node: NodeConfig, path: str, response_type: type[Response], body: object = None
     ) -> Response | None:
-        service = PeerService.COLD_START
-        return await call_peer(self._session, node, service, path, response_type, body)
+        return await call_peer(
+            self._session,
+            node,
+            PeerService.COLD_START,
+            path,
+            response_type,
+            body,
+            HOLDER_TIMEOUT_SECONDS,
+        )
 
     async def _handle_report(self, _request: web.Request) -> web.Response:
         self.report.membership = self._membership.load()

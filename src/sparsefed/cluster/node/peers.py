@@ -31,6 +31,7 @@ async def call_peer(
     path: str,
     response_type: type[Response],
     body: object = None,
+    timeout_seconds: float = TIMEOUT_SECONDS,
 ) -> Response | None:
     """Send a GET, or a PUT of `body`. Return None if the node does not answer in time."""
     try:
@@ -38,7 +39,7 @@ async def call_peer(
             hdrs.METH_GET if body is None else hdrs.METH_PUT,
             get_origin(node, service) + path,
             data=None if body is None else msgspec.json.encode(body),
-            timeout=aiohttp.ClientTimeout(TIMEOUT_SECONDS),
+            timeout=aiohttp.ClientTimeout(timeout_seconds),
             raise_for_status=True,
         ) as response:
             return msgspec.json.decode(await response.read(), type=response_type)

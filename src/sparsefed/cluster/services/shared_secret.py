@@ -8,10 +8,10 @@ from aiohttp import web
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.node.peers import call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
+from sparsefed.coordinator.state.records import SECRET_DIGEST_KEY
 from sparsefed.operations.json_bodies import create_json_response
 from sparsefed.storage.metadata import MetadataStore
 
-SECRET_DIGEST_KEY = "cluster/secret-digest"
 SECRET_DIGEST_PATH = "/v1/secret-digest"
 
 
