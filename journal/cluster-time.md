@@ -36,6 +36,9 @@ property test over jumps of up to 3 years and 60 hours finds at most one extra d
 correction together. That day cannot be avoided: a lasting jump looks exactly like the correction of
 clocks that were wrong before, and days must return to midnight.
 
+The same test found days that stayed 60 s before midnight for good, if the leader did not look at the clock
+within the short day. A new day now starts at midnight if that has already passed.
+
 Replies carry the day's start as `day_offset`, which costs no bytes while it is 0.
 
 ## Early sealing on the simulated clock

@@ -14,6 +14,9 @@ A participant has checked in, is not overdue, revoked or quarantined, and can tr
 a round would abort, so the same round can commit under the new quorum. The plan follows only changes of
 more than 25%, because each new round length moves the slots.
 
+Devices that take assignments and never deliver would still block the quorum. They stop counting after two
+aborts of one version, not at once, so that a single bad round still aborts.
+
 Ranks stay as they are, and wrap around a ring of the participants' size. A ring of the enrolled size
 would put the first 14 of 40,000 devices into one slot. The size of a slot's cohort is then only an
 average, so rounds do not seal early: that could refuse scheduled devices that are still training.

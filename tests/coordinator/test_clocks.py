@@ -2,7 +2,7 @@ import asyncio
 import itertools
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from sparsefed.coordinator.clock import simulated_clock
@@ -99,6 +99,7 @@ def test_corrected_jump_of_all_clocks_leaves_no_trace(seconds, names):
     assert (machines.clock, machines.renewal_times) == (expected.clock, expected.renewal_times)
 
 
+@example(0, 60, 24)
 @given(st.integers(0, 23), st.integers(-(10**8), 10**8), st.integers(0, 60))
 def test_jump_of_any_duration_adds_at_most_one_day_and_days_return_to_midnight(
     hour, seconds, duration_hours

@@ -28,8 +28,8 @@ def run_until_contact(cluster, directory):
         wait_until(lambda: client.get_device(directory.name).last_contact)
 
 
-class FirstRequestError(Exception):
-    pass
+class FirstRequestError(BaseException):
+    """Not an Exception, because the agent logs those and goes on."""
 
 
 class FirstRequestObserver(Observer):
@@ -40,7 +40,6 @@ class FirstRequestObserver(Observer):
 def measure_first_request_minutes(directory):
     """Boot the agent in virtual time, and return its uptime when it is about to send."""
     host = ManualHost()
-    host.sleep = lambda seconds: setattr(host, "time", host.time + 1)
     with open_agent(directory, FirstRequestObserver()) as agent, pytest.raises(FirstRequestError):
         run_agent(agent, NoiseTrainer(), host)
     return round(host.get_uptime() / 60)

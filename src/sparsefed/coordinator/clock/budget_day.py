@@ -30,7 +30,7 @@ def advance_budget_day(
         # The index counts days of cluster time, so a wrong date leaves no trace in it.
         skipped_count = int((now - get_day_end(clock)) // SECONDS_PER_DAY)
         day = clock.day + 1 + skipped_count
-        day_start = get_day_end(clock) + skipped_count * SECONDS_PER_DAY
+        day_start = max(get_day_end(clock) + skipped_count * SECONDS_PER_DAY, midnight)
         clock = replace(clock, day=day, day_offset=day_start - day * SECONDS_PER_DAY)
     elif utc_offset == clock.utc_offset:
         return clock

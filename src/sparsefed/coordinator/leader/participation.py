@@ -13,6 +13,7 @@ from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     Control,
     DeviceRecord,
+    Head,
     decode_value,
     encode_value,
     get_device_key,
@@ -26,6 +27,8 @@ _PAGE_SIZE = 4096
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
 _REGULAR_INTERVAL_ROUND_COUNT = 16
 _SURPLUS_FACTOR = 2
+# Before this many aborts, a missing upload is taken for an accident.
+_STALLED_ROUND_COUNT = 2
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
 # A plan tolerates this relative error: its quorum is far below its cohort.
@@ -44,12 +47,19 @@ class ParticipationMonitor:
         self._context = context
         self._scan_time = -math.inf
         self._scanned_deadline: float | None = None
+        self._opening_head: Head | None = None
 
     async def update_plan(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
         """Return True if the plan in `view` is out of date, and the view must be read again."""
+        if self._opening_head is None or self._opening_head.version != view.head.version:
+            self._opening_head = view.head
         if not await self._is_scan_due(view, publisher, now):
             return False
-        counts = choose_participant_counts(view.control, await self._count_participants(view, now))
+        aborted_count = view.head.aborted_count - self._opening_head.aborted_count
+        is_reduced = view.control.participant_counts is not None
+        requires_update = is_reduced or aborted_count >= _STALLED_ROUND_COUNT
+        found_counts = await self._count_participants(view, now, requires_update)
+        counts = choose_participant_counts(view.control, found_counts)
         is_changed = counts != view.control.participant_counts
         if not is_changed or await self._write_plan(view, counts, now):
             self._scan_time, self._scanned_deadline = now, view.head.deadline
@@ -72,7 +82,11 @@ class ParticipationMonitor:
         regular_seconds = _REGULAR_INTERVAL_ROUND_COUNT * plan.round_seconds
         return not is_expected or elapsed_seconds >= regular_seconds
 
-    async def _count_participants(self, view: ClusterView, now: float) -> dict[int, int]:
+    async def _count_participants(
+        self, view: ClusterView, now: float, requires_update: bool
+    ) -> dict[int, int]:
+        """With `requires_update`, leave out the devices whose last assignment has failed."""
+        round_start = view.schedule.get_slot_start(view.schedule.get_slot(now))
         counts = dict.fromkeys(view.control.device_counts, 0)
         overdue_seconds = _OVERDUE_ROUND_COUNT * view.control.plan.round_seconds
         earliest_check_in = now - min(overdue_seconds, _MAXIMUM_OVERDUE_SECONDS)
@@ -80,7 +94,8 @@ class ParticipationMonitor:
             keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
             for entry in await self._context.metadata.read_range(*keys):
                 record = decode_value(DeviceRecord, entry.value)
-                counts[record.tier] += _is_participant(record, earliest_check_in)
+                if not (requires_update and _has_failed_assignment(record, round_start)):
+                    counts[record.tier] += _is_participant(record, earliest_check_in)
         return counts
 
     async def _write_plan(
@@ -123,4 +138,11 @@ def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
     contact = record.contact
     if contact is None or record.revoked or record.quarantine is not None:
         return False
-    return contact.reason != Reason.CANNOT_TRAIN and contact.next_check_in >= earliest_check_in
+    can_train = contact.reason not in (Reason.CANNOT_TRAIN, Reason.IDENTITY_MISMATCH)
+    return can_train and contact.next_check_in >= earliest_check_in
+
+
+def _has_failed_assignment(record: DeviceRecord, round_start: float) -> bool:
+    if record.selected_version is not None and record.contact is not None:
+        return record.contact.time < round_start
+    return record.receipt.reason in (Reason.INVALID_PAYLOAD, Reason.NORM_EXCEEDED)

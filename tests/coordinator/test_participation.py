@@ -1,0 +1,91 @@
+import pytest
+
+from sparsefed.budget.planner import create_plan
+from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.leader.participation import ParticipationMonitor
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.protocol.messages import Action
+from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.device_processes import enroll_device, start_agent
+from tests.support.polling import wait_until
+
+SETTINGS = Settings(daily_bytes=100_000)
+DEVICE_COUNT = 240
+
+
+class ScheduledFleet:
+    """Runs rounds in which the running devices check in when they were told to."""
+
+    def __init__(self, harness):
+        self.harness = harness
+        self._monitor = ParticipationMonitor(harness.context)
+        self._check_in_times = {}
+
+    async def run_rounds(self, running_count, round_count, uploading_count=DEVICE_COUNT):
+        """Return the plan afterwards, and the number of new versions."""
+        harness = self.harness
+        first_view = view = await harness.read_view()
+        for _ in range(round_count):
+            deadline = view.head.deadline
+            for device in harness.devices[:running_count]:
+                if self._check_in_times.get(device, 0) < deadline:
+                    reply = await device.check_in()
+                    self._check_in_times[device] = reply.next_check_in
+                    if reply.action == Action.TRAIN and device.number < uploading_count:
+                        await device.upload(*device.create_update(reply))
+            await harness.set_time(deadline)
+            await self._monitor.update_plan(await harness.read_view(), harness.publisher, deadline)
+            await harness.advance_time(0)
+            view = await harness.read_view()
+        return view.control.plan, view.head.version - first_view.head.version
+
+
+@pytest.fixture
+async def fleet(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, SETTINGS)
+    yield ScheduledFleet(harness)
+    await harness.context.metadata.close()
+
+
+async def test_plan_follows_a_rollout_and_an_outage(fleet):
+    manifest = fleet.harness.manifest
+    small_plan = create_plan(manifest, SETTINGS, {128: 4})
+    full_plan = create_plan(manifest, SETTINGS, {128: DEVICE_COUNT})
+    assert full_plan.quorum > 4
+    for _ in range(2):
+        await fleet.run_rounds(4, 20)
+        plan, version_count = await fleet.run_rounds(4, 8)
+        assert (plan.quorum, plan.round_seconds) == (1, small_plan.round_seconds)
+        assert (plan.recipe, version_count) == (full_plan.recipe, 8)
+        plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
+        assert plan == full_plan
+        assert version_count > 0
+
+
+async def test_revoked_devices_stop_counting_at_the_first_round_without_quorum(fleet):
+    await fleet.run_rounds(DEVICE_COUNT, 2)
+    for device in fleet.harness.devices[4:]:
+        await fleet.harness.change_record(device, revoked=True)
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT, 1)
+    assert plan.quorum == 1
+
+
+async def test_devices_that_check_in_but_never_upload_do_not_stop_training(fleet):
+    await fleet.run_rounds(DEVICE_COUNT, 30, uploading_count=2)
+    _, version_count = await fleet.run_rounds(DEVICE_COUNT, 12, uploading_count=2)
+    assert version_count > 0
+
+
+def test_one_running_agent_of_400_enrolled_devices_gets_versions(tmp_path):
+    manifest = create_manifest(ForecasterConfig(15_000))
+    settings = Settings(daily_bytes=10**10, round_seconds=1)
+    with (
+        LocalCluster.create(tmp_path / "cluster", 1, manifest, settings) as cluster,
+        cluster.create_operator_client() as client,
+    ):
+        client.enroll_devices([(f"absent-{index}", "site", 256) for index in range(399)])
+        assert client.get_status().plan.quorum > 100
+        with start_agent(enroll_device(cluster, tmp_path / "ap", 128)):
+            wait_until(lambda: client.get_status().version >= 2)
+        assert client.get_status().participant_count == 1
