@@ -22,6 +22,7 @@ from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
 
 _POLL_INTERVAL_SECONDS = 0.5
+_CALIBRATION_TIME_SHARE = 0.5
 _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
@@ -74,10 +75,12 @@ class ForecastHost(Host):
     def sleep(self, seconds: float) -> None:
         # An agent sleeps during a contact only while it is busy, so this never delays an upload
         # and never adds to the memory of training.
-        if not self.is_busy():
-            with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
-                self.stream.update_calibration()
-        super().sleep(seconds)
+        start = self.get_uptime()
+        with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
+            while not self.is_busy() and self.stream.update_calibration():
+                if self.get_uptime() - start >= _CALIBRATION_TIME_SHARE * seconds:
+                    break
+        super().sleep(max(start + seconds - self.get_uptime(), 0))
 
     def write_forecasts(self) -> None:
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
