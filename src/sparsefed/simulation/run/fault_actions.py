@@ -11,6 +11,7 @@ import numpy as np
 
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
+from sparsefed.simulation.run.bit_flips import flip_random_bit
 from sparsefed.simulation.run.clock_gate import ClockGate
 from sparsefed.simulation.run.restore_fault import back_up_cluster, wipe_and_restore_cluster
 from sparsefed.simulation.scenario.fault_kinds import FaultKind
@@ -137,6 +138,22 @@ class _RestoreBackup(FaultAction):
         self._gate.run_between_windows(partial(wipe_and_restore_cluster, self._cluster))
 
 
+class _FlipBit(FaultAction):
+    """The node runs with the flipped bit for the fault's duration, and then restarts with it."""
+
+    def start_fault(self, nodes: list[LocalNode]) -> None:
+        for node in nodes:
+            node.wait_until_paused()
+            flip_random_bit(node.data_directory, self._generator)
+            node.resume()
+
+    def end_fault(self, nodes: list[LocalNode]) -> None:
+        # A start checks the whole disk, so the next fault cannot meet a second damaged one.
+        for node in nodes:
+            node.kill()
+            node.start()
+
+
 FAULT_ACTIONS: dict[FaultKind, type[FaultAction]] = {
     "kill": _Kill,
     "pause": FaultAction,
@@ -146,4 +163,5 @@ FAULT_ACTIONS: dict[FaultKind, type[FaultAction]] = {
     "wipe_disk": _WipeDisk,
     "restore_old_disk": _RestoreOldDisk,
     "restore_backup": _RestoreBackup,
+    "flip_bit": _FlipBit,
 }

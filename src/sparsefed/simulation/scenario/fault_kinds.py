@@ -11,6 +11,7 @@ FaultKind = Literal[
     "wipe_disk",
     "restore_old_disk",
     "restore_backup",
+    "flip_bit",
 ]
 
 _DESTROYS_DATA = "would destroy the only copy of the data"
@@ -19,6 +20,7 @@ _MINORITY_KINDS: dict[FaultKind, str] = {
     "overlapping_restart": "restarts a second node while its target is dead",
     "wipe_disk": _DESTROYS_DATA,
     "restore_old_disk": _DESTROYS_DATA,
+    "flip_bit": _DESTROYS_DATA,
 }
 
 
