@@ -1,0 +1,97 @@
+# Quarantine
+
+## Problem
+
+With 20% of the devices sending sign-flipped updates at the norm bound, up to 88% of the healthy ones
+were worse than their own regression. The norm check passes such updates, and nothing named the
+devices. A busy healthy device also reaches the bound, so the norm cannot be the test.
+
+## Which statistic
+
+Updates were recorded from federated runs without sockets (162,500 parameters, real training), and
+statistics were computed afterwards. The real sets had their loss scaled by each device's deviation, so
+that busy devices reach the bound. The table gives the range of per-device means, in hundredths, on
+`wifi` with faults from day 0.4 whose updates were not applied. That is the hard case: the last faulty
+devices, when the fleet no longer pushes back.
+
+| Statistic | Healthy | Sign flip | Constant | Noise | Flip at normal norm |
+|---|---|---|---|---|---|
+| Share of updates at the bound | 0 to 97 | 100 | 100 | 100 | 0 to 90 |
+| Cosine with the rest of the round | -14 to 25 | -2 to 1 | 2 to 6 | 0 | -2 to 5 |
+| The same, only with unclipped updates | -19 to 27 | -13 to 7 | 0 | 0 | -5 to 10 |
+| Cosine with a running mean | -37 to 36 | -7 to 6 | 11 to 16 | 1 to 4 | -3 to 5 |
+| Change of update against change of weights | -7 to -1 | 0 | 0 | 0 | 0 to 1 |
+| **Cosine with the device's last update** | -37 to 43 | 80 to 82 | 2 | 60 to 66 | -5 to 15 |
+| **Cosine of magnitudes with the fleet's** | 29 to 79 | 41 to 72 | 6 to 8 | 5 to 6 | 31 to 65 |
+
+- The first guess, the cosine with the other updates, fails. Near convergence healthy updates sum to
+  about zero, so many healthy devices oppose the mean for good, and more than the flipped ones do. With
+  35% faulty from the start, the faulty devices' cosines with the round (-59 to 31) overlap the healthy
+  ones' (-27 to 61), because they are part of the reference. Constant devices *agree* with the running
+  mean. Large updates therefore get 2% of the weight in the reference.
+- Curvature looked like the principled answer: a true gradient opposes the weights' movement, whatever
+  the device's data. But most of that signal was the device's own influence on the next versions, which
+  vanishes in a large fleet, and a cosine of 0.02 does not survive a sketch.
+- Error feedback supplies the signal for flips. A healthy update removes the largest part of the
+  residual, so the next one differs. A change far above the bound fills the residual faster than
+  updates drain it, so the same signs recur.
+- A wrong guess: a constant change does *not* give repeated updates, because error feedback walks
+  through its indices. It shows in the choice of indices instead.
+- No statistic separates a flip at the normal norm. On `wifi`, 20% of those cost 1.4 points of gain.
+
+All thresholds but the cosines' are relative to the fleet's median, so a model whose devices all repeat
+themselves, or all use their own indices, quarantines nobody.
+
+## Thresholds
+
+Replayed recordings with 20% flips from day 0.4, on three gateways. The generated run ends 0.6 days later.
+
+| Similarity limit | Score | Found, generated | Median updates until found | Healthy ever quarantined, scaled `cesnet` |
+|---|---|---|---|---|
+| 0.65 | 4 | 57 of 80 | 9 | 0 |
+| 0.55 | 4 | 78 | 7 | 0 |
+| 0.55 | 3 | 79 | 6 | 0 |
+| 0.48 | 3 | 79 | 5 | 1 of 80 |
+| 0.40 | 4 | 80 | 5 | 1 |
+
+The choice is 0.52 and 3. The one healthy device was at the bound in every update. With the
+forecaster's clipped gradients, none of these settings quarantined a healthy device on any real set.
+
+## Where it runs
+
+The leader sees whole rounds, but on more than three nodes it does not hold most payloads, and its
+writes to device records would double the transactions and conflict with gateways. A gateway already
+has the payload and writes the record, so screening there adds no I/O. Its reference is a cache of the
+updates that it has seen. One and six gateways found the same numbers of devices in all 12 recordings.
+The record gains a score, and a 128-byte sketch while the device's updates are large.
+
+At 16,250,000 parameters (narrowest slice, real training, a busy machine) one assessment took 0.42 to
+0.54 ms, against 0.07 ms for validation. It found all 10 devices with five kinds of large faults, and
+none of the 28 healthy ones. To lower the cost, only about 200 updates of a round join the reference;
+the others are decoded only if they are large or their device has a score.
+
+## Probes
+
+A refused update returns to the residual, so refused probes could never drain it and a repaired device
+would never recover. Probes are therefore applied. Gain in % after 2 days, 100 devices, 20% flips from
+the start, without sockets, one seed, on a prototype of the current forecaster:
+
+| | Generated | `wifi` |
+|---|---|---|
+| No faults | 11.1 | 6.7 |
+| Faulty devices never train | 10.2 | 6.0 |
+| No probes | 10.6 | 6.0 |
+| **A probe in 8 turns** | 10.4 | 5.8 |
+| Backoff from 8 to 29 turns | 10.6 | 5.3 |
+
+The differences are noise, and most of the loss is the missing fifth of the data. In `simulate` on
+`wifi`, 16 of 18 quarantined devices recovered within 3.4 days of the end of a sign flip. A dense fault
+leaves far more in the residual: by arithmetic, about 30 probes for each faulty update. Dropping the
+residual at quarantine would fix that, but P3 forbids it, so it is left to the operator.
+
+## The alert
+
+It counts devices instead of averaging ratios, because an idle device's ratio can be 2 while its error
+is tiny. The report reuses the steps of 5%, so a device counts as worse from 2.5%. Retention holds the
+window's start at the last good version. A separate snapshot would take less disk, but downloads,
+exports, rollbacks and backups would each need a second way to find a version.
