@@ -3,7 +3,7 @@ BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
 	--constraint requirements.lock
 
-.PHONY: install install-development demo lint test lock
+.PHONY: install install-development demo lint test test-lowest-versions lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
@@ -21,6 +21,9 @@ lint: install-development
 
 test: lint
 	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 8 --dist worksteal
+
+test-lowest-versions: install
+	scripts/test_lowest_versions.sh
 
 # Needs uv. Existing pins are kept; pass UV_FLAGS=--upgrade to renew them.
 lock:

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 from safetensors import safe_open
+from safetensors.numpy import load_file
 
 from sparsefed.cli.main import main
 from sparsefed.model.layout import flatten_slice
@@ -20,7 +21,7 @@ def train_versions(cluster, devices, version_count):
 def export_weights(cluster, path, *options):
     cluster.read_output("export", "--output", path, *options)
     with safe_open(path, "numpy") as file:
-        return file.get_tensors(), file.metadata()
+        return load_file(path), file.metadata()
 
 
 def test_pause_stops_assignments_until_resume(cluster, devices):

@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Installs the lowest version of each dependency that pyproject.toml allows into a temporary
+# environment, and runs tests that use all of them. Needs `make install`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+environment=$(mktemp -d)
+trap 'rm -rf "$environment"' EXIT
+.venv/bin/python -m venv "$environment"
+ln -s "$PWD/.venv/bin/etcd" "$environment/bin/"
+
+{
+    sed -En 's/.*"([a-z0-9-]+)(\[.*\])?>=([0-9.]+)".*/\1==\3/p' pyproject.toml
+    grep -E '^(hypothesis|pytest)' requirements.lock
+} > "$environment/constraints.txt"
+"$environment/bin/pip" install --quiet --disable-pip-version-check --no-compile \
+    --constraint "$environment/constraints.txt" \
+    ".[coordinator]" hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist
+
+"$environment/bin/pytest" --numprocesses 2 --quiet \
+    tests/compression tests/network \
+    tests/cluster/test_etcd_recovery.py::test_running_voter_stops_for_a_cold_start_when_the_others_restart \
+    tests/operations/test_access.py::test_each_credential_is_valid_only_for_its_routes \
+    tests/operations/test_control.py::test_export_holds_the_published_weights_of_each_width \
+    tests/operations/test_status.py::test_diagnosis_names_the_cause \
+    tests/simulation/test_simulate_command.py
