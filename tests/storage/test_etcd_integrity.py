@@ -23,6 +23,7 @@ VALUE = b"acknowledged"
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with create_local_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        asyncio.run(truncate_etcd_log(cluster))
         yield cluster
 
 
@@ -155,7 +156,6 @@ async def test_comparison_that_holds_only_on_a_corrupt_member_is_no_commit(clust
 @pytest.mark.parametrize("field", ["value", "mod_revision"])
 async def test_copy_of_a_corrupt_leader_gets_no_vote(cluster, members, entry, field):
     leader, joiner, _ = members
-    await truncate_etcd_log(cluster)
     with pause_process(leader.node, "member"):
         record = await leader.corrupt_field(entry.key, field)
         joiner.node.wipe_disk()
