@@ -12,6 +12,7 @@ import xxhash
 
 from sparsefed.storage.metadata import (
     ALL_KEYS,
+    SCAN_PAGE_SIZE,
     CorruptMetadataError,
     Entry,
     KeyRange,
@@ -24,7 +25,9 @@ FORMAT_KEY = "\x01format"
 _FIRST_PUBLIC_KEY = "\x02"
 _HEADER_BYTES = len(MAGIC) + 8
 # With the largest values, a transaction stays far below etcd's request limit.
-_MIGRATION_PAGE_SIZE = 256
+_MIGRATION_BATCH_SIZE = 1024
+# After a conflict, which means that another process is doing the same work.
+_MIGRATION_BACKOFF_SECONDS = 1.0
 
 CorruptionHandler = Callable[[Exception], None]
 
@@ -114,24 +117,29 @@ class ChecksummedStore:
         """Convert format 1. Any number of processes may do this at once, or be interrupted."""
         while await self._backend.read([FORMAT_KEY]) == [None]:
             async with self._migration_lock:
-                if not self._is_migrated and await self._add_missing_checksums() == 0:
+                if not self._is_migrated and await self._add_missing_checksums():
                     marker = add_checksum(FORMAT_KEY.encode(), b"")
                     await self._backend.transact({FORMAT_KEY: 0}, {FORMAT_KEY: marker})
                     self._is_migrated = True
         self._is_migrated = True
 
-    async def _add_missing_checksums(self) -> int:
-        """Return the number of values found without one. A conflict leaves some of them so."""
-        found_count = 0
+    async def _add_missing_checksums(self) -> bool:
+        """Return True only if every value already had one."""
+        is_complete = True
         key_range = (_FIRST_PUBLIC_KEY, ALL_KEYS[1])
-        async for page in scan_pages(self._backend, key_range, _MIGRATION_PAGE_SIZE):
-            comparisons, puts = {}, {}
-            for key, value, revision in page:
-                if is_damaged(key.encode(), value):
-                    raise self._create_error(key)
-                if not value.startswith(MAGIC):
-                    comparisons[key], puts[key] = revision, add_checksum(key.encode(), value)
-            if puts:
-                await self._backend.transact(comparisons, puts)
-            found_count += len(puts)
-        return found_count
+        async for page in scan_pages(self._backend, key_range, SCAN_PAGE_SIZE):
+            entries = list(filter(self._has_format_1, page))
+            for start in range(0, len(entries), _MIGRATION_BATCH_SIZE):
+                is_complete = False
+                batch = entries[start : start + _MIGRATION_BATCH_SIZE]
+                comparisons = {key: revision for key, _, revision in batch}
+                puts = {key: add_checksum(key.encode(), value) for key, value, _ in batch}
+                if await self._backend.transact(comparisons, puts) is None:
+                    await asyncio.sleep(_MIGRATION_BACKOFF_SECONDS)
+                    return False
+        return is_complete
+
+    def _has_format_1(self, entry: Entry) -> bool:
+        if is_damaged(entry.key.encode(), entry.value):
+            raise self._create_error(entry.key)
+        return not entry.value.startswith(MAGIC)
