@@ -7,6 +7,7 @@ import os
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,7 +66,10 @@ def _list_files(data_directory: Path) -> dict[str, list[Path]]:
 def _list_live_spans(path: Path, data: bytes) -> list[range]:
     """Return nothing for a file whose bytes are all equally important."""
     if path.name == "db":
-        return list(locate_etcd_data(data).values())
+        # An earlier flip may be in a structure that etcd never reads.
+        with suppress(struct.error, OverflowError, IndexError, RecursionError):
+            spans = _locate_etcd_data(data).values()
+            return [span for span in spans if span and span.stop <= len(data)]
     if path.suffix in (".sqlite", ".sqlite-wal"):
         pages = _locate_sqlite_pages(path.with_suffix(".sqlite")).values()
         offsets = [offset for page_path, offset in pages if page_path == path]
@@ -73,7 +77,7 @@ def _list_live_spans(path: Path, data: bytes) -> list[range]:
     return []
 
 
-def locate_etcd_data(data: bytes) -> dict[bytes | int, range]:
+def _locate_etcd_data(data: bytes) -> dict[bytes | int, range]:
     """Return the newest record of each key in a bbolt file, and its other structures by offset."""
     page_size = _BOLT_META.unpack_from(data)[0]
     metas = [_BOLT_META.unpack_from(data, offset) for offset in (0, page_size)]
