@@ -290,3 +290,9 @@ def test_counter_that_wraps_every_few_rows_is_not_read_as_a_gauge(inspect_lines)
 def test_interval_of_sparse_files_and_of_files_with_a_stray_row(inspect_lines, times):
     rows = [f"{START.timestamp() + time},1,1" for time in times]
     assert inspect_lines(rows).telemetry.interval_seconds == 300
+
+
+def test_two_stray_quotes_do_not_hide_the_rows_between_them(inspect_lines):
+    rows = [row + (',"' if index in (5, 50) else ",") for index, row in enumerate(format_rows())]
+    with pytest.raises(InputError, match="line 7: a quoted cell contains the following rows"):
+        inspect_lines(rows, header="timestamp,load,noise,remark")

@@ -31,7 +31,7 @@ def inspect_telemetry(
     if file.telemetry.row_count:
         return file
     if parser.batches:
-        cause = "one row has no interval; add rows or set interval_seconds"
+        cause = file.misdated_note or "one row has no interval; add rows or set interval_seconds"
     elif parser.header:
         subject = "row_filter matches" if options.row_filter else "there is"
         cause = f"{subject} no row below the header in line {parser.header.line_number}"

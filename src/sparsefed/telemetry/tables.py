@@ -75,6 +75,8 @@ class Header:
             rows = csv.reader(unread, delimiter=self.delimiter, skipinitialspace=True, strict=True)
             try:
                 for row in rows:
+                    if any(map(self._resembles_row, lines[index + 1 : start + rows.line_num - 1])):
+                        raise csv.Error("a quoted cell contains the following rows")
                     number, index = first_line_number + index, start + rows.line_num
                     cells = list(map(str.strip, row))
                     if any(cells) and cells != self.cells and not _is_comment(cells):
@@ -83,6 +85,10 @@ class Header:
             except csv.Error as error:
                 number, index = first_line_number + index, index + 1
                 yield number, f"line {number}: {error}; check its quotes"
+
+    def _resembles_row(self, line: str) -> bool:
+        has_all_cells = line.count(self.delimiter) == len(self.columns) - 1
+        return has_all_cells and any(map(str.isdigit, line))
 
     def _resize_row(self, line_number: int, cells: list[str]) -> list[str] | str:
         column_count = len(self.columns)
