@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.audit import events
-from sparsefed.protocol.messages import Verdict
-from tests.support.histories import assert_only_violation
+from sparsefed.protocol.messages import Reason, Verdict
+from tests.support.histories import UPLOAD_BYTES, assert_only_violation
 
 EPOCH_ID = 77
 
@@ -100,6 +100,19 @@ def test_device_may_hold_a_lost_version_only_until_its_first_reply(run):
     run.activate_version(0, 1)
 
     assert_only_violation(run.run_audit(staged=[staged]), "P4", "1 versions have no record")
+
+
+def test_charges_in_the_backup_are_not_taken_for_a_lost_assignment(run):
+    run.publish_version([run.contribute_update(0)])
+    restore_backup(run, 1)
+    run.devices[0].charged_bytes = UPLOAD_BYTES
+    run.send_check_in(0)
+    run.send_check_in(0)
+    run.receive_reply(0, reason=Reason.ROUND_CLOSING)
+    run.devices[0].transfer_number += 1
+    run.publish_version([run.contribute_update(0)])
+
+    assert run.run_audit().violations == []
 
 
 def test_device_must_not_return_to_an_earlier_epoch(run):

@@ -108,7 +108,7 @@ class ChargeTracker:
             self._lost_transfer_numbers.discard(number)
             if is_unseen and reply.reason in _WITHHOLDING_REASONS:
                 allows_excess = True
-            elif is_unseen:
+            elif is_unseen and not allows_excess:
                 self._add_lost_assignment(request, reply)
         self._check_allowance(reply, allows_excess)
 
