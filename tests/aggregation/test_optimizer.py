@@ -8,6 +8,7 @@ import pytest
 from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.planner import create_plan
+from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -19,7 +20,9 @@ FLEET = {128: 16_000, 256: 14_000, 512: 10_000}
 
 @cache
 def create_setup(preset="default", parameter_count=30_000, cohort_size=None):
-    manifest = create_manifest(ForecasterConfig(parameter_count), preset=preset)
+    manifest = create_manifest(
+        ForecasterConfig(parameter_count), has_fine_lattice=PRESETS[preset].needs_fine_lattice
+    )
     return manifest, create_plan(manifest, Settings(preset=preset, cohort_size=cohort_size), FLEET)
 
 
@@ -137,8 +140,8 @@ def test_reset_leaves_nothing_to_publish():
 def test_very_small_and_very_large_cohorts_take_smaller_steps():
     manifest, plan = create_setup()
     step_norms = {}
-    for update_count in (10, 180, 5_000):
+    for update_count in (5, 180, 5_000):
         state = create_state(manifest)
         apply_sums(state, manifest, plan.recipe, 0, draw_sums(manifest), [update_count] * 3)
         step_norms[update_count] = np.linalg.norm(state.master)
-    assert step_norms[180] > 2 * max(step_norms[10], step_norms[5_000])
+    assert step_norms[180] > 2 * max(step_norms[5], step_norms[5_000])

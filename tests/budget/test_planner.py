@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from sparsefed.budget.breakdown import compute_breakdown
 from sparsefed.budget.planner import check_cohort_size, create_plan
+from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.cli.main import main
 from sparsefed.errors import InputError
@@ -19,7 +20,9 @@ PARAMETER_COUNTS = [15_000, 30_000, 162_500, 16_250_000]
 
 @cache
 def get_manifest(parameter_count=162_500, preset="default"):
-    return create_manifest(ForecasterConfig(parameter_count), preset=preset)
+    return create_manifest(
+        ForecasterConfig(parameter_count), has_fine_lattice=PRESETS[preset].needs_fine_lattice
+    )
 
 
 def split_fleet(device_count):

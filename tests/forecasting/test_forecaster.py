@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.forecaster import Forecaster, fit_history, select_inputs
+from sparsefed.forecasting.training import compute_corrections
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
@@ -26,8 +27,12 @@ TEST_ROWS = np.arange(6000, 8000)
 def train(history, shell_count=1, step_count=8, should_continue=lambda: True):
     weights = compute_weights(MANIFEST, np.zeros(MANIFEST.shell_bounds[shell_count], np.int8))
     forecaster = Forecaster(MANIFEST, lambda: history)
-    forecaster.train(weights, shell_count, step_count, 0.05, 0, should_continue)
+    forecaster.train(weights, shell_count, step_count, 0.35, 0, should_continue)
     return forecaster, weights
+
+
+def predict_widest(forecaster, weights, shell_count, telemetry, rows):
+    return forecaster.predict_candidates((weights, shell_count), telemetry, rows)[-1]
 
 
 def compute_error(forecasts):
@@ -66,7 +71,9 @@ def test_training_improves_on_version_0_which_improves_on_persistence(shell_coun
     errors = [compute_error(np.log1p(TELEMETRY.values[TEST_ROWS, 0]))]
     for step_count in (0, 400):
         forecaster, weights = train(HISTORY, shell_count, step_count)
-        errors.append(compute_error(forecaster.predict(weights, shell_count, TELEMETRY, TEST_ROWS)))
+        errors.append(
+            compute_error(predict_widest(forecaster, weights, shell_count, TELEMETRY, TEST_ROWS))
+        )
     assert errors[0] > errors[1] > errors[2]
     assert forecaster.measure_error_ratio(weights, shell_count) < 1
 
@@ -86,8 +93,8 @@ def test_a_forecast_does_not_depend_on_later_rows():
     forecaster, weights = train(HISTORY)
     values = TELEMETRY.values.copy()
     values[7000:] = -1e6
-    expected = forecaster.predict(weights, 1, TELEMETRY, TEST_ROWS)
-    actual = forecaster.predict(weights, 1, replace(TELEMETRY, values=values), TEST_ROWS)
+    expected = predict_widest(forecaster, weights, 1, TELEMETRY, TEST_ROWS)
+    actual = predict_widest(forecaster, weights, 1, replace(TELEMETRY, values=values), TEST_ROWS)
     np.testing.assert_array_equal(actual[:1000], expected[:1000])
 
 
@@ -97,8 +104,8 @@ def test_a_forecast_does_not_depend_on_the_unit_of_a_feature(factor):
     forecaster, weights = train(HISTORY)
     scaled_forecaster = Forecaster(MANIFEST, lambda: scaled.select_rows_until(HISTORY.end_time))
     np.testing.assert_allclose(
-        scaled_forecaster.predict(weights, 1, scaled, TEST_ROWS),
-        forecaster.predict(weights, 1, TELEMETRY, TEST_ROWS),
+        predict_widest(scaled_forecaster, weights, 1, scaled, TEST_ROWS),
+        predict_widest(forecaster, weights, 1, TELEMETRY, TEST_ROWS),
         atol=2e-3,
     )
 
@@ -110,7 +117,7 @@ def test_a_device_without_history_does_not_train_and_forecasts_persistence(row_c
     assert not forecaster.train(weights, 1, 8, 0.1, 0, lambda: True)
     assert forecaster.measure_error_ratio(weights, 1) is None
     np.testing.assert_allclose(
-        forecaster.predict(weights, 1, TELEMETRY, TEST_ROWS),
+        predict_widest(forecaster, weights, 1, TELEMETRY, TEST_ROWS),
         np.log1p(TELEMETRY.values[TEST_ROWS, 0]),
     )
 
@@ -132,7 +139,7 @@ def test_a_device_that_was_always_idle_follows_its_first_load():
     values[500:] = 1e6
     telemetry = replace(HISTORY, values=values)
     forecaster, weights = train(replace(HISTORY, values=values[:500]))
-    forecasts = forecaster.predict(weights, 1, telemetry, np.array([499, 550]))
+    forecasts = predict_widest(forecaster, weights, 1, telemetry, np.array([499, 550]))
     np.testing.assert_allclose(forecasts, [0, np.log1p(1e6)], atol=1e-3)
 
 
@@ -154,4 +161,38 @@ def test_any_telemetry_gives_finite_weights_and_forecasts(
     telemetry = Telemetry(1.7e9, interval_seconds, CONFIG.columns, values)
     forecaster, weights = train(replace(telemetry, values=values[: row_count // 2]), 3)
     assert np.isfinite(weights).all()
-    assert np.isfinite(forecaster.predict(weights, 3, telemetry, np.arange(row_count))).all()
+    assert np.isfinite(
+        predict_widest(forecaster, weights, 3, telemetry, np.arange(row_count))
+    ).all()
+    assert sum(forecaster.fit_guard((weights, 3)).shares) == pytest.approx(1)
+
+
+def test_a_device_without_a_version_uses_its_regression():
+    forecaster = Forecaster(MANIFEST, lambda: HISTORY)
+    candidates = forecaster.predict_candidates(None, TELEMETRY, TEST_ROWS)
+    guard = forecaster.fit_guard(None)
+    assert guard.get_source(len(candidates)) == "regression"
+    assert compute_error(guard.mix_candidates(candidates)) < 0.9 * compute_error(candidates[0])
+
+
+@pytest.mark.parametrize("noise", [0.2, 0.3, 1, 100])
+def test_a_damaged_model_costs_under_2_percent_against_the_regression(noise):
+    forecaster, weights = train(HISTORY, shell_count=3)
+    weights += np.random.default_rng(0).normal(0, noise, len(weights)).astype(np.float32)
+    candidates = forecaster.predict_candidates((weights, 3), TELEMETRY, TEST_ROWS)
+    forecasts = forecaster.fit_guard((weights, 3)).mix_candidates(candidates)
+    assert (
+        compute_error(forecasts)
+        < 1.02 * compute_error(candidates[1])
+        < compute_error(candidates[-1])
+    )
+
+
+def test_a_held_out_row_was_not_trained_on_while_the_history_grew_and_moved():
+    trained_rows = set()
+    for stop in range(40, 1500, 23):
+        start = max(stop - 700, 0)
+        data = fit_history(CONFIG, select_inputs(CONFIG, TELEMETRY, start, stop))
+        assert data.is_held_out.any()
+        trained_rows.update(start + data.rows[compute_corrections(data)[1] > 0])
+        assert trained_rows.isdisjoint(start + data.rows[data.is_held_out])

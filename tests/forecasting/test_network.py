@@ -7,19 +7,22 @@ from torch.nn import functional
 
 from sparsefed.forecasting import architecture, network
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.network import Network, gather_windows
+from sparsefed.forecasting.network import Batch, Network, gather_windows
+from sparsefed.forecasting.series import count_inputs
 from sparsefed.model.layout import unflatten_slice
 
 CONFIG = ForecasterConfig(parameter_count=20_000)
 MANIFEST = create_manifest(CONFIG)
 ORIGIN_ROWS = np.array([20, 21, 35, 50, 63])
 WINDOW_LENGTH = math.prod(architecture.KERNEL_SIZES)
+CHANNEL_COUNT, CONTEXT_COUNT = count_inputs(CONFIG.design, len(CONFIG.columns))
+CONTEXT = np.random.default_rng(0).normal(size=(CONTEXT_COUNT, len(ORIGIN_ROWS)))
 
 
 def create_inputs(shell_count):
     generator = np.random.default_rng(shell_count)
     weights = generator.normal(0, 0.2, MANIFEST.shell_bounds[shell_count])
-    channels = generator.normal(size=(CONFIG.channel_count, 64))
+    channels = generator.normal(size=(CHANNEL_COUNT, 64))
     return weights, channels, generator.normal(0, 3, len(ORIGIN_ROWS))
 
 
@@ -39,6 +42,10 @@ def compute_torch_output(tensors, shell_count, channels):
             kernel = tensors[architecture.get_kernel_name(layer, shell)]
             kernel = kernel * architecture.compute_kernel_gain(layer, len(kernel))
             block = functional.conv1d(hidden[:, : kernel.shape[1]], kernel, stride=kernel_size)
+            if layer == 0:
+                context_kernel = tensors[architecture.get_context_name(shell)]
+                gain = architecture.compute_kernel_gain(layer, len(kernel))
+                block[:, :, -1] += gain * (context_kernel @ torch.tensor(CONTEXT)).T
             blocks.append(block.relu())
             head = tensors[architecture.get_head_name(layer, shell)]
             output += blocks[-1][:, :, -1] @ head * architecture.compute_head_gain(shell, len(head))
@@ -55,8 +62,8 @@ def create_torch_tensors(weights, shell_count):
 def test_one_pass_gives_the_pytorch_output_of_every_width(shell_count):
     weights, channels, _ = create_inputs(shell_count)
     tensors = create_torch_tensors(weights, shell_count)
-    windows = gather_windows(channels, ORIGIN_ROWS)
-    outputs = create_network(weights, shell_count).compute_outputs(windows)
+    batch = Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT)
+    outputs = create_network(weights, shell_count).compute_outputs(batch)
     for shell in range(shell_count):
         expected = compute_torch_output(tensors, shell + 1, channels)
         np.testing.assert_allclose(outputs[shell], expected.detach(), rtol=1e-10)
@@ -72,8 +79,8 @@ def test_gradients_equal_pytorch(shell_count, chunk_size, monkeypatch):
     rate = 1e-5  # Small enough that no step is clipped.
 
     stepped = weights.copy()
-    windows = gather_windows(channels, ORIGIN_ROWS)
-    create_network(stepped, shell_count).apply_gradient(windows, targets, rate * sample_weights)
+    batch = Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT)
+    create_network(stepped, shell_count).apply_gradient(batch, targets, rate * sample_weights)
     gradients = unflatten_slice(MANIFEST, (weights - stepped) / rate, shell_count)
 
     for shell in range(shell_count):
@@ -94,7 +101,9 @@ def test_a_step_changes_each_tensor_by_a_bounded_norm(monkeypatch):
     weights, channels, targets = create_inputs(3)
     stepped = weights.copy()
     rates = np.full(len(targets), 1e6)
-    create_network(stepped, 3).apply_gradient(gather_windows(channels, ORIGIN_ROWS), targets, rates)
+    create_network(stepped, 3).apply_gradient(
+        Batch(gather_windows(channels, ORIGIN_ROWS), CONTEXT), targets, rates
+    )
     norms = list(map(np.linalg.norm, unflatten_slice(MANIFEST, stepped - weights, 3).values()))
     assert max(norms) == pytest.approx(network.STEP_NORM_LIMIT)
 

@@ -1,5 +1,8 @@
+from functools import partial
+
 import pytest
 
+from sparsefed.simulation.evaluation.baselines import predict_persistence
 from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
 from sparsefed.simulation.report.html_report import MAXIMUM_LIST_LENGTH, write_html_report
 from sparsefed.simulation.scenario.definition import Scenario
@@ -12,9 +15,11 @@ MARKUP = "<script>document.title = 'executed'</script>"
 def create_report(test_start_day=3, **overrides):
     recorder = QualityRecorder(Scenario(), START_TIME + test_start_day * 86_400)
     for index, tier in enumerate([128, 256, 512]):
-        recorder.add_device(str(index), MARKUP, tier, generate_telemetry(1, index, 0, day_count=4))
-        recorder.record_quality(0.0, str(index), None)
-        recorder.record_final(2.0, str(index), None)
+        telemetry = generate_telemetry(1, index, 0, day_count=4)
+        predict = partial(predict_persistence, telemetry.values[:, 0])
+        recorder.add_device(str(index), MARKUP, tier, telemetry, predict)
+        recorder.record_quality(0.0, str(index), predict)
+        recorder.record_final(2.0, str(index), predict)
     return {
         "seed": 1,
         "days": 2.0,

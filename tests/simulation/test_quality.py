@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from sparsefed.simulation.evaluation.baselines import fit_ridge
+from sparsefed.simulation.evaluation.baselines import fit_ridge, predict_persistence
 from sparsefed.simulation.evaluation.quality import (
     QualityRecorder,
     QualitySums,
@@ -43,11 +43,16 @@ def create_oracle(telemetry):
     return lambda rows: np.log1p(telemetry.values[rows + HORIZON_STEPS, 0]) - 0.25
 
 
+def create_persistence(telemetry):
+    return lambda rows: predict_persistence(telemetry.values[:, 0], rows)
+
+
 def record_devices(fleet, indices, scenario=None):
     recorder = QualityRecorder(scenario or Scenario(), TEST_START_TIME)
     for index in indices:
-        recorder.add_device(f"ap{index}", f"site{index}", TIERS[index], fleet[index])
-        recorder.record_quality(0.0, f"ap{index}", None)
+        persistence = create_persistence(fleet[index])
+        recorder.add_device(f"ap{index}", f"site{index}", TIERS[index], fleet[index], persistence)
+        recorder.record_quality(0.0, f"ap{index}", persistence)
         recorder.record_final(1.0, f"ap{index}", create_oracle(fleet[index]))
     return recorder
 
@@ -88,6 +93,12 @@ def test_errors_follow_their_definitions(fleet):
     assert start == persistence | {"day": 0.0}
     assert (end["log_rmse"], end["onset_log_rmse"]) == pytest.approx((0.25, 0.25), rel=1e-5)
     assert report["surges"]["onset_count"] == len(onset_errors)
+
+    regression = report["baselines"]["regression"]
+    assert end["gain"] == pytest.approx(1 - end["log_rmse"] / regression["log_rmse"])
+    tier_gain = 1 - 0.25 / regression["tiers"]["256"]["log_rmse"]
+    assert end["tiers"]["256"]["gain"] == pytest.approx(tier_gain, rel=1e-4)
+    assert (start["worse_device_count"], end["worse_device_count"]) == (4, 0)
 
 
 def test_flag_on_an_accurate_model_beats_the_baselines(fleet):
@@ -147,13 +158,14 @@ def test_ridge_equals_an_augmented_least_squares_fit():
     )
     test_rows = np.arange(training_row_count, 800)
     predict = fit_ridge(telemetry, "downlink_mbps", HORIZON_STEPS, training_row_count)
-    assert predict(test_rows) == pytest.approx(fit_and_predict(rows, penalty, test_rows), abs=1e-5)
+    expected = fit_and_predict(rows, penalty, test_rows).clip(min=0)
+    assert predict(test_rows) == pytest.approx(expected, abs=1e-5)
 
 
 def test_forecasts_file_covers_every_test_row_also_with_a_row_sample(fleet, tmp_path):
     recorder = record_devices(fleet, [2], Scenario(evaluation=EvaluationSection(row_count=50)))
     assert recorder.sums.by_day[1.0][0].row_count == 50
-    recorder.write_forecasts(tmp_path / "forecasts.csv", [("ap2", None)])
+    recorder.write_forecasts(tmp_path / "forecasts.csv", [("ap2", create_persistence(fleet[2]))])
     with (tmp_path / "forecasts.csv").open() as file:
         records = list(csv.DictReader(file))
 
@@ -170,7 +182,7 @@ def test_device_without_history_and_diverged_model_give_valid_json(missing_rows)
     telemetry = generate_telemetry(3, 0, 0, day_count=9)
     telemetry.values[missing_rows] = np.nan
     recorder = QualityRecorder(Scenario(), TEST_START_TIME)
-    recorder.add_device("ap0", "site0", 128, telemetry)
+    recorder.add_device("ap0", "site0", 128, telemetry, create_persistence(telemetry))
     recorder.record_final(1.0, "ap0", lambda rows: np.full(len(rows), np.nan))
     report = summarize_quality([recorder.sums])
     assert msgspec.json.decode(msgspec.json.encode(report)) == report
@@ -189,6 +201,8 @@ def test_samples_are_evenly_spaced_and_nested():
 
 def test_device_id_stays_text_in_a_spreadsheet(fleet, tmp_path):
     recorder = QualityRecorder(Scenario(), TEST_START_TIME)
-    recorder.add_device("=SUM(1,2)", "site0", 128, fleet[0])
-    recorder.write_forecasts(tmp_path / "forecasts.csv", [("=SUM(1,2)", None)])
+    recorder.add_device("=SUM(1,2)", "site0", 128, fleet[0], create_persistence(fleet[0]))
+    recorder.write_forecasts(
+        tmp_path / "forecasts.csv", [("=SUM(1,2)", create_persistence(fleet[0]))]
+    )
     assert (tmp_path / "forecasts.csv").read_text().splitlines()[1].startswith('"\'=SUM(1,2)",')

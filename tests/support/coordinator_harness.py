@@ -53,7 +53,9 @@ class CoordinatorHarness:
     async def create(cls, directory, tiers=(128, 256, 512), settings=AMPLE_SETTINGS, manifest=None):
         self = cls()
         config = ForecasterConfig(15_000, "traffic", ("traffic", "clients"), 3)
-        self.manifest = manifest or create_manifest(config, 1, settings.preset)
+        self.manifest = manifest or create_manifest(
+            config, 1, settings.get_recipe().needs_fine_lattice
+        )
         self.context = CoordinatorContext(
             "node0",
             self.manifest,

@@ -6,104 +6,108 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT
-from sparsefed.forecasting.network import Network, gather_windows
-from sparsefed.forecasting.series import create_series, create_training_set
-from sparsefed.forecasting.surge import (
-    compute_default_margin,
-    compute_onset_thresholds,
-    sample_rows,
-)
-from sparsefed.simulation.evaluation.baselines import fit_ridge
+from sparsefed.forecasting.forecaster import compute_candidates, fit_history, select_guard_samples
+from sparsefed.forecasting.guard import fit_guard
+from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.series import Series, TrainingSet, create_series
+from sparsefed.forecasting.surge import sample_rows
+from sparsefed.simulation.evaluation.baselines import fit_reference_regression
+from sparsefed.simulation.scenario.definition import list_telemetry_files, load_scenario
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.telemetry.reader import read_telemetry
 from tools.learning.campus import generate_campus_telemetry
 
-HORIZON_STEPS = 3
-TEST_SHARE = 0.25
+TRAINING_SHARE = 0.75
 TEST_DEVICE_COUNT = 128
-TEST_ROW_COUNT = 32_768  # Over all test devices.
+TEST_ROW_COUNT = 2048  # Per device.
 
 
 @dataclass(frozen=True)
 class TestSet:
-    """One device's test rows. `errors` holds each baseline's forecast minus the outcome."""
+    """One device's test rows, with their outcomes and reference forecasts on the log scale."""
 
-    windows: np.ndarray
-    deviation: float
-    is_onset: np.ndarray
-    errors: dict[str, np.ndarray]
+    training_set: TrainingSet
+    series: Series
+    rows: np.ndarray
+    outcomes: np.ndarray
+    references: np.ndarray
 
-    def compute_errors(self, network: Network) -> np.ndarray:
-        return self.errors["linear"] + self.deviation * network.compute_outputs(self.windows)[-1]
+    def compute_forecasts(self, network: Network | None, is_guarded: bool = True) -> np.ndarray:
+        data = self.training_set
+        candidates = compute_candidates(network, self.series, self.rows)
+        candidates = data.statistics.scaling.restore_target(candidates)
+        if not is_guarded:
+            return candidates[-1]
+        samples = select_guard_samples(data, has_model=network is not None)
+        rows = data.rows[samples]
+        errors = compute_candidates(network, data.series, rows) - data.targets[samples]
+        return fit_guard(errors, data.rows[-1] - rows).mix_candidates(candidates)
 
 
 class Dataset:
-    """`source` is "builtin", "campus" or a directory of telemetry files (target first)."""
+    """`source` is "builtin", "campus", or a directory with a `scenario.toml`.
 
-    def __init__(self, source: str, seed: int, device_count: int, day_count: int | None) -> None:
-        fleet = load_fleet(source, seed, device_count, day_count)
-        self.columns = fleet[0].columns
+    A `split` of 1 gives the test period. A lower one is for tuning: that share of the training
+    period is for training, and the quarter after it for testing.
+    """
+
+    def __init__(self, source: str, seed: int, device_count: int, split: float, unit=1.0) -> None:
+        fleet, horizon_steps = load_fleet(source, seed, device_count)
+        columns = fleet[0].columns
+        self.config = ForecasterConfig(
+            target_column=columns[0], feature_columns=columns, horizon_steps=horizon_steps
+        )
         start = min(telemetry.start_time for telemetry in fleet)
-        end = max(telemetry.end_time for telemetry in fleet)
-        histories = [
-            telemetry.select_rows_until(end - TEST_SHARE * (end - start)) for telemetry in fleet
-        ]
-        self.training_sets = [
-            create_training_set(select_recent_rows(history), HORIZON_STEPS) for history in histories
-        ]
-        test_count = min(len(fleet), TEST_DEVICE_COUNT)
-        self.test_sets = [
-            create_test_set(fleet[i], histories[i], self.training_sets[i], test_count, i)
-            for i in range(test_count)
-        ]
+        duration = TRAINING_SHARE * (max(telemetry.end_time for telemetry in fleet) - start)
+        if split < 1:
+            fleet = [t.select_rows_until(start + min(split + 0.25, 1) * duration) for t in fleet]
+        factors = np.float32([unit] + [1] * (len(columns) - 1))
+        self.training_sets, self.test_sets = [], []
+        for telemetry in (replace(t, values=t.values * factors) for t in fleet):
+            self._add_device(telemetry, telemetry.select_rows_until(start + split * duration))
 
-    def create_config(self, parameter_count: int) -> ForecasterConfig:
-        return ForecasterConfig(parameter_count, self.columns[0], self.columns, HORIZON_STEPS)
+    def summarize(self, forecasts: list[np.ndarray]) -> dict:
+        """Return the pooled gain in percent, and how many devices are over 5% worse."""
+        pairs = zip(forecasts, self.test_sets, strict=True)
+        squares, reference_squares = np.transpose(
+            [np.square([values, test.references] - test.outcomes).sum(1) for values, test in pairs]
+        )
+        return {
+            "gain": round(100 * float(1 - np.sqrt(squares.sum() / reference_squares.sum())), 3),
+            "worse_count": int(np.count_nonzero(squares > 1.05**2 * reference_squares)),
+        }
 
-    def summarize(self, errors: list[np.ndarray]) -> tuple[float, float]:
-        """Return the RMSE of per-device `errors`, over all rows and at surge onsets."""
-        squares = np.square(np.concatenate(errors))
-        is_onset = np.concatenate([test.is_onset for test in self.test_sets])
-        return float(np.sqrt(squares.mean())), float(np.sqrt(squares[is_onset].mean()))
+    def _add_device(self, telemetry: Telemetry, history: Telemetry) -> None:
+        config, horizon_steps = self.config, self.config.horizon_steps
+        data = fit_history(config, history)
+        if data is None:
+            return
+        self.training_sets.append(data)
+        if len(self.test_sets) == TEST_DEVICE_COUNT:
+            return
+        target = telemetry.values[:, 0]
+        rows = list_origin_rows(target, horizon_steps)
+        rows = sample_rows(
+            rows[rows + horizon_steps >= history.row_count], TEST_ROW_COUNT, len(self.test_sets)
+        )
+        predict_reference = fit_reference_regression(
+            telemetry, config.target_column, horizon_steps, history.row_count
+        )
+        series = create_series(config.design, telemetry, data.statistics, horizon_steps)
+        outcomes = apply_log_scale(target[rows + horizon_steps])
+        self.test_sets.append(TestSet(data, series, rows, outcomes, predict_reference(rows)))
 
-    def summarize_baseline(self, name: str) -> tuple[float, float]:
-        return self.summarize([test.errors[name] for test in self.test_sets])
 
-
-def select_recent_rows(telemetry: Telemetry) -> Telemetry:
-    start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
-    return replace(
-        telemetry, start_time=telemetry.timestamps[start], values=telemetry.values[start:]
-    )
-
-
-def load_fleet(source: str, seed: int, device_count: int, day_count: int | None):
-    indices = range(device_count)
+def load_fleet(source: str, seed: int, device_count: int) -> tuple[list[Telemetry], int]:
+    """Return each device's telemetry, with the target first, and the horizon."""
+    indices, horizon_steps = range(device_count), ForecasterConfig.horizon_steps
     if source == "builtin":
-        return [generate_telemetry(seed, i, i % 100, day_count or 28) for i in indices]
+        return [generate_telemetry(seed, i, i % 100, 28) for i in indices], horizon_steps
     if source == "campus":
-        return [generate_campus_telemetry(seed, i, day_count or 12) for i in indices]
-    return [read_telemetry(path) for path in sorted(Path(source).glob("*.csv"))[:device_count]]
-
-
-def create_test_set(telemetry: Telemetry, history, training_set, test_count, seed) -> TestSet:
-    target, statistics = telemetry.values[:, 0], training_set.statistics
-    rows = list_origin_rows(target, HORIZON_STEPS)
-    rows = sample_rows(rows[rows >= history.row_count], TEST_ROW_COUNT // test_count, seed)
-    series = create_series(telemetry, statistics, HORIZON_STEPS)
-    deviation, mean = statistics.scaling.deviations[0, 0], statistics.scaling.means[0, 0]
-    forecasts = {
-        "persistence": apply_log_scale(target[rows]),
-        "ridge": fit_ridge(telemetry, telemetry.columns[0], HORIZON_STEPS, history.row_count)(rows),
-        "linear": series.linear_forecasts[rows] * deviation + mean,
-    }
-    outcomes = target[rows + HORIZON_STEPS]
-    margin = compute_default_margin(history.values[:, 0])
-    return TestSet(
-        windows=gather_windows(series.channels, rows),
-        deviation=deviation,
-        is_onset=outcomes > compute_onset_thresholds(target, rows, margin),
-        errors={name: values - apply_log_scale(outcomes) for name, values in forecasts.items()},
-    )
+        return [generate_campus_telemetry(seed, i, 12) for i in indices], horizon_steps
+    section = load_scenario(Path(source) / "scenario.toml").telemetry
+    columns = tuple(dict.fromkeys([section.target_column, *section.feature_columns]))
+    paths = list_telemetry_files(Path(section.directory))[:device_count]
+    fleet = [read_telemetry(path, columns, section.get_read_options()) for path in paths]
+    return fleet, section.horizon_steps

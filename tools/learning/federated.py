@@ -1,8 +1,8 @@
 """Federated training without sockets, with the product's model, codec, planner and optimizer.
 
 Devices follow the planner's schedule, which pays for the overhead of every contact. A device that
-is offline skips its turn, and is evaluated with the version of its last contact, or with
-persistence before it has a trained one.
+is offline skips its turn, and is evaluated with the version of its last contact, or without a
+model before it has a trained one.
 """
 
 import math
@@ -17,8 +17,8 @@ from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.codec import add_payload, encode_dense, inspect_update
 from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
-from sparsefed.forecasting.forecaster import train_network
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.training import train_network
 from sparsefed.model.fixed_point import SCALE, to_fixed_point
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
@@ -40,6 +40,7 @@ class Federation:
         self.plan = create_plan(manifest, settings, counts)
         self.state = create_state(manifest)
         self.generator = np.random.default_rng(seed)
+        self.order = self.generator.permutation(len(dataset.training_sets))
         self.faulty_share = faulty_share
         self.slot = self.version = 0
         self.lattices = {0: self.state.lattice.copy()}
@@ -65,19 +66,20 @@ class Federation:
                 self._publish()
             self.slot += 1
 
-    def evaluate(self, tier: int) -> tuple[float, float]:
-        """Return the tier's error, as if its devices were spread over the test series."""
-        held, shell_count = self.held_versions[tier], self._get_shell_count(tier)
-        errors, tests = [], self.dataset.test_sets
-        for index, test in enumerate(tests):
-            version = held[index * len(held) // len(tests)]
-            if version == 0:
-                errors.append(test.errors["persistence"])
-                continue
-            weights = compute_weights(self.manifest, self.lattices[version][: self._get_size(tier)])
-            tensors = unflatten_slice(self.manifest, weights, shell_count)
-            errors.append(test.compute_errors(Network(tensors, shell_count)))
-        return self.dataset.summarize(errors)
+    def evaluate(self, tiers=TIERS, is_guarded: bool = True) -> dict:
+        """Return the quality of the devices of `tiers`, as if spread over the test series."""
+        held = [(tier, version) for tier in tiers for version in self.held_versions[tier]]
+        forecasts, tests = [], self.dataset.test_sets
+        for position, index in enumerate(self.order[self.order < len(tests)]):
+            tier, version = held[position * len(held) // len(tests)]
+            network = self.create_network(tier, version) if version else None
+            forecasts.append((index, tests[index].compute_forecasts(network, is_guarded)))
+        return self.dataset.summarize([values for _, values in sorted(forecasts)])
+
+    def create_network(self, tier: int, version: int) -> Network:
+        weights = compute_weights(self.manifest, self.lattices[version][: self._get_size(tier)])
+        shell_count = self._get_shell_count(tier)
+        return Network(unflatten_slice(self.manifest, weights, shell_count), shell_count)
 
     def _get_shell_count(self, tier: int) -> int:
         return min(TIERS.index(tier) + 1, self.plan.maximum_shell_count)
@@ -116,14 +118,15 @@ class Federation:
         recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
         training_sets = self.dataset.training_sets
         earlier_count = sum(len(self.held_versions[other]) for other in TIERS if other < tier)
-        data = training_sets[(earlier_count + rank) % len(training_sets)]
+        data = training_sets[self.order[(earlier_count + rank) % len(training_sets)]]
         # A slow device stops at the deadline.
         seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
         share = min(0.8 * self.plan.round_seconds / seconds, 1)
         weights = published.copy()
         network = Network(unflatten_slice(self.manifest, weights, shell_count), shell_count)
         step_count, seed = math.ceil(share * recipe.step_count), self.generator.integers(2**32)
-        train_network(network, data, step_count, recipe.learning_rate, seed, lambda: True)
+        rate = recipe.learning_rate * self.dataset.config.design.rate_factor
+        train_network(network, data, step_count, rate, seed, lambda: True)
         return weights - published
 
     def _measure_download(self, tier: int, held_version: int) -> float:

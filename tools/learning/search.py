@@ -2,8 +2,8 @@
 
     python -m tools.learning.search 'preset=stc source=builtin,campus' server_rate=2
 
-The first argument is a grid as in `sweep`. A candidate's score is its mean error over that grid,
-the tiers and the evaluations, relative to ridge. The other arguments are the starting values.
+The first argument is a grid as in `sweep`. A candidate's score is its mean error over that grid and
+the evaluations, relative to the reference regression. The others are the starting values.
 """
 
 import argparse
@@ -17,8 +17,7 @@ from tools.learning.sweep import expand_grid, run_trial
 
 def score_trial(trial: dict) -> float:
     result = run_trial(trial)
-    errors = [error for point in result["curve"] for error, _ in point["tiers"]]
-    return float(np.nan_to_num(np.mean(errors) / result["ridge"][0], nan=2))
+    return 1 - np.mean([point["gain"] for point in result["curve"]]) / 100
 
 
 def create_candidate(names: list[str], log_values: np.ndarray) -> dict:

@@ -13,6 +13,7 @@ import json
 import multiprocessing
 import sys
 import time
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -24,11 +25,14 @@ from sparsefed.forecasting import (
     autoregression,
     features,
     forecaster,
+    guard,
+    inputs,
     network,
     series,
+    training,
 )
 from sparsefed.model.layout import unflatten_slice
-from sparsefed.protocol.tiers import TIERS
+from tools.learning import dataset as dataset_module
 from tools.learning.central import train_centrally
 from tools.learning.dataset import Dataset
 from tools.learning.federated import Federation
@@ -37,16 +41,28 @@ DEFAULTS = {
     "source": "builtin",
     "seed": 101,
     "series_count": 512,
-    "telemetry_days": None,
-    "device_count": 4000,
+    "split": 0.75,  # See Dataset.
+    "unit": 1.0,  # A factor on the target.
+    "device_count": 100,
     "parameter_count": 162_500,
     "faulty_share": 0.0,
-    "days": 0.25,
-    "evaluation_count": 6,
+    "days": 1.0,
+    "evaluation_count": 4,
     "central_steps": 0,  # If positive, train centrally instead.
     "central_shell_count": 1,
 }
-MODULES = (architecture, autoregression, features, forecaster, network, series)
+MODULES = (
+    architecture,
+    autoregression,
+    features,
+    forecaster,
+    guard,
+    inputs,
+    network,
+    series,
+    training,
+    dataset_module,
+)
 
 
 def parse_value(text: str):
@@ -76,13 +92,18 @@ def create_settings(trial: dict) -> Settings:
 def run_trial(trial: dict) -> dict:
     start_time = time.process_time()
     for name in filter(str.isupper, trial):
-        setattr(next(module for module in MODULES if hasattr(module, name)), name, trial[name])
+        modules = [module for module in MODULES if hasattr(module, name)]
+        if not modules:
+            raise ValueError(f"{name} is not a constant of the forecaster")
+        for module in modules:
+            setattr(module, name, trial[name])
     options, settings = argparse.Namespace(**DEFAULTS | trial), create_settings(trial)
     series_count = min(options.series_count, options.device_count)
-    dataset = Dataset(options.source, options.seed, series_count, options.telemetry_days)
-    config = dataset.create_config(options.parameter_count)
-    manifest = architecture.create_manifest(config, options.seed, settings.preset)
-    result = {name: dataset.summarize_baseline(name) for name in ("persistence", "ridge", "linear")}
+    dataset = Dataset(options.source, options.seed, series_count, options.split, options.unit)
+    config = replace(dataset.config, parameter_count=options.parameter_count)
+    has_fine_lattice = settings.get_recipe().needs_fine_lattice
+    manifest = architecture.create_manifest(config, options.seed, has_fine_lattice)
+    result = {"alone": dataset.summarize([t.compute_forecasts(None) for t in dataset.test_sets])}
     if options.central_steps:
         result |= run_central_trial(dataset, manifest, options)
     else:
@@ -94,7 +115,7 @@ def run_central_trial(dataset, manifest, options) -> dict:
     shell_count = options.central_shell_count
     weights = train_centrally(manifest, dataset.training_sets, options.central_steps, shell_count)
     model = network.Network(unflatten_slice(manifest, weights, shell_count), shell_count)
-    return {"central": dataset.summarize([t.compute_errors(model) for t in dataset.test_sets])}
+    return {"central": dataset.summarize([t.compute_forecasts(model) for t in dataset.test_sets])}
 
 
 def run_federated_trial(dataset, manifest, settings, options) -> dict:
@@ -104,10 +125,11 @@ def run_federated_trial(dataset, manifest, settings, options) -> dict:
     curve = []
     for day in np.linspace(0, options.days, options.evaluation_count + 1)[1:]:
         federation.run_until(day)
-        curve.append({"day": day, "tiers": [federation.evaluate(tier) for tier in TIERS]})
+        curve.append({"day": day, **federation.evaluate()})
     plan = federation.plan
     return {
         "curve": curve,
+        "unguarded": federation.evaluate(is_guarded=False),
         "versions": federation.version,
         "cohort_size": plan.cohort_size,
         "move_limits": [round(shell.move_limit, 1) for shell in plan.shells],

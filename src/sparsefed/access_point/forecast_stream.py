@@ -168,7 +168,7 @@ class ForecastStream:
             return persistence
         model = self._model
         weights, shell_count = model.training_slice or (model.get_weights(), model.shell_count)
-        forecasts = self._forecaster.predict(weights, shell_count, telemetry, rows)
+        forecasts = self._forecaster.predict_candidates((weights, shell_count), telemetry, rows)[-1]
         # A diverged model must not give the firmware a value that no float32 target can have.
         return np.where(np.abs(forecasts) <= _MAXIMUM_LOG_FORECAST, forecasts, persistence)
 

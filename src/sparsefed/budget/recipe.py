@@ -36,7 +36,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     uplink_density: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.01
     upload_size_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.6
     """An update's expected size as a share of its bound. Indices that cluster take fewer bits."""
-    norm_bound: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 0.5
+    norm_bound: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 0.2
     """The largest Euclidean norm of an update, in the weights' own unit."""
 
     server_optimizer: ServerOptimizer = ServerOptimizer.RMS
@@ -53,7 +53,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     `None`: the planner chooses. Only the RMS optimizer applies it.
     """
-    full_rate_update_count: Positive = 160.0
+    full_rate_update_count: Positive = 30.0
     """With fewer updates, the mean is noisier and the server rate is lower."""
 
     downlink: Downlink = Downlink.LATTICE
@@ -71,6 +71,11 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     minimum_cohort_size: Positive = 8.0
     """Rounds get longer until the cohort has this size, or is a quarter of the fleet."""
 
+    @property
+    def needs_fine_lattice(self) -> bool:
+        """Whether the downlink publishes real values instead of single steps."""
+        return self.downlink != Downlink.LATTICE
+
 
 # Presets with an exact downlink have the default server rate, in steps of their finer lattice.
 PRESETS: dict[Preset, Recipe] = {
@@ -78,7 +83,6 @@ PRESETS: dict[Preset, Recipe] = {
     "stc": Recipe(
         compression=Compression.TENSOR_TERNARY,
         server_optimizer=ServerOptimizer.SGD,
-        learning_rate=0.8,
         uplink_density=0.0032,
         norm_bound=0.4,
         server_rate=4.2,

@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from dataclasses import asdict, dataclass
 
 from sparsefed.errors import InputError
-from sparsefed.forecasting.series import count_channels
+from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS, Design
+from sparsefed.forecasting.series import count_inputs
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.telemetry.tables import normalize_name
 
@@ -18,11 +19,8 @@ WIDTHS = (0.25, 0.5, 1.0)
 KERNEL_SIZES = (2, 2, 2)
 """Each layer's stride equals its kernel size, so the window has their product of rows."""
 
-FORMAT_VERSION = 1
-"""Identifies the inputs and the constant factors, without which weights have no meaning."""
-
 # Initial standard deviations, times the square root of the fan-in.
-INPUT_GAIN = 0.7
+INPUT_GAIN = 0.3
 HIDDEN_GAIN = 1.2
 # Constant factors. They give the few weights that matter most the largest gradients, so that
 # top-k selects them first. Each outer shell's heads are multiplied by OUTER_GAIN once more.
@@ -30,13 +28,12 @@ INPUT_MULTIPLIER = 2.5
 HEAD_MULTIPLIER = 2.0
 OUTER_GAIN = 0.5
 # Lattice steps, relative to each tensor's scale. Coarse steps carry the most per downlink byte.
-INPUT_STEP = 1.2
+INPUT_STEP = 2.0
 HIDDEN_STEP = 1.2
 HEAD_STEP = 0.35
 
 FINE_LATTICE_FACTOR = 256
-"""Presets that publish real values use a lattice with this many points per default step."""
-FINE_LATTICE_PRESETS = ("stc", "naive", "uncompressed")
+"""A downlink that publishes real values needs a lattice with this many points per default step."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +44,8 @@ class ForecasterConfig:
     target_column: str = "downlink_mbps"
     feature_columns: tuple[str, ...] = ("downlink_mbps", "client_count")
     horizon_steps: int = 3
+    forecaster_format: int = DEFAULT_FORMAT
+    """Selects the inputs and the constant factors, without which weights have no meaning."""
 
     def __post_init__(self) -> None:
         # The telemetry reader knows a column only by its normalized name.
@@ -57,6 +56,11 @@ class ForecasterConfig:
             raise InputError(
                 f"parameter_count must be between {MINIMUM_PARAMETER_COUNT:,} and "
                 f"{MAXIMUM_PARAMETER_COUNT:,}, not {self.parameter_count:,}"
+            )
+        if self.forecaster_format not in [*DESIGNS]:
+            raise InputError(
+                f"forecaster_format {self.forecaster_format} is not one of {[*DESIGNS]}; a later "
+                "format needs a later release of sparsefed"
             )
         if self.horizon_steps < 1:
             raise InputError(f"horizon_steps must be at least 1, not {self.horizon_steps}")
@@ -72,36 +76,43 @@ class ForecasterConfig:
         return tuple(dict.fromkeys([self.target_column, *self.feature_columns]))
 
     @property
-    def channel_count(self) -> int:
-        return count_channels(len(self.columns))
+    def design(self) -> Design:
+        return DESIGNS[self.forecaster_format]
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> "ForecasterConfig":
         if "forecaster" not in manifest.attributes:
             raise InputError("the manifest describes a custom model, not the built-in forecaster")
-        if (version := manifest.attributes.get("forecaster_format")) != FORMAT_VERSION:
-            raise InputError(f"the manifest's forecaster_format {version} is not {FORMAT_VERSION}")
-        return cls(**manifest.attributes["forecaster"])
+        forecaster_format = manifest.attributes.get("forecaster_format", 0)
+        return cls(**manifest.attributes["forecaster"], forecaster_format=forecaster_format)
 
 
-def create_manifest(config: ForecasterConfig, seed: int = 0, preset: str = "default") -> Manifest:
+def create_manifest(
+    config: ForecasterConfig, seed: int = 0, has_fine_lattice: bool = False
+) -> Manifest:
     """Return the manifest of the largest network with at most `config.parameter_count` weights."""
-    factor = FINE_LATTICE_FACTOR if preset in FINE_LATTICE_PRESETS else 1
-    layer_sizes = _choose_layer_sizes(config)
+    factor = FINE_LATTICE_FACTOR if has_fine_lattice else 1
+    channel_count, context_count = count_inputs(config.design, len(config.columns))
+    layer_sizes = _choose_layer_sizes(config.parameter_count, channel_count, context_count)
+    attributes = asdict(config) | {"feature_columns": [*config.feature_columns]}
     return Manifest(
-        tensors=tuple(_create_tensors(config.channel_count, layer_sizes, factor)),
+        tensors=tuple(_create_tensors(channel_count, context_count, layer_sizes, factor)),
         widths=WIDTHS,
         seed=seed,
         index_limit=31 if factor == 1 else 127 * factor,
         attributes={
-            "forecaster_format": FORMAT_VERSION,
-            "forecaster": asdict(config) | {"feature_columns": [*config.feature_columns]},
+            "forecaster_format": attributes.pop("forecaster_format"),
+            "forecaster": attributes,
         },
     )
 
 
 def get_kernel_name(layer: int, shell: int) -> str:
     return f"layer{layer}.shell{shell}.kernel"
+
+
+def get_context_name(shell: int) -> str:
+    return f"layer0.shell{shell}.context"
 
 
 def get_head_name(layer: int, shell: int) -> str:
@@ -136,29 +147,35 @@ def _list_kernel_shapes(
     return shapes
 
 
-def _choose_layer_sizes(config: ForecasterConfig) -> tuple[int, ...]:
+def _choose_layer_sizes(
+    parameter_count: int, channel_count: int, context_count: int
+) -> tuple[int, ...]:
     def count_parameters(sizes: Sequence[int]) -> int:
-        shapes = _list_kernel_shapes(config.channel_count, sizes)
-        return sum(math.prod(shape) + shape[0] for _, _, shape in shapes)
+        shapes = _list_kernel_shapes(channel_count, sizes)
+        return context_count * sizes[0] + sum(math.prod(shape) + shape[0] for _, _, shape in shapes)
 
     uniform_size = bisect.bisect(
-        range(config.parameter_count),
-        config.parameter_count,
+        range(parameter_count),
+        parameter_count,
         key=lambda size: count_parameters([size] * len(KERNEL_SIZES)),
     )
     # Slightly unequal layers come much closer to the requested count than equal ones.
     nearby = itertools.product(range(uniform_size - 3, uniform_size + 3), repeat=len(KERNEL_SIZES))
-    fitting = (sizes for sizes in nearby if count_parameters(sizes) <= config.parameter_count)
+    fitting = (sizes for sizes in nearby if count_parameters(sizes) <= parameter_count)
     return max(fitting, key=count_parameters)
 
 
 def _create_tensors(
-    channel_count: int, layer_sizes: Sequence[int], lattice_factor: int
+    channel_count: int, context_count: int, layer_sizes: Sequence[int], lattice_factor: int
 ) -> list[TensorSpec]:
     tensors = []
     for layer, shell, shape in _list_kernel_shapes(channel_count, layer_sizes):
         output_count, fan_in = shape[0], shape[1] * shape[2]
+        shapes: dict[str, tuple[int, ...]] = {get_kernel_name(layer, shell): shape}
         if layer == 0:
+            if context_count:
+                shapes[get_context_name(shell)] = output_count, context_count
+            fan_in += context_count
             scale = INPUT_GAIN / math.sqrt(fan_in) / compute_kernel_gain(layer, output_count)
             step = INPUT_STEP * scale
         else:
@@ -167,12 +184,15 @@ def _create_tensors(
             step = HIDDEN_STEP * scale * math.sqrt(128 / max(fan_in, 128))
         head_step = HEAD_STEP / math.sqrt(output_count)
         tensors += [
-            TensorSpec(
-                get_kernel_name(layer, shell),
-                shape,
-                first_shell=shell,
-                initial_scale=scale,
-                lattice_step=step / lattice_factor,
+            *(
+                TensorSpec(
+                    name,
+                    tensor_shape,
+                    first_shell=shell,
+                    initial_scale=scale,
+                    lattice_step=step / lattice_factor,
+                )
+                for name, tensor_shape in shapes.items()
             ),
             TensorSpec(
                 get_head_name(layer, shell),

@@ -1,71 +1,86 @@
-"""The device's own linear forecast, which the shared network corrects."""
+"""The device's own linear forecast of the target's change, which the shared network corrects."""
 
+from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sparsefed.forecasting.features import Features, Floats, Rows
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.signals import SignalGroup, Signals
 
-PENALTY = 20.0
-FOLD_COUNT = 8
-LAG_BOUNDS = (1, 2, 3, 6, 12)
-"""Each pair of adjacent bounds is a range of lags, and each column's mean over it a regressor."""
-TARGET_LAG_BOUNDS = (12, 36, 144)
-
-
-def compute_regressors(features: Features, horizon_steps: int) -> Floats:
-    """Return `regressors[regressor, row]`. The first is the target's latest value."""
-    return np.vstack(
-        [
-            features.columns,
-            *_compute_lagged_means(features.columns, LAG_BOUNDS),
-            *_compute_lagged_means(features.columns[:1], TARGET_LAG_BOUNDS),
-            features.seasonal_means,
-            # The seasonal means of the origin's own time show how unusual the present load is.
-            *_compute_lagged_means(features.seasonal_means, (horizon_steps, horizon_steps + 1)),
-            features.clock_phases,
-            features.observed,  # The intercept: every row that is fitted is observed.
-        ]
-    )
+CHANGE_LIMIT = 6.0
+"""In a robust fit, the largest change that counts fully, in local volatilities."""
+_SELECTIVITY = 50.0
+"""A penalty's weight falls by a factor of e for each 1/50 of additional squared error."""
 
 
-def fit_coefficients(
-    regressors: Floats, rows: Rows, targets: Floats, weights: Floats
-) -> tuple[Floats, Floats]:
-    """Fit a weighted ridge regression that shrinks toward the persistence forecast.
+@dataclass(frozen=True)
+class Regression:
+    """A weighted ridge regression that shrinks toward the persistence forecast."""
 
-    Return its coefficients, and a forecast for every row from a fit without that row's fold. The
-    network trains on those, because in-sample forecasts would teach it to trust them too much.
-    """
-    regressor_count, row_count = regressors.shape
-    scales, changes = np.zeros((2, row_count), np.float32)
-    scales[rows] = np.sqrt(weights)
-    changes[rows] = targets - regressors[0, rows]
+    groups: tuple[SignalGroup, ...]
+    penalties: tuple[float, ...]
+    """The fits are averaged, by their errors on rows that they were not fitted on."""
+    fold_count: int
+    is_robust: bool
+    """Volatile rows weigh less, extreme changes are limited, and folds use only earlier folds."""
 
-    def compute_gram(fold: slice) -> Floats:
-        design = np.vstack([regressors[:, fold], changes[fold]])
-        design *= scales[fold]
-        gram: Floats = design @ design.T
-        return gram
+    def compute_regressors(self, signals: Signals) -> Floats:
+        """Return `regressors[regressor, row]`."""
+        return np.vstack([values for group in self.groups for values in group(signals)])
 
-    fold_starts = rows[len(rows) * np.arange(1, FOLD_COUNT) // FOLD_COUNT]
-    folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, row_count])]
-    fold_grams = np.array([compute_gram(fold) for fold in folds], np.float64)
-    total_gram = fold_grams.sum(axis=0) + PENALTY * np.eye(regressor_count + 1)
-    grams = np.array([total_gram, *(total_gram - fold_grams)])
-    solutions = np.linalg.solve(grams[:, :-1, :-1], grams[:, :-1, -1:])[..., 0].astype(np.float32)
-    solutions[:, 0] += 1
-    forecasts = [solutions[1 + index] @ regressors[:, fold] for index, fold in enumerate(folds)]
-    return solutions[0], np.concatenate(forecasts)
+    def fit_coefficients(
+        self, signals: Signals, rows: Rows, weights: Floats
+    ) -> tuple[Floats, Floats]:
+        """Return the coefficients, and each row's forecast from a fit without the row's fold.
 
+        The network trains on those forecasts. In-sample ones would teach it to trust them too much.
+        """
+        regressors, target = self.compute_regressors(signals), signals.target
+        scales, changes = np.zeros((2, len(target)), np.float32)
+        scales[rows] = np.sqrt(weights)
+        changes[rows] = target[rows + signals.horizon_steps] - target[rows]
+        outputs, penalties = changes, np.array(self.penalties)
+        if self.is_robust:
+            limits = CHANGE_LIMIT * signals.local_volatilities
+            outputs = np.clip(changes, -limits, limits)
+            scales /= signals.local_volatilities
 
-def _compute_lagged_means(series: Floats, lag_bounds: tuple[int, ...]) -> list[Floats]:
-    """Return the mean over each range of lags. Rows before the first count as zero."""
-    padding, row_count = lag_bounds[-1], series.shape[1]
-    sums = np.zeros((len(series), padding + row_count), np.float32)
-    np.cumsum(series, axis=1, out=sums[:, padding:])
-    lagged = [sums[:, padding - lag : padding - lag + row_count] for lag in lag_bounds]
-    return [
-        (lagged[index] - lagged[index + 1]) / (lag_bounds[index + 1] - lag_bounds[index])
-        for index in range(len(lag_bounds) - 1)
-    ]
+        def compute_gram(fold: slice) -> Floats:
+            design = np.vstack([regressors[:, fold], outputs[fold]])
+            design *= scales[fold]
+            gram: Floats = design @ design.T
+            return gram
+
+        fold_starts = rows[len(rows) * np.arange(1, self.fold_count) // self.fold_count]
+        folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, len(target)])]
+        fold_grams = [compute_gram(fold) for fold in folds]
+        ridges = penalties[:, None, None] * np.eye(len(regressors))
+
+        def solve_ridge(gram: NDArray[np.float64]) -> Floats:
+            solutions = np.linalg.solve(gram[:-1, :-1] + ridges, gram[:-1, -1:])
+            return solutions[..., 0].astype(np.float32)
+
+        total_gram = np.array(fold_grams, np.float64).sum(axis=0)
+        earlier_gram = np.zeros_like(total_gram)
+        forecasts = np.empty((len(penalties), len(target)), np.float32)
+        for fold, fold_gram in zip(folds, fold_grams, strict=True):
+            gram = earlier_gram if self.is_robust else total_gram - fold_gram
+            forecasts[:, fold] = solve_ridge(gram) @ regressors[:, fold]
+            earlier_gram += fold_gram
+        losses = np.square(forecasts[:, rows] - changes[rows]) @ weights + 1e-12
+        shares = np.exp(_SELECTIVITY * (1 - losses / losses.min()))
+        shares /= shares.sum()
+        return shares @ solve_ridge(total_gram), self._add_changes(signals, shares @ forecasts)
+
+    def compute_forecasts(self, signals: Signals, coefficients: Floats) -> Floats:
+        return self._add_changes(signals, coefficients @ self.compute_regressors(signals))
+
+    def _add_changes(self, signals: Signals, changes: Floats) -> Floats:
+        if not self.is_robust:
+            return signals.target + changes
+        # Coefficients from an idle period must not be extrapolated to a busy one.
+        limit = signals.variability.largest_change
+        forecasts = signals.target + np.clip(changes, -limit, limit)
+        return np.maximum(forecasts, signals.floors, out=forecasts)

@@ -25,6 +25,11 @@ class Scaling:
     means: Floats
     deviations: Floats
 
+    def restore_target(self, standardized: Floats) -> Floats:
+        """Return `log1p(target)`. In this form, a standardized load of zero gives exactly zero."""
+        logs: Floats = (standardized + self.means[0] / self.deviations[0]) * self.deviations[0]
+        return logs
+
 
 @dataclass(frozen=True)
 class Features:
@@ -79,6 +84,11 @@ def fill_forward(column: Floats) -> Floats:
         return column
     values: Floats = np.concatenate([np.zeros(1, np.float32), column[observed]])
     return values.take(np.cumsum(observed))
+
+
+def compute_floors(target: NDArray[np.floating], zero: float) -> Floats:
+    """Return the lowest forecast from each row: `zero`, until `target` has been below it."""
+    return np.where(np.logical_or.accumulate(target < zero), -np.inf, np.float32(zero))
 
 
 def _compute_masked_means(values: Floats, mask: NDArray[np.bool_]) -> Floats:

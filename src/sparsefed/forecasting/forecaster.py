@@ -1,29 +1,35 @@
 """The built-in trainer and predictor: a shared network that corrects a local linear forecast."""
 
-from collections.abc import Callable
+import weakref
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
-from sparsefed.forecasting.network import Network, gather_windows
+from sparsefed.forecasting.guard import Guard, fit_guard
+from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
+    LocalStatistics,
     Series,
     TrainingSet,
     create_series,
     create_training_set,
 )
+from sparsefed.forecasting.training import BATCH_SIZE, gather_batch, train_network
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 
-BATCH_SIZE = 32
-PRIORITY_FLOOR = 0.3
-"""A row's sampling priority is its linear error plus this multiple of the mean error."""
-PREDICTION_BATCH_SIZE = 128  # Bounds the memory of the activations.
+ModelSlice = tuple[Floats, int]
+"""The flat weights of a slice, and its shell count."""
+
+GUARD_ROW_COUNT = 384
 ERROR_RATIO_ROW_COUNT = 128
+OUTPUT_LIMIT = 20.0
+"""In scales. A diverged model must not give the firmware an arbitrary value."""
 
 
 class Forecaster:
@@ -33,6 +39,7 @@ class Forecaster:
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
+        self._last_fit: tuple[weakref.ref[Telemetry], LocalStatistics] | None = None
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
@@ -54,97 +61,118 @@ class Forecaster:
         if data is None:
             return False
         network = self._create_network(weights, shell_count)
-        train_network(network, data, step_count, learning_rate, seed, should_continue)
+        rate = learning_rate * self._config.design.rate_factor
+        train_network(network, data, step_count, rate, seed, should_continue)
         return True
 
-    def predict(
-        self, weights: Floats, shell_count: int, telemetry: Telemetry, origin_rows: Rows
+    def predict_candidates(
+        self, model: ModelSlice | None, telemetry: Telemetry, origin_rows: Rows
     ) -> Floats:
-        """Return `log1p(target)`, `horizon_steps` after each of `origin_rows` of `telemetry`.
+        """Return each candidate's `log1p(target)`, `horizon_steps` after each of `origin_rows`.
 
-        With too little history to fit the statistics, this is the persistence forecast.
+        With too little history to fit the statistics, persistence is the only candidate.
         """
-        target = telemetry.get_column(self._config.target_column)
-        data = self._create_training_set()
-        if data is None or len(origin_rows) == 0:
-            return fill_forward(apply_log_scale(target)).take(origin_rows)
-        statistics = data.statistics
-        del data  # A forecast during training sets the peak of a device's memory.
+        config, statistics = self._config, self._fit_statistics()
+        target = telemetry.get_column(config.target_column)
+        persistence = fill_forward(apply_log_scale(target))[None, origin_rows]
+        if statistics is None or len(origin_rows) == 0:
+            return persistence
         start = max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
-        inputs = self._select_inputs(telemetry, start, int(origin_rows.max()) + 1)
-        series = create_series(inputs, statistics, self._config.horizon_steps)
-        network = self._create_network(weights, shell_count)
-        outputs = _predict(network, series, origin_rows - start, PREDICTION_BATCH_SIZE)
-        scaling = statistics.scaling
-        forecasts: Floats = outputs * scaling.deviations[0] + scaling.means[0]
-        is_signed = np.logical_or.accumulate(target < 0)[origin_rows]
-        return np.where(is_signed, forecasts, np.maximum(forecasts, 0))
+        inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
+        series = create_series(config.design, inputs, statistics, config.horizon_steps)
+        network = self._create_network(*model) if model else None
+        candidates = compute_candidates(network, series, origin_rows - start)
+        return np.vstack([persistence, statistics.scaling.restore_target(candidates[1:])])
+
+    def generate_guard_steps(
+        self, get_model: Callable[[], ModelSlice | None], row_count: int = GUARD_ROW_COUNT
+    ) -> Iterator[Guard | None]:
+        """Yield None after each short step, and then the guard for the model of `get_model`."""
+        data = self._create_training_set()
+        if data is None:
+            yield Guard()
+            return
+        samples = select_guard_samples(data, has_model=get_model() is not None)[-row_count:]
+        errors = []
+        for start in range(0, len(samples), BATCH_SIZE):
+            batch = samples[start : start + BATCH_SIZE]
+            errors.append(self._measure_errors(get_model(), data, batch))
+            yield None
+        candidate_count = min(map(len, errors))  # The width can change between steps.
+        ages = data.rows[-1] - data.rows[samples]
+        yield fit_guard(np.hstack([batch[:candidate_count] for batch in errors]), ages)
+
+    def fit_guard(self, model: ModelSlice | None, row_count: int = GUARD_ROW_COUNT) -> Guard:
+        return next(filter(None, self.generate_guard_steps(lambda: model, row_count)))
 
     def measure_error_ratio(self, weights: Floats, shell_count: int) -> float | None:
-        """Return the model's RMSE on a sample of recent rows, divided by that of persistence."""
+        """Return the model's RMSE on recent held-out rows, divided by that of persistence."""
+        return self._measure_ratio((weights, shell_count), baseline_index=0)
+
+    def measure_regression_ratio(self, weights: Floats, shell_count: int) -> float | None:
+        """Return the model's RMSE on recent held-out rows, divided by that of the regression."""
+        return self._measure_ratio((weights, shell_count), baseline_index=1)
+
+    def _measure_ratio(self, model: ModelSlice, baseline_index: int) -> float | None:
         data = self._create_training_set()
         if data is None:
             return None
-        samples = _draw_samples(data.weights, (ERROR_RATIO_ROW_COUNT,), seed=0)
-        targets = data.targets[samples]
-        persistence_error = np.linalg.norm(data.latest_values[samples] - targets)
-        if persistence_error == 0:
-            return None
-        network = self._create_network(weights, shell_count)
-        # Devices do this too, so it takes no more memory than a training step.
-        forecasts = _predict(network, data.series, data.rows[samples], BATCH_SIZE)
-        return float(np.linalg.norm(forecasts - targets) / persistence_error)
+        samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
+        norms = np.linalg.norm(self._measure_errors(model, data, samples), axis=1)
+        return float(norms[-1] / norms[baseline_index]) if norms[baseline_index] else None
+
+    def _measure_errors(self, model: ModelSlice | None, data: TrainingSet, samples: Rows) -> Floats:
+        network = self._create_network(*model) if model else None
+        return compute_candidates(network, data.series, data.rows[samples]) - data.targets[samples]
 
     def _create_network(self, weights: Floats, shell_count: int) -> Network:
         return Network(unflatten_slice(self._manifest, weights, shell_count), shell_count)
 
+    def _fit_statistics(self) -> LocalStatistics | None:
+        if self._last_fit and self._last_fit[0]() is self._get_telemetry():
+            return self._last_fit[1]
+        data = self._create_training_set()
+        return data.statistics if data else None
+
     def _create_training_set(self) -> TrainingSet | None:
         telemetry = self._get_telemetry()
-        if telemetry.row_count == 0:
-            return None
-        start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
-        history = self._select_inputs(telemetry, start, telemetry.row_count)
-        return create_training_set(history, self._config.horizon_steps)
-
-    def _select_inputs(self, telemetry: Telemetry, start: int, stop: int) -> Telemetry:
-        start_time = telemetry.start_time + start * telemetry.interval_seconds
-        rows = replace(telemetry, start_time=start_time, values=telemetry.values[start:stop])
-        return rows.select_columns(self._config.columns)
+        data = fit_history(self._config, telemetry)
+        self._last_fit = (weakref.ref(telemetry), data.statistics) if data else None
+        return data
 
 
-def train_network(
-    network: Network,
-    data: TrainingSet,
-    step_count: int,
-    learning_rate: float,
-    seed: int,
-    should_continue: Callable[[], bool],
-) -> None:
-    """Fit `network` to the errors of the linear forecast, with SGD."""
-    corrections = data.targets - data.series.linear_forecasts[data.rows]
-    # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
-    # which keeps the gradient's expectation and lowers its variance.
-    magnitudes = np.abs(corrections)
-    priorities = magnitudes + (PRIORITY_FLOOR * magnitudes.mean() + 1e-9)
-    frequencies = data.weights * priorities
-    rates = learning_rate * frequencies.sum() / data.weights.sum() / priorities
-    for samples in _draw_samples(frequencies, (step_count, BATCH_SIZE), seed):
-        if not should_continue():
-            break
-        windows = gather_windows(data.series.channels, data.rows[samples])
-        network.apply_gradient(windows, corrections[samples], rates[samples])
+def select_inputs(
+    config: ForecasterConfig, telemetry: Telemetry, start: int, stop: int
+) -> Telemetry:
+    """Return the rows from `start` to `stop` of the forecaster's columns, the target first."""
+    start_time = telemetry.start_time + start * telemetry.interval_seconds
+    rows = replace(telemetry, start_time=start_time, values=telemetry.values[start:stop])
+    return rows.select_columns(config.columns)
 
 
-def _draw_samples(frequencies: Floats, shape: tuple[int, ...], seed: int) -> Rows:
-    bounds = np.cumsum(frequencies)
-    samples: Rows = np.searchsorted(bounds, np.random.default_rng(seed).random(shape) * bounds[-1])
-    return samples
+def fit_history(config: ForecasterConfig, telemetry: Telemetry) -> TrainingSet | None:
+    """Return the training set of the newest rows of `telemetry`, or None if it has too few."""
+    if telemetry.row_count == 0:
+        return None
+    start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
+    history = select_inputs(config, telemetry, start, telemetry.row_count)
+    return create_training_set(config.design, history, config.horizon_steps)
 
 
-def _predict(network: Network, series: Series, origin_rows: Rows, batch_size: int) -> Floats:
-    forecasts = series.linear_forecasts[origin_rows]
-    for start in range(0, len(origin_rows), batch_size):
-        batch = slice(start, start + batch_size)
-        windows = gather_windows(series.channels, origin_rows[batch])
-        forecasts[batch] += network.compute_outputs(windows)[-1]
-    return forecasts
+def select_guard_samples(data: TrainingSet, has_model: bool) -> Rows:
+    """Return the newest indices of `data.rows` that no candidate was fitted on."""
+    return np.flatnonzero(data.is_held_out | (not has_model))[-GUARD_ROW_COUNT:]
+
+
+def compute_candidates(network: Network | None, series: Series, origin_rows: Rows) -> Floats:
+    """Return the standardized forecasts of persistence, the regression and each width."""
+    candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
+    if network is not None:
+        # A forecast during training sets the peak of a device's memory, so its batches are small.
+        batches = np.split(origin_rows, range(BATCH_SIZE, len(origin_rows), BATCH_SIZE))
+        outputs = np.hstack([network.compute_outputs(gather_batch(series, b)) for b in batches])
+        outputs = np.nan_to_num(outputs).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
+        widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
+        candidates = np.vstack([candidates, widths])
+    clamped: Floats = np.maximum(candidates, series.floors[origin_rows])
+    return clamped

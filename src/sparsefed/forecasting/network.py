@@ -3,7 +3,8 @@
 A layer's activations are `[channel, position * sample]`. Positions are stored in digit-reversed
 order, so each convolution is one matrix product on a reshaped view, and the newest position is
 last. Channels of a shell read only their own and narrower shells, so one pass gives the output of
-every width. There are no biases: the mask of observed rows is the constant input.
+every width. There are no biases: the mask of observed rows is the constant input. The context
+is added to the first layer at its newest position.
 """
 
 import math
@@ -16,6 +17,7 @@ from sparsefed.forecasting import architecture
 from sparsefed.forecasting.architecture import (
     compute_head_gain,
     compute_kernel_gain,
+    get_context_name,
     get_head_name,
     get_kernel_name,
 )
@@ -23,8 +25,8 @@ from sparsefed.forecasting.features import Floats, Rows
 
 GRADIENT_CHUNK_SIZE = 1 << 17
 """The most elements of a kernel's gradient that exist at a time."""
-ERROR_LIMIT = 3.0
-"""The error, in standard deviations of the target, above which the loss is linear."""
+ERROR_LIMIT = 4.0
+"""The error, in scales of its row, above which the loss is linear."""
 STEP_NORM_LIMIT = 0.1
 """The largest change of one tensor in one step. Without it, outliers make SGD diverge."""
 
@@ -39,6 +41,15 @@ class _Block:
     kernel_gain: float
     head: Floats
     head_gain: float
+    context_kernel: Floats | None  # [output, context input]
+
+
+@dataclass(frozen=True)
+class Batch:
+    """The network's input for some samples."""
+
+    windows: Floats  # [channel, position * sample]
+    context: Floats  # [context input, sample]
 
 
 def gather_windows(channels: Floats, origin_rows: Rows) -> Floats:
@@ -61,17 +72,17 @@ class Network:
             for layer in range(len(architecture.KERNEL_SIZES))
         ]
 
-    def compute_outputs(self, windows: Floats) -> Floats:
+    def compute_outputs(self, batch: Batch) -> Floats:
         """Return `outputs[shell, sample]`: the output of the slice that ends with each shell."""
-        return self._apply_heads(self._compute_activations(windows))
+        return self._apply_heads(self._compute_activations(batch))
 
-    def apply_gradient(self, windows: Floats, targets: Floats, rates: Floats) -> None:
+    def apply_gradient(self, batch: Batch, targets: Floats, rates: Floats) -> None:
         """Take one SGD step on the Huber loss, with a learning rate for each sample.
 
         Each shell descends the loss of the slice that it completes. Narrower shells get no
         gradient from it, so wide devices cannot make the narrow slice worse.
         """
-        activations = self._compute_activations(windows)
+        activations = self._compute_activations(batch)
         errors = np.clip(self._apply_heads(activations) - targets, -ERROR_LIMIT, ERROR_LIMIT)
         shell_steps = errors * (rates / len(targets))
         steps = np.zeros_like(activations[-1])
@@ -83,16 +94,19 @@ class Network:
                 steps[block.outputs, newest] += block.head[:, None] * head_steps
                 _subtract_clipped(block.head, outputs[block.outputs, newest] @ head_steps, 1.0)
             steps *= outputs > 0
-            steps = self._update_kernels(layer, activations[layer], steps)
+            steps = self._update_kernels(layer, activations[layer], batch.context, steps)
 
-    def _compute_activations(self, windows: Floats) -> list[Floats]:
-        activations = [windows]
+    def _compute_activations(self, batch: Batch) -> list[Floats]:
+        activations = [batch.windows]
         for blocks, kernel_size in zip(self._layers, architecture.KERNEL_SIZES, strict=True):
             patches = activations[-1].reshape(len(activations[-1]) * kernel_size, -1)
-            outputs = np.empty((blocks[-1].outputs.stop, patches.shape[1]), windows.dtype)
+            outputs = np.empty((blocks[-1].outputs.stop, patches.shape[1]), patches.dtype)
             for block in blocks:
                 block_outputs = outputs[block.outputs]
                 np.matmul(block.kernel, patches[: block.kernel.shape[1]], out=block_outputs)
+                if block.context_kernel is not None:
+                    newest = np.s_[-batch.context.shape[1] :]
+                    block_outputs[:, newest] += block.context_kernel @ batch.context
                 if block.kernel_gain != 1:
                     block_outputs *= block.kernel_gain
             activations.append(np.maximum(outputs, 0, out=outputs))
@@ -108,7 +122,9 @@ class Network:
                 shell_sums[block.shell] += block.head_gain * (block.head @ newest)
         return np.cumsum(shell_sums, axis=0)
 
-    def _update_kernels(self, layer: int, inputs: Floats, output_steps: Floats) -> Floats:
+    def _update_kernels(
+        self, layer: int, inputs: Floats, context: Floats, output_steps: Floats
+    ) -> Floats:
         """Update one layer's kernels, and return the scaled gradient of its inputs.
 
         Each shell's inputs get their gradient from that shell's kernel only.
@@ -119,6 +135,9 @@ class Network:
             steps, fan_in = output_steps[block.outputs], block.kernel.shape[1]
             if block.kernel_gain != 1:
                 steps *= block.kernel_gain
+            if block.context_kernel is not None:
+                change = steps[:, -context.shape[1] :] @ context.T
+                _subtract_clipped(block.context_kernel, change, 1.0)
             if layer > 0:
                 own = slice(own_start, fan_in)
                 np.matmul(block.kernel[:, own].T, steps, out=input_steps[own])
@@ -154,6 +173,7 @@ def _create_blocks(tensors: Mapping[str, Floats], layer: int, shell_count: int) 
                 kernel_gain=compute_kernel_gain(layer, output_count),
                 head=tensors[get_head_name(layer, shell)],
                 head_gain=compute_head_gain(shell, output_count),
+                context_kernel=None if layer else tensors.get(get_context_name(shell)),
             )
         )
         start += output_count

@@ -1,27 +1,32 @@
 """The network's inputs and training targets, and the local statistics that produce them."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sparsefed.forecasting.autoregression import compute_regressors, fit_coefficients
+from sparsefed.forecasting.designs import Design
 from sparsefed.forecasting.features import (
     INPUT_LIMIT,
-    Features,
     Floats,
     Rows,
     Scaling,
     compute_features,
     fit_scaling,
 )
+from sparsefed.forecasting.inputs import InputGroup
+from sparsefed.forecasting.signals import Signals, Variability, fit_variability
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
 MINIMUM_TRAINING_ROW_COUNT = 16
 HALF_LIFE_DAYS = 14.0
-ANOMALY_GAIN = 2.0  # Brings differences from the linear forecast near unit variance.
+HOLDOUT_BLOCK_ROW_COUNT = 11
+HOLDOUT_PERIOD = 9
+"""One block of rows in this many is held out. The cycle moves through all times of day."""
+NEWEST_HOLDOUT_ROW_COUNT = 36
 _MINIMUM_HALF_LIFE_ROW_COUNT = 1_000
-_MINIMUM_CHANGE_DEVIATION = 0.05
 
 
 @dataclass(frozen=True)
@@ -29,16 +34,24 @@ class LocalStatistics:
     """Everything that is fitted to one device. It is never stored or sent."""
 
     scaling: Scaling
+    variability: Variability
     coefficients: Floats
-    change_deviations: Floats
 
 
 @dataclass(frozen=True)
 class Series:
-    """`channels[channel, row]` and each row's linear forecast of the standardized target."""
+    """Arrays whose last axis is the origin row, in the unit of the standardized target."""
 
     channels: Floats
+    context: Floats
+    latest_values: Floats
     linear_forecasts: Floats
+    bases: Floats
+    scales: Floats
+    """The model's forecast is the base plus the network's output times the scale."""
+    floors: Floats
+    distance_count: int
+    """The first context inputs are `arcsinh(distance / scale)`."""
 
 
 @dataclass(frozen=True)
@@ -48,64 +61,90 @@ class TrainingSet:
     statistics: LocalStatistics
     series: Series
     rows: Rows
-    latest_values: Floats
     targets: Floats
     weights: Floats
     """Recent rows weigh more, so that a change in traffic patterns is followed."""
+    is_held_out: NDArray[np.bool_]
+    """The network has never trained on these rows, so they show its real error."""
 
 
-def count_channels(column_count: int) -> int:
-    """Return the channels of a series: two per column, 3 anomalies, 4 clock phases and a mask."""
-    return 2 * column_count + 8
+def count_inputs(design: Design, column_count: int) -> tuple[int, int]:
+    """Return the number of channels and of context inputs."""
+    values = np.zeros((MINIMUM_TRAINING_ROW_COUNT + 1, column_count), np.float32)
+    data = create_training_set(design, Telemetry(0, 1, ("",) * column_count, values), 1)
+    assert data is not None
+    return len(data.series.channels), len(data.series.context)
 
 
-def create_training_set(telemetry: Telemetry, horizon_steps: int) -> TrainingSet | None:
+def create_training_set(
+    design: Design, telemetry: Telemetry, horizon_steps: int
+) -> TrainingSet | None:
     """Fit the statistics to `telemetry` (target first). Return None if it has too few rows."""
     rows = list_origin_rows(telemetry.values[:, 0], horizon_steps)
     if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
     scaling = fit_scaling(telemetry)
-    features = compute_features(telemetry, scaling, horizon_steps)
-    target = features.columns[0]
-    targets = target[rows + horizon_steps]
-    half_life_rows = max(
-        HALF_LIFE_DAYS * SECONDS_PER_DAY / telemetry.interval_seconds, _MINIMUM_HALF_LIFE_ROW_COUNT
-    )
+    signals = _create_signals(telemetry, horizon_steps, scaling)
+    half_life_rows = max(HALF_LIFE_DAYS * signals.rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
     weights = np.exp2((rows - rows[-1]).astype(np.float32) / half_life_rows)
-    regressors = compute_regressors(features, horizon_steps)
-    coefficients, forecasts = fit_coefficients(regressors, rows, targets, weights)
-    del regressors  # The channels reuse its memory.
-    change_deviations = np.diff(features.columns).std(axis=1, keepdims=True)
-    statistics = LocalStatistics(
-        scaling, coefficients, np.maximum(change_deviations, _MINIMUM_CHANGE_DEVIATION)
+    coefficients, forecasts = design.regression.fit_coefficients(signals, rows, weights)
+    return TrainingSet(
+        LocalStatistics(scaling, signals.variability, coefficients),
+        _assemble_series(design, signals, forecasts),
+        rows,
+        signals.target[rows + horizon_steps],
+        weights,
+        _select_holdout(telemetry, rows),
     )
-    series = Series(_compute_channels(features, statistics, forecasts), forecasts)
-    return TrainingSet(statistics, series, rows, target[rows], targets, weights)
 
 
-def create_series(telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int) -> Series:
+def create_series(
+    design: Design, telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int
+) -> Series:
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
-    features = compute_features(telemetry, statistics.scaling, horizon_steps)
-    forecasts = statistics.coefficients @ compute_regressors(features, horizon_steps)
-    return Series(_compute_channels(features, statistics, forecasts), forecasts)
+    signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
+    forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
+    return _assemble_series(design, signals, forecasts)
 
 
-def _compute_channels(features: Features, statistics: LocalStatistics, forecasts: Floats) -> Floats:
-    """Return the network's inputs.
+def _create_signals(
+    telemetry: Telemetry,
+    horizon_steps: int,
+    scaling: Scaling,
+    variability: Variability | None = None,
+) -> Signals:
+    features = compute_features(telemetry, scaling, horizon_steps)
+    variability = variability or fit_variability(features, horizon_steps)
+    rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
+    return Signals(features, scaling, variability, horizon_steps, rows_per_day)
 
-    Levels are strongly correlated, which slows gradient descent. A surge's precursor is a small
-    difference between them, so differences are inputs of their own.
-    """
-    columns = features.columns
-    channels = np.vstack(
-        [
-            forecasts,
-            columns[1:],
-            np.diff(columns, prepend=columns[:, :1]) / statistics.change_deviations,
-            ANOMALY_GAIN * (columns[0] - forecasts),
-            ANOMALY_GAIN * (features.seasonal_means - forecasts),
-            features.clock_phases,
-            features.observed,
-        ]
+
+def _assemble_series(design: Design, signals: Signals, forecasts: Floats) -> Series:
+    target, scales = signals.target, design.compute_scales(signals)
+
+    def stack_inputs(groups: Sequence[InputGroup]) -> Floats:
+        parts = [values for group in groups for values in group(signals, forecasts, scales)]
+        stacked = np.vstack([np.empty((0, len(target)), np.float32), *parts])
+        return np.clip(stacked, -INPUT_LIMIT, INPUT_LIMIT, out=stacked)
+
+    distances = stack_inputs(design.distance_groups)
+    return Series(
+        channels=stack_inputs(design.channel_groups),
+        context=np.vstack([distances, stack_inputs(design.condition_groups)]),
+        latest_values=target,
+        linear_forecasts=forecasts,
+        bases=target + design.regression_share * (forecasts - target),
+        scales=scales,
+        floors=signals.floors,
+        distance_count=len(distances),
     )
-    return np.clip(channels, -INPUT_LIMIT, INPUT_LIMIT, out=channels)
+
+
+def _select_holdout(telemetry: Telemetry, rows: Rows) -> NDArray[np.bool_]:
+    # Blocks are counted from the Unix epoch, so a row stays held out while the history moves.
+    cycle_row_count = HOLDOUT_BLOCK_ROW_COUNT * HOLDOUT_PERIOD
+    offset = round(telemetry.start_time / telemetry.interval_seconds) % cycle_row_count
+    is_held_out = (rows + offset) % cycle_row_count < HOLDOUT_BLOCK_ROW_COUNT
+    is_held_out[-min(NEWEST_HOLDOUT_ROW_COUNT, len(rows) // 8) :] = True
+    is_held_out[0] = False  # Gaps could otherwise leave no row to train on.
+    return is_held_out

@@ -92,19 +92,19 @@ class SimulatedDevice(ABC):
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         """Return the active slice, or None without a trained model."""
 
-    def create_predictor(self, time: float) -> Predictor | None:
-        """Return the forecasts of the active model, with the local statistics of `time`."""
-        weights = self._get_trained_weights()
-        if weights is None:
-            return None
-        manifest, shell_count = self._context.setup.manifest, self.get_held_model()[1]
-        row_count = self._count_readable_rows(time)
+    def create_predictor(self, time: float, uses_model: bool = True) -> Predictor:
+        """Return the device's forecasts, with its weights, regression and guard as of `time`."""
+        weights = self._get_trained_weights() if uses_model else None
+        model = None if weights is None else (weights, self.get_held_model()[1])
+        manifest, row_count = self._context.setup.manifest, self._count_readable_rows(time)
+        guard = self._create_forecaster(lambda: time).fit_guard(model)
 
         def predict(origin_rows: Rows) -> Floats:
             forecasts = np.empty(len(origin_rows), np.float32)
             for mask, history, view in self._views.generate_views(row_count, origin_rows):
                 forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
-                forecasts[mask] = forecaster.predict(weights, shell_count, view, origin_rows[mask])
+                candidates = forecaster.predict_candidates(model, view, origin_rows[mask])
+                forecasts[mask] = guard.mix_candidates(candidates)
             return forecasts
 
         return predict
@@ -118,6 +118,8 @@ class SimulatedDevice(ABC):
 
     def _count_readable_rows(self, time: float) -> int:
         test_start_time = self._context.setup.telemetry.test_start_time
+        if self._context.setup.scenario.telemetry.full_history:
+            time = test_start_time
         return self.telemetry.count_rows_until(min(time, test_start_time))
 
     def _apply_clock_skew(self, telemetry: Telemetry) -> Telemetry:

@@ -7,6 +7,11 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.designs import REFERENCE_FORMAT
+from sparsefed.forecasting.features import compute_floors
+from sparsefed.forecasting.forecaster import fit_history, select_inputs
+from sparsefed.forecasting.series import create_series
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -33,6 +38,25 @@ def predict_seasonal_naive(
     return apply_log_scale(np.where(np.isnan(values), target[origin_rows], values))
 
 
+def fit_reference_regression(
+    telemetry: Telemetry, target_column: str, horizon_steps: int, training_row_count: int
+) -> Callable[[_Rows], _Values]:
+    """Return the predictor that every gain is measured against. Its definition never changes."""
+    config = ForecasterConfig(
+        target_column=target_column,
+        feature_columns=telemetry.columns,
+        horizon_steps=horizon_steps,
+        forecaster_format=REFERENCE_FORMAT,
+    )
+    data = fit_history(config, select_inputs(config, telemetry, 0, training_row_count))
+    if data is None:
+        return partial(predict_persistence, telemetry.get_column(target_column))
+    inputs = telemetry.select_columns(config.columns)
+    series = create_series(config.design, inputs, data.statistics, horizon_steps)
+    forecasts = np.maximum(series.linear_forecasts, series.floors)
+    return data.statistics.scaling.restore_target(forecasts).take
+
+
 def fit_ridge(
     telemetry: Telemetry, target_column: str, horizon_steps: int, training_row_count: int
 ) -> Callable[[_Rows], _Values]:
@@ -55,7 +79,10 @@ def fit_ridge(
     penalty = RIDGE_PENALTIES[np.square(errors).sum(axis=0).argmin()]
 
     weights, intercepts = _solve_ridge(inputs, outputs, (penalty,))
-    return lambda rows: (_build_inputs(telemetry, features, rows) @ weights + intercepts)[:, 0]
+    floors = compute_floors(target, zero=0.0)
+    return lambda rows: np.maximum(
+        (_build_inputs(telemetry, features, rows) @ weights + intercepts)[:, 0], floors[rows]
+    )
 
 
 def _standardize_features(values: _Values, training_row_count: int) -> _Values:

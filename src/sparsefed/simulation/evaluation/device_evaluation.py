@@ -32,6 +32,8 @@ class DeviceErrors(msgspec.Struct, frozen=True, array_like=True):
     squared_error: float
     onset_count: int
     onset_squared_error: float
+    reference_squared_error: float = 0.0
+    """That of the reference regression, on the same rows."""
 
 
 class DeviceEvaluation:
@@ -69,18 +71,21 @@ class DeviceEvaluation:
         outcomes = self._target[self.origin_rows + self._horizon_steps]
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
+        self._predict_reference = baselines.fit_reference_regression(
+            telemetry, self._target_column, self._horizon_steps, self._training_row_count
+        )
+        reference_errors = self._predict_reference(self.origin_rows) - self._log_outcomes
+        self._reference_squared_error = float(np.square(reference_errors, dtype=np.float64).sum())
 
-    def predict_rows(self, predict: Predictor | None, origin_rows: NDArray[np.intp]) -> Forecasts:
-        """Return finite forecasts from `predict`, or from persistence if it is `None`."""
-        if predict is None or len(origin_rows) == 0:
+    def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
+        """Return finite forecasts from `predict`."""
+        if len(origin_rows) == 0:
             return baselines.predict_persistence(self._target, origin_rows)
         # A diverged model must show as a huge error: JSON has no NaN.
         forecasts = np.nan_to_num(predict(origin_rows), nan=_MAXIMUM_LOG)
         return forecasts.clip(-_MAXIMUM_LOG, _MAXIMUM_LOG)
 
-    def predict_test_period(
-        self, predict: Predictor | None
-    ) -> tuple[NDArray[np.float64], Forecasts]:
+    def predict_test_period(self, predict: Predictor) -> tuple[NDArray[np.float64], Forecasts]:
         """Return the timestamp and the forecast of every test row, sampled or not."""
         timestamps = self._telemetry.timestamps[self._all_origin_rows + self._horizon_steps]
         return timestamps, self.predict_rows(predict, self._all_origin_rows)
@@ -95,6 +100,7 @@ class DeviceEvaluation:
                 horizon_steps,
                 telemetry.interval_seconds,
             ),
+            "regression": self._predict_reference,
             "ridge": baselines.fit_ridge(
                 telemetry, self._target_column, horizon_steps, self._training_row_count
             ),
@@ -110,6 +116,7 @@ class DeviceEvaluation:
             float(squared_errors.sum()),
             len(onset_errors),
             float(onset_errors.sum()),
+            self._reference_squared_error,
         )
 
     def add_baseline_scores(
@@ -126,9 +133,7 @@ class DeviceEvaluation:
             histogram = histograms.setdefault(name, ScoreHistogram())
             histogram.add_scores(forecasts - level, self._is_onset)
 
-    def add_surge_flags(
-        self, sums: SurgeSums, predict: Predictor | None, forecasts: Forecasts
-    ) -> None:
+    def add_surge_flags(self, sums: SurgeSums, predict: Predictor, forecasts: Forecasts) -> None:
         """Record the flags of a device that calibrates on the rows before the test period."""
         interval_seconds = self._telemetry.interval_seconds
         upper_forecasts, flags = surge.predict_surges(
@@ -146,7 +151,7 @@ class DeviceEvaluation:
         lead_steps = steps[(following > self._thresholds[is_detected, None]).argmax(axis=1)]
         sums.lead_seconds += (lead_steps * float(interval_seconds)).tolist()
 
-    def _calibrate_surges(self, predict: Predictor | None) -> surge.SurgeCalibration:
+    def _calibrate_surges(self, predict: Predictor) -> surge.SurgeCalibration:
         rows = surge.select_calibration_rows(self._history, self._horizon_steps)
         return surge.calibrate_surges(
             self._history,

@@ -25,6 +25,7 @@ FORECAST_COLUMNS = ("device_id", "timestamp", "forecast")
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _SURGE_BASELINES = ("persistence", "ridge")
 _WORST_SITE_SHARE = 0.1
+_WORSE_ERROR_FACTOR = 1.05
 
 
 class QualitySums(msgspec.Struct):
@@ -33,6 +34,7 @@ class QualitySums(msgspec.Struct):
     by_day: dict[float, list[DeviceErrors]] = {}
     by_baseline: dict[str, list[DeviceErrors]] = {}
     surges: SurgeSums = msgspec.field(default_factory=SurgeSums)
+    surges_alone: SurgeSums = msgspec.field(default_factory=SurgeSums)
 
 
 def select_evaluated_devices(scenario: Scenario) -> list[int]:
@@ -47,7 +49,7 @@ def select_forecast_devices(scenario: Scenario) -> list[int]:
 
 
 class QualityRecorder:
-    """Evaluates one shard's devices. A `predict` of `None` is a device without a model."""
+    """Evaluates one shard's devices."""
 
     def __init__(self, scenario: Scenario, test_start_time: float) -> None:
         self.sums = QualitySums()
@@ -55,29 +57,36 @@ class QualityRecorder:
         self._test_start_time = test_start_time
         self._devices: dict[str, DeviceEvaluation] = {}
 
-    def add_device(self, device_id: str, site: str, tier: int, telemetry: Telemetry) -> None:
-        """Register a device's whole `telemetry`, and evaluate the baselines on it."""
+    def add_device(
+        self, device_id: str, site: str, tier: int, telemetry: Telemetry, predict_alone: Predictor
+    ) -> None:
+        """Register a device's whole `telemetry`, and evaluate the baselines on it.
+
+        `predict_alone` is the same agent without any version.
+        """
         device = DeviceEvaluation(
             self._scenario, self._test_start_time, device_id, site, tier, telemetry
         )
         self._devices[device_id] = device
-        for name, predict in device.create_baselines().items():
+        for name, predict in (device.create_baselines() | {"alone": predict_alone}).items():
             forecasts = predict(device.origin_rows)
             self.sums.by_baseline.setdefault(name, []).append(device.measure_errors(forecasts))
+            if name == "alone":
+                device.add_surge_flags(self.sums.surges_alone, predict, forecasts)
             if name in _SURGE_BASELINES:
                 histograms = self.sums.surges.histograms.setdefault(name, {})
                 device.add_baseline_scores(histograms, predict, forecasts)
 
-    def record_quality(self, day: float, device_id: str, predict: Predictor | None) -> None:
+    def record_quality(self, day: float, device_id: str, predict: Predictor) -> None:
         """Evaluate the model that the device holds `day` days after the run's start."""
         self._record_errors(day, self._devices[device_id], predict)
 
-    def record_final(self, day: float, device_id: str, predict: Predictor | None) -> None:
+    def record_final(self, day: float, device_id: str, predict: Predictor) -> None:
         """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
         device = self._devices[device_id]
         device.add_surge_flags(self.sums.surges, predict, self._record_errors(day, device, predict))
 
-    def write_forecasts(self, path: Path, models: Iterable[tuple[str, Predictor | None]]) -> None:
+    def write_forecasts(self, path: Path, models: Iterable[tuple[str, Predictor]]) -> None:
         """Write `forecasts.csv` for `models`, which pairs device IDs with their final models."""
         with path.open("w", encoding="utf-8", newline="") as file:
             writer = csv.writer(file, lineterminator="\n")
@@ -92,16 +101,14 @@ class QualityRecorder:
                     for timestamp, value in zip(timestamps.tolist(), values.tolist(), strict=True)
                 )
 
-    def _record_errors(
-        self, day: float, device: DeviceEvaluation, predict: Predictor | None
-    ) -> Forecasts:
+    def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
         forecasts = device.predict_rows(predict, device.origin_rows)
         self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
         return forecasts
 
 
 def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
-    """Return `quality`, `baselines` and `surges` of `report.json`."""
+    """Return `quality`, `baselines`, `surges` and `surges_alone` of `report.json`."""
     by_day = _merge_groups(shard.by_day for shard in shards)
     by_baseline = _merge_groups(shard.by_baseline for shard in shards)
     last_day = max(by_day, default=0.0)
@@ -111,6 +118,7 @@ def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
             name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()
         },
         "surges": summarize_surges([shard.surges for shard in shards]),
+        "surges_alone": summarize_surges([shard.surges_alone for shard in shards]),
     }
 
 
@@ -149,8 +157,15 @@ def _summarize_worst_sites(devices: list[DeviceErrors]) -> dict[str, Any]:
 
 
 def _summarize_devices(devices: list[DeviceErrors]) -> dict[str, Any]:
+    error = _compute_rmse([(d.squared_error, d.row_count) for d in devices])
+    reference_error = _compute_rmse([(d.reference_squared_error, d.row_count) for d in devices])
+    worse_count = sum(
+        d.squared_error > _WORSE_ERROR_FACTOR**2 * d.reference_squared_error for d in devices
+    )
     return {
-        "log_rmse": _compute_rmse([(d.squared_error, d.row_count) for d in devices]),
+        "log_rmse": error,
+        "gain": 1 - (error or 0) / reference_error if reference_error else None,
+        "worse_device_count": worse_count if reference_error else None,
         "onset_log_rmse": _compute_rmse([(d.onset_squared_error, d.onset_count) for d in devices]),
         "device_count": len(devices),
     }

@@ -38,11 +38,21 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
 
 def _create_quality_table(report: dict[str, Any]) -> Table:
     final, baselines = report["quality"][-1], report["baselines"]
-    sources = {"Model": final, "Persistence": baselines["persistence"], "Ridge": baselines["ridge"]}
-    table = Table("Devices", *sources, title="Forecast error (log RMSE)", title_justify="left")
-    table.add_row("All", *map(_format_error, sources.values()))
-    for tier in final["tiers"]:
-        table.add_row(f"{tier} MB", *(_format_error(s["tiers"][tier]) for s in sources.values()))
+    titles = {
+        "alone": "Without a version",
+        "regression": "Regression",
+        "persistence": "Persistence",
+    }
+    sources = {"Model": final} | {titles[n]: baselines[n] for n in titles if n in baselines}
+    title = "Gain over each device's regression, and forecast error (log RMSE)"
+    table = Table("Devices", "Gain", *sources, title=title, title_justify="left")
+    rows = {"All": [*sources.values()]} | {
+        f"{tier} MB": [source["tiers"][tier] for source in sources.values()]
+        for tier in final["tiers"]
+    }
+    for name, errors in rows.items():
+        gain = errors[0]["gain"]
+        table.add_row(name, "none" if gain is None else f"{gain:.1%}", *map(_format_error, errors))
     return table
 
 

@@ -77,7 +77,10 @@ class Shard:
         self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
         for device in self._evaluated:
             profile = device.profile
-            self._quality.add_device(device.device_id, profile.site, profile.tier, device.telemetry)
+            predict_alone = device.create_predictor(setup.end_time, uses_model=False)
+            self._quality.add_device(
+                device.device_id, profile.site, profile.tier, device.telemetry, predict_alone
+            )
 
     def run_window(self, start_time: float, end_time: float) -> ShardProgress:
         """Do everything that is due before `end_time`, in the window from `start_time`."""

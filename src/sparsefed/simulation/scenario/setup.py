@@ -50,12 +50,14 @@ class RunSetup:
         return plan
 
     def list_evaluation_days(self) -> list[float]:
-        """Return every hour of the first day, every sixth hour after it, and the run's end."""
-        hours = range(1, math.ceil(round(self.scenario.days * HOURS_PER_DAY, 6)))
+        """By default: every hour of the first day, every sixth hour after it, and the run's end."""
+        interval_hours = self.scenario.evaluation.interval_hours
+        step = interval_hours or 1
+        indices = range(1, math.ceil(round(self.scenario.days * HOURS_PER_DAY / step, 6)))
         days = [
-            hour / HOURS_PER_DAY
-            for hour in hours
-            if hour <= HOURS_PER_DAY or hour % _LATER_EVALUATION_HOURS == 0
+            index * step / HOURS_PER_DAY
+            for index in indices
+            if interval_hours or index <= HOURS_PER_DAY or index % _LATER_EVALUATION_HOURS == 0
         ]
         return [*days, self.scenario.days]
 
@@ -78,7 +80,8 @@ def create_setup(scenario: Scenario) -> RunSetup:
         paused=preset == "local",
         recipe=scenario.training.get_recipe(),
     )
-    return RunSetup(scenario, telemetry, create_manifest(config, scenario.seed, preset), settings)
+    manifest = create_manifest(config, scenario.seed, settings.get_recipe().needs_fine_lattice)
+    return RunSetup(scenario, telemetry, manifest, settings)
 
 
 def prepare_run(scenario_path: Path | None) -> RunSetup:

@@ -1,0 +1,109 @@
+"""The groups of the network's inputs, and the scales in which it can forecast.
+
+The convolution reads a window of rows of each *channel*, and only the newest row of the *context*.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+
+import numpy as np
+
+from sparsefed.forecasting.features import Floats
+from sparsefed.forecasting.rolling import (
+    compute_changes,
+    compute_order_statistics,
+    compute_rolling_means,
+)
+from sparsefed.forecasting.signals import Signals
+
+InputGroup = Callable[[Signals, Floats, Floats], Iterable[Floats]]
+"""A function of the signals, the regression's forecasts and the scale of each row."""
+
+ANOMALY_GAIN = 2.0  # Brings differences from the linear forecast near unit variance.
+RECENT_VARIANCE_SHARE = 0.3
+"""A larger share suits bursty hosts, but overfits the rare jumps of idle access points."""
+
+
+def compute_constant_scales(signals: Signals) -> Floats:
+    """Return the target's standard deviation for every row."""
+    return np.ones_like(signals.target)
+
+
+def compute_local_scales(signals: Signals) -> Floats:
+    """Return the expected size of each row's error, so that all devices pose the same problem."""
+    target = signals.target
+    spreads = np.mean([np.square(compute_changes(target, lag)) for lag in range(1, 8)], axis=0)
+    recent = (spreads + compute_rolling_means(signals.squared_changes, 24)) / 2
+    overall = signals.variability.volatility**2
+    scales: Floats = np.sqrt(RECENT_VARIANCE_SHARE * recent + (1 - RECENT_VARIANCE_SHARE) * overall)
+    return scales
+
+
+def generate_level_channels(signals: Signals, forecasts: Floats, _: Floats) -> Iterator[Floats]:
+    """Yield standardized levels, and their differences, in which a surge's precursor shows."""
+    features = signals.features
+    yield forecasts
+    yield features.columns[1:]
+    yield compute_changes(features.columns, 1) / signals.variability.change_deviations
+    yield ANOMALY_GAIN * (signals.target - forecasts)
+    yield ANOMALY_GAIN * (features.seasonal_means - forecasts)
+    yield features.clock_phases
+    yield features.observed.astype(np.float32)
+
+
+def generate_change_channels(
+    signals: Signals, forecasts: Floats, scales: Floats
+) -> Iterator[Floats]:
+    """Yield each column's change, and the change that the regression expects."""
+    changes = compute_changes(signals.features.columns, 1)
+    yield np.arcsinh(changes[0] / scales)
+    yield np.arcsinh(changes[1:] / signals.variability.change_deviations[1:])
+    yield np.arcsinh((forecasts - signals.target) / scales)
+
+
+def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> Iterator[Floats]:
+    """Yield the distance from the target to each level that it may move to."""
+    target, seasonal_means = signals.target, signals.features.seasonal_means
+    errors = target - forecasts + compute_changes(forecasts, signals.horizon_steps)
+    for distances in (
+        *signals.patterns,
+        compute_order_statistics(target, 72) - target,
+        seasonal_means - target,
+        2 * compute_changes(seasonal_means[0], signals.horizon_steps),
+        2 * (forecasts - target),
+        2 * compute_rolling_means(errors, 12),
+        4 * compute_rolling_means(errors, 72),
+        *_generate_reversions(signals),
+    ):
+        yield np.arcsinh(distances / scales)
+
+
+def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator[Floats]:
+    """Yield how volatile and how loaded the device is, and the time."""
+    features, target, scaling = signals.features, signals.target, signals.scaling
+    for row_count in (12, max(round(signals.rows_per_day), 1)):
+        volatilities = np.sqrt(compute_rolling_means(signals.squared_changes, row_count))
+        yield np.log(1.35 * (volatilities / scales + 0.1))
+    roughness = compute_rolling_means(np.abs(compute_changes(target, 1)), 24)
+    yield np.log(2 * (roughness / scales + 0.1))
+    logs = np.abs(features.columns * scaling.deviations + scaling.means)
+    yield np.arcsinh(logs[0] / scales) - 1
+    yield 1 - 2 * np.exp(-logs)  # Shows whether log1p is linear or logarithmic at this load.
+    others = features.columns[1:]
+    yield others
+    anomalies = others - compute_rolling_means(others, 12)
+    yield np.arcsinh(anomalies / (2 * signals.variability.change_deviations[1:]))
+    yield signals.usual_feature_changes
+    yield features.clock_phases
+    yield features.observed.astype(np.float32)
+
+
+def _generate_reversions(signals: Signals) -> Iterator[Floats]:
+    """Yield the distances to two recent means, times the share that the target covered lately."""
+    target, horizon = signals.target, signals.horizon_steps
+    distances = np.array([compute_rolling_means(target, count) - target for count in (6, 36)])
+    earlier = distances - compute_changes(distances, horizon)
+    moments = np.array([earlier * compute_changes(target, horizon), np.square(earlier)])
+    for row_count in (36, 288):
+        covariances, variances = compute_rolling_means(moments, row_count)
+        penalty = 5 * signals.variability.volatility**2 / row_count
+        yield distances * np.clip(covariances / (variances + penalty), -2, 2)

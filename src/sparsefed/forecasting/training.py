@@ -1,0 +1,65 @@
+"""A device's local training of the shared network."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.network import Batch, Network, gather_windows
+from sparsefed.forecasting.series import Series, TrainingSet
+
+BATCH_SIZE = 32
+PRIORITY_FLOOR = 0.3
+"""A row's sampling priority is the error of its base plus this multiple of the mean error."""
+CONTEXT_NOISE = 0.2
+"""Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
+SCALE_NOISE = 0.5
+"""A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
+
+
+def gather_batch(series: Series, origin_rows: Rows) -> Batch:
+    return Batch(gather_windows(series.channels, origin_rows), series.context[:, origin_rows])
+
+
+def augment_batch(batch: Batch, distance_count: int, generator: np.random.Generator) -> Floats:
+    """Perturb the context in place, and return the random factor on each sample's scale."""
+    context = batch.context
+    noise = generator.standard_normal((len(context) + 1, context.shape[1]), np.float32)
+    factors: Floats = np.exp(SCALE_NOISE * bool(distance_count) * noise[0])
+    context[:distance_count] = np.arcsinh(np.sinh(context[:distance_count]) / factors)
+    context += CONTEXT_NOISE * noise[1:]
+    return factors
+
+
+def compute_corrections(data: TrainingSet) -> tuple[Floats, Floats]:
+    """Return the network's target at each of `data.rows`, and the row's weight in the loss."""
+    scales = data.series.scales[data.rows]
+    # The squared scale would give the squared error exactly, but a few rows would then dominate.
+    weights = data.weights * scales * ~data.is_held_out
+    return (data.targets - data.series.bases[data.rows]) / scales, weights / weights.sum()
+
+
+def train_network(
+    network: Network,
+    data: TrainingSet,
+    step_count: int,
+    learning_rate: float,
+    seed: int,
+    should_continue: Callable[[], bool],
+) -> None:
+    """Fit `network` to the errors of the base forecast, with SGD."""
+    corrections, weights = compute_corrections(data)
+    # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
+    # which keeps the gradient's expectation and lowers its variance.
+    magnitudes = np.abs(corrections)
+    priorities = magnitudes + (PRIORITY_FLOOR * (weights @ magnitudes) + 1e-9)
+    bounds = np.cumsum(weights * priorities, dtype=np.float64)
+    rates = learning_rate * float(bounds[-1]) / priorities
+    generator = np.random.default_rng(seed)
+    for _ in range(step_count):
+        if not should_continue():
+            break
+        samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
+        batch = gather_batch(data.series, data.rows[samples])
+        factors = augment_batch(batch, data.series.distance_count, generator)
+        network.apply_gradient(batch, corrections[samples] / factors, rates[samples] * factors)
