@@ -12,7 +12,7 @@ device counts once per version, so there was never a version.
 
 A participant has checked in, is not overdue, revoked or quarantined, and can train. The count runs before
 a round would abort, so the same round can commit under the new quorum. The plan follows only changes of
-more than 25%, because each new round length moves the slots.
+more than 40%, because each new round length moves the slots.
 
 Devices that take assignments and never deliver would still block the quorum. They stop counting after two
 aborts of one version, not at once, so that a single bad round still aborts.

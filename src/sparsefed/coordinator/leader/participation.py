@@ -31,8 +31,10 @@ _SURPLUS_FACTOR = 2
 _STALLED_ROUND_COUNT = 2
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
-# A plan tolerates this relative error: its quorum is far below its cohort.
-_TOLERATED_SHARE = 0.25
+# A plan tolerates this relative error, because its quorum is far below its cohort.
+_TOLERATED_SHARE = 0.4
+# With fewer absent devices than this, the plan is again that of all enrolled ones.
+_NORMAL_ABSENT_SHARE = 0.25
 # Bounded, so that longer rounds do not make silent devices count again.
 _MAXIMUM_OVERDUE_SECONDS = 240.0
 _OVERDUE_ROUND_COUNT = 2
@@ -120,16 +122,16 @@ class ParticipationMonitor:
 def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[int, int] | None:
     """Return the next `control.participant_counts`, which follows only a large change."""
 
-    def is_near(planned_counts: dict[int, int]) -> bool:
+    def is_near(planned_counts: dict[int, int], share: float) -> bool:
         error = sum(abs(counts[tier] - count) for tier, count in planned_counts.items())
-        return error <= _TOLERATED_SHARE * sum(planned_counts.values())
+        return error <= share * sum(planned_counts.values())
 
     # After a total outage, the devices that return are most likely the same ones.
     if not any(counts.values()):
         return control.participant_counts
-    if is_near(control.device_counts):
+    if is_near(control.device_counts, _NORMAL_ABSENT_SHARE):
         return None
-    if control.participant_counts is not None and is_near(control.participant_counts):
+    if is_near(control.participant_counts or control.device_counts, _TOLERATED_SHARE):
         return control.participant_counts
     return counts
 
