@@ -75,10 +75,11 @@ async def save_checkpoint(context: CoordinatorContext, version: int, data: bytes
     [entry] = await context.metadata.read([CHECKPOINT_KEY])
     if entry is not None and decode_value(Checkpoint, entry.value).version >= version:
         return True
+    held = await apply_holds(context.metadata, {SEGMENT_KIND: version}, version)
     revision = await context.metadata.transact(
         {CHECKPOINT_KEY: entry.revision if entry else 0} | blob.get_comparisons(),
         {CHECKPOINT_KEY: encode_value(Checkpoint(version, blob))},
-        [(SEGMENT_PREFIX, get_segment_prefix(version))],
+        [(SEGMENT_PREFIX, get_segment_prefix(held[SEGMENT_KIND]))],
     )
     return revision is not None
 
@@ -97,7 +98,8 @@ async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list
     }
     pointers = [checkpoint.blob for checkpoint in checkpoints]
     async for entry in scan_prefix(metadata, SEGMENT_PREFIX):
-        pointers.append(decode_value(Segment, entry.value).blob)
+        if entry.key >= get_segment_prefix(checkpoint_version):  # A backup keeps earlier ones.
+            pointers.append(decode_value(Segment, entry.value).blob)
     records = await read_versions(metadata, watermarks[MOVES_KIND], head.version)
     pointers += [record.moves.blob for record in records]
     pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
