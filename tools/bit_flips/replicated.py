@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 from aetcd.rpc import rpc_pb2
 
+from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -118,7 +119,7 @@ def _contribute_update(device: ScriptedDevice) -> None:
 
 
 async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
-    """Return whether all members have equal entries, and `node` has every blob in use."""
+    """Return whether all members have equal data, and `node` has an intact log and blobs."""
     request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0")
     contents = set()
     try:
@@ -126,12 +127,19 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
             for endpoint in client.list_endpoints():
                 response = await endpoint.call("Range", request, READ_TIMEOUT_SECONDS)
                 request.revision = request.revision or response.header.revision
-                contents.add(tuple((kv.key, kv.value, kv.mod_revision) for kv in response.kvs))
+                hash_request = rpc_pb2.HashKVRequest(revision=request.revision)
+                history = await endpoint.call("HashKV", hash_request, READ_TIMEOUT_SECONDS)
+                entries = [(item.key, item.value, item.mod_revision) for item in response.kvs]
+                contents.add((history.hash, *entries))
+            status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
             _, pointers = await list_live_blobs(EtcdStore(client))
         blobs = BlobDirectory(node.data_directory / "blobs")
         for pointer in pointers:
             blobs.read(pointer.key)
-    except (MetadataUnavailableError, BlobUnavailableError):
+        log = summarize_log(node.data_directory / "etcd")
+        if log is None or log.position[1] < status.raftIndex:
+            contents.clear()
+    except (MetadataUnavailableError, BlobUnavailableError, CorruptLogError, OSError):
         contents.clear()
     if len(contents) != 1:
         await asyncio.sleep(POLL_SECONDS)

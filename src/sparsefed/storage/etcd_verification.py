@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.storage.checksummed_store import is_damaged
+from sparsefed.storage.checksummed_store import get_content, is_damaged
 from sparsefed.storage.etcd_client import (
     PROBE_REQUEST,
     READ_TIMEOUT_SECONDS,
@@ -95,9 +95,20 @@ async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> 
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if not is_learner:
-        # This reads old revisions too. A bad offset in one then stops this etcd, not every joiner.
-        await member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
+        with suppress(MetadataUnavailableError):
+            await _compare_histories(member, peers, request.revision)
     return key_count
+
+
+async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
+    """Check the old revisions and the deletions, from which etcd builds its index at a start."""
+    request = rpc_pb2.HashKVRequest(revision=revision)
+    own, *others = await asyncio.gather(
+        *(endpoint.call("HashKV", request, RANGE_TIMEOUT_SECONDS) for endpoint in (member, *peers))
+    )
+    hashes = [other.hash for other in others if other.compact_revision == own.compact_revision]
+    if own.hash not in hashes and len(set(hashes)) < len(hashes):
+        raise CorruptMemberError(f"the history up to revision {revision} differs from the others'")
 
 
 async def _call_peers(
@@ -140,22 +151,35 @@ async def _judge_differences(
     last_keys = [page.kvs[-1].key for page in pages if page.more]
     disputed_keys = []
     for key in set().union(*members):
-        own_copy, *peer_copies = copies = [member.get(key) for member in members]
+        copies = [member.get(key) for member in members]
         if len(set(copies)) == 1:
             continue
-        if own_copy and is_damaged(key, own_copy[0]):
-            if any(copy is None or not is_damaged(key, copy[0]) for copy in peer_copies):
+        plausible = _select_plausible(key, copies)
+        if copies[0] not in plausible:
+            if plausible:
                 raise CorruptMemberError(f"checksum mismatch at {key!r}")
-        elif all(key <= last_key for last_key in last_keys) and _is_tied(key, copies, is_learner):
+        elif all(key <= last_key for last_key in last_keys) and _is_tied(
+            key, plausible, is_learner
+        ):
             await _rewrite_equal_values(client, key, copies)
             disputed_keys.append(key)
     return disputed_keys
 
 
+def _select_plausible(key: bytes, copies: Sequence[Copy]) -> list[Copy]:
+    """Drop the copies that a checksum refutes. If one has a checksum, none can be in format 1."""
+    intact = [copy for copy in copies if copy and get_content(key, copy[0]) is not None]
+    return [
+        copy
+        for copy in copies
+        if copy is None or (copy in intact if intact else not is_damaged(key, copy[0]))
+    ]
+
+
 def _is_tied(key: bytes, copies: Sequence[Copy], is_learner: bool) -> bool:
     """Return whether the peers leave `copies[0]` undecided. Raise if they outvote it."""
     own_copy, *peer_copies = copies
-    votes = Counter(copy for copy in peer_copies if copy is None or not is_damaged(key, copy[0]))
+    votes = Counter(peer_copies)
     supporting_count = votes.pop(own_copy, 0)
     opposing_count = max(votes.values(), default=0)
     if opposing_count > supporting_count + 1:
