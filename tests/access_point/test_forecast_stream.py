@@ -8,31 +8,35 @@ from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
+from tests.support.telemetry_faults import inject_fault
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
 VERSION_0 = compute_weights(MANIFEST, np.zeros(MANIFEST.parameter_count, np.int8))
+RECOVERY_ROWS = 2_976, 3_456
 
 
 class Feed:
-    """A stream over the first `row_count` rows of complete telemetry."""
+    """A stream over the cleaned first rows of complete telemetry."""
 
-    def __init__(self, row_count, initial_weights=VERSION_0):
+    def __init__(self, initial_weights=VERSION_0):
         telemetry = generate_telemetry(0, 1, 1, day_count=14).select_columns(CONFIG.columns)
         self.telemetry = dataclasses.replace(telemetry, values=np.nan_to_num(telemetry.values))
-        self.row_count = row_count
+        self.surge_count = 0
         self.model = model = LocalModel(MANIFEST, 1, MemoryStorage(), Observer(), initial_weights)
         self.stream = ForecastStream(CONFIG, model, Forecaster(MANIFEST, self.read), self.read)
 
     def read(self):
-        return dataclasses.replace(self.telemetry, values=self.telemetry.values[: self.row_count])
+        return self._rows
 
     def poll(self, row_count):
-        self.row_count = row_count
+        rows = dataclasses.replace(self.telemetry, values=self.telemetry.values[:row_count])
+        self._rows = clean_telemetry(rows).telemetry
         forecasts = self.stream.poll()
         while self.stream.update_calibration():
             pass
@@ -41,9 +45,25 @@ class Feed:
     def list_timestamps(self, *rows):
         return [format_timestamp(self.telemetry.timestamps[row]) for row in rows]
 
+    def measure_errors(self, start, stop):
+        """Return the log RMSE of the stream and of persistence. No poll sees its outcomes."""
+        self.poll(start)
+        step = CONFIG.horizon_steps
+        forecasts = [f for count in range(start + step, stop, step) for f in self.poll(count)]
+        self.surge_count += sum(forecast.surge for forecast in forecasts)
+        target, rows = self.telemetry.values[:, 0], start + np.arange(len(forecasts))
+        values = [[forecast.forecast for forecast in forecasts], target[rows]]
+        return np.sqrt(np.square(np.log1p(values) - np.log1p(target[rows + step])).mean(axis=1))
+
+
+@pytest.fixture(scope="module")
+def clean_result():
+    feed = Feed(initial_weights=None)
+    return feed.measure_errors(*RECOVERY_ROWS)[0], feed.surge_count
+
 
 def test_each_observed_row_is_forecast_once_from_the_first_rows_on():
-    feed = Feed(0)
+    feed = Feed()
     feed.telemetry.values[20, 0] = np.nan
     forecasts = [forecast for count in [0, 2, 2, *range(3, 40, 2)] for forecast in feed.poll(count)]
     expected_rows = [row for row in range(1, 39) if row != 20]
@@ -52,14 +72,14 @@ def test_each_observed_row_is_forecast_once_from_the_first_rows_on():
 
 
 def test_forecasts_continue_after_the_firmware_clock_goes_back():
-    feed = Feed(0)
+    feed = Feed()
     feed.poll(500)
     forecasts = feed.poll(100) + feed.poll(101)
     assert [f.origin_timestamp for f in forecasts] == feed.list_timestamps(99, 100)
 
 
 def test_upper_forecast_covers_about_nine_tenths_of_the_outcomes():
-    feed, first_row = Feed(0), 3_000
+    feed, first_row = Feed(), 3_000
     feed.poll(first_row)
     forecasts = [f for count in range(first_row + 8, 4_000, 8) for f in feed.poll(count)]
     outcomes = feed.telemetry.values[first_row + CONFIG.horizon_steps :, 0][: len(forecasts)]
@@ -67,15 +87,65 @@ def test_upper_forecast_covers_about_nine_tenths_of_the_outcomes():
     assert coverage == pytest.approx(0.9, abs=0.04)
 
 
-def test_diverged_model_falls_back_to_the_last_value():
-    feed = Feed(0, np.full_like(VERSION_0, np.nan))
-    [forecast] = feed.poll(500)
-    assert forecast.forecast == pytest.approx(feed.telemetry.values[499, 0], rel=1e-4)
+def test_device_without_a_version_beats_persistence_with_its_regression():
+    feed = Feed(initial_weights=None)
+    sources = [feed.poll(count)[0].source for count in range(2, 30)]
+    assert (sources[0], sources[-1]) == ("persistence", "regression")
+    error, persistence_error = feed.measure_errors(2_000, 3_000)
+    assert error < 0.95 * persistence_error
+
+
+@pytest.mark.parametrize("noise_scale", [1.0, np.nan])
+def test_bad_model_is_no_worse_than_the_regression(noise_scale):
+    noise = np.random.default_rng(0).standard_normal(len(VERSION_0), np.float32)
+    error, _ = Feed(VERSION_0 + noise_scale * noise).measure_errors(2_000, 2_600)
+    regression_error, _ = Feed(initial_weights=None).measure_errors(2_000, 2_600)
+    assert error < 1.02 * regression_error
+
+
+def test_nearly_idle_link_that_gets_busy_is_no_worse_than_persistence():
+    feed, generator = Feed(initial_weights=None), np.random.default_rng(0)
+    values = feed.telemetry.values
+    values[:, 0] = generator.exponential(0.002, len(values)) * (generator.random(len(values)) < 0.2)
+    values[3_000:, 0] = 20 * np.exp(generator.normal(0, 0.05, len(values) - 3_000).cumsum())
+    feed.poll(2_990)
+    error, persistence_error = feed.measure_errors(3_001, 3_600)
+    assert error < 1.05 * persistence_error
+
+
+@pytest.mark.parametrize(
+    ("name", "start"),
+    [
+        *((name, 2_400) for name in ("spike", "bits", "counter", "zeros")),
+        ("kilobits", 0),
+        ("gigabits", 0),
+    ],
+)
+def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_result):
+    feed = Feed(initial_weights=None)
+    inject_fault(feed.telemetry.values, name, slice(start, 2_688))
+    error, persistence_error = feed.measure_errors(*RECOVERY_ROWS)
+    clean_error, _ = clean_result
+    assert error < min(persistence_error, 1.1 * clean_error)
+
+
+@pytest.mark.parametrize(
+    ("owner", "method", "expected_source"),
+    [(LocalModel, "get_weights", "regression"), (Forecaster, "predict_candidates", "persistence")],
+)
+def test_forecast_falls_back_when_memory_runs_out(monkeypatch, owner, method, expected_source):
+    def fail_allocation(*_):
+        raise MemoryError
+
+    feed = Feed()
+    feed.poll(500)
+    monkeypatch.setattr(owner, method, fail_allocation)
+    assert [forecast.source for forecast in feed.poll(501)] == [expected_source]
 
 
 def test_row_during_training_is_forecast_and_marked():
-    feed, weights = Feed(0), np.empty(MANIFEST.shell_bounds[1], np.float32)
-    [expected] = Feed(0).poll(500)
+    feed, weights = Feed(), np.empty(MANIFEST.shell_bounds[1], np.float32)
+    [expected] = Feed().poll(500)
     with feed.model.track_change(weights, 1):
         [forecast] = feed.poll(500)
     assert forecast == dataclasses.replace(expected, training=True)

@@ -55,7 +55,7 @@ def append_row(path, row_index, value):
 
 def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command, telemetry_path):
     with start_process(*command) as device:
-        assert read_line_until(device)["source"] == "persistence"
+        assert read_line_until(device)["source"] == "regression"
         trained = read_line_until(device, lambda line: line["model_version"] >= 2)
         process = psutil.Process(device.pid)
         assert (process.nice(), process.num_threads()) == (19, 1)
@@ -72,20 +72,20 @@ def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command
         assert device.wait() == 0
 
 
-def test_busy_device_forecasts_persistence_across_a_file_rotation(command, telemetry_path):
+def test_busy_device_forecasts_across_a_file_rotation(command, telemetry_path):
     busy_path = telemetry_path.with_name("busy")
     busy_path.touch()
     with start_process(*command, "--busy-file", busy_path) as device:
         read_line_until(device)
         append_row(telemetry_path, 1, 12.5)
         line = read_line_until(device)
-        assert (line["forecast"], line["model_version"], line["surge"]) == (12.5, 0, False)
+        assert (line["source"], line["model_version"]) == ("regression", 0)
         assert line["timestamp"] == format_timestamp(TELEMETRY.end_time + 4 * 300)
 
         telemetry_path.rename(f"{telemetry_path}.1")
         telemetry_path.write_text("timestamp,downlink_mbps,client_count\n")
-        append_row(telemetry_path, 2, 20)
-        assert read_line_until(device)["forecast"] == 20
+        timestamp = append_row(telemetry_path, 2, 20)
+        assert read_line_until(device)["origin_timestamp"] == timestamp
         assert not (telemetry_path.parent / "ap" / "state" / "transfer").exists()
 
         busy_path.unlink()
@@ -94,9 +94,9 @@ def test_busy_device_forecasts_persistence_across_a_file_rotation(command, telem
 
 def test_device_forecasts_while_no_file_can_be_written(command, telemetry_path):
     with start_process("prlimit", "--fsize=0", *command) as device:
-        assert read_line_until(device)["source"] == "persistence"
-        append_row(telemetry_path, 1, 12.5)
-        assert read_line_until(device)["forecast"] == 12.5
+        assert read_line_until(device)["source"] == "regression"
+        timestamp = append_row(telemetry_path, 1, 12.5)
+        assert read_line_until(device)["origin_timestamp"] == timestamp
 
 
 def test_device_with_too_few_rows_gets_no_assignment_until_it_has_more(

@@ -2,14 +2,15 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from typing import Literal
 
 import numpy as np
 
+from sparsefed.access_point.guarded_predictor import GuardedPredictor
 from sparsefed.device.local_model import LocalModel
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.guard import Source
 from sparsefed.forecasting.surge import (
     SurgeCalibration,
     calibrate_surges,
@@ -30,7 +31,8 @@ _CALIBRATION_STEP_ROW_COUNT = 32
 # Limits the work after a stall. Older forecasts would be about the past.
 _MAXIMUM_BACKLOG_ROW_COUNT = 64
 _SIGNIFICANT_DIGIT_COUNT = 6
-_MAXIMUM_LOG_FORECAST = apply_log_scale(np.array(np.finfo(np.float32).max))
+_GUARD_INTERVAL_ROW_COUNT = 12
+_LEVEL_CHANGE_FACTOR = 2
 
 
 @dataclass(frozen=True)
@@ -45,7 +47,7 @@ class Forecast:
     model_version: int | None
     """None while a state file is unreadable."""
     shell_count: int
-    source: Literal["model", "persistence"]
+    source: Source
     training: bool
     """Whether the weights include the local steps of a training that is in progress."""
 
@@ -62,13 +64,13 @@ class ForecastStream:
     ) -> None:
         self._config = config
         self._model = model
-        self._forecaster = forecaster
+        self._predictor = GuardedPredictor(config.target_column, model, forecaster)
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
         self._last_activation = model.version, model.shell_count
         self._calibration: SurgeCalibration | None = None
-        self._is_calibrated_for_model = False
-        self._rows_until_calibration = 0
+        self._is_trained, self._target_level = False, 0.0
+        self._rows_until_guard = self._rows_until_calibration = 0
         self._calibration_steps: Iterator[bool] = iter(())
 
     def poll(self) -> list[Forecast]:
@@ -78,10 +80,12 @@ class ForecastStream:
         rows = self._select_rows(telemetry, np.flatnonzero(~np.isnan(target)))
         if len(rows) == 0:
             return []
+        self._discard_outdated_calibration(target)
         calibration = self._calibration or self._calibrate_for_persistence(telemetry)
         self._calibration = calibration
         self._rows_until_calibration -= len(rows)
-        log_forecasts = self._predict(telemetry, rows)
+        self._rows_until_guard -= len(rows)
+        log_forecasts, source = self._predictor.predict(telemetry, rows)
         log_uppers, surges = predict_surges(calibration, target, rows, log_forecasts)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
@@ -93,7 +97,7 @@ class ForecastStream:
                 surge=bool(surge),
                 model_version=self._model.version if self._model.is_loaded else None,
                 shell_count=self._model.shell_count,
-                source="model" if self._model.is_trained else "persistence",
+                source=source,
                 training=self._model.training_slice is not None,
             )
             for time, value, upper, surge in zip(
@@ -109,14 +113,23 @@ class ForecastStream:
         """Do one short step of a due calibration. Return whether there was one to do."""
         if next(self._calibration_steps, False):
             return True
-        is_current = self._is_calibrated_for_model == self._model.is_trained
-        if self._calibration is None or (self._rows_until_calibration > 0 and is_current):
+        if self._calibration is None or self._rows_until_guard > 0:
             return False
-        self._is_calibrated_for_model = self._model.is_trained
-        telemetry = self._get_telemetry()
-        self._rows_until_calibration = min(_CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
-        self._calibration_steps = self._generate_calibration_steps(telemetry)
+        self._calibration_steps = self._generate_calibration_steps(self._get_telemetry())
         return True
+
+    def _discard_outdated_calibration(self, target: Floats) -> None:
+        """Start over with the first trained version, and when the target's unit changes."""
+        level = float(np.nanmean(np.abs(target), dtype=np.float64))
+        lower_level, higher_level = sorted([level, self._target_level])
+        if (
+            higher_level > _LEVEL_CHANGE_FACTOR * lower_level
+            or self._is_trained != self._model.is_trained
+        ):
+            self._predictor.discard_guard()
+            self._calibration, self._calibration_steps = None, iter(())
+            self._rows_until_guard = self._rows_until_calibration = 0
+        self._target_level, self._is_trained = level, self._model.is_trained
 
     def _select_rows(self, telemetry: Telemetry, observed_rows: Rows) -> Rows:
         if len(observed_rows) == 0:
@@ -132,22 +145,30 @@ class ForecastStream:
             return observed_rows[-1:]
         row_count = int(np.count_nonzero(times > previous_time + tolerance))
         if self._last_activation != previous_activation:
-            row_count = max(row_count, 1)
+            row_count, self._rows_until_guard = max(row_count, 1), 0
         return observed_rows[len(observed_rows) - row_count :]
 
     def _generate_calibration_steps(self, telemetry: Telemetry) -> Iterator[bool]:
+        # The errors of a short history change quickly.
+        self._rows_until_guard = min(
+            _GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // _GUARD_INTERVAL_ROW_COUNT + 1
+        )
+        yield from self._predictor.generate_refit_steps()
+        if self._rows_until_calibration > 0:
+            return
+        self._rows_until_calibration = min(_CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
         rows = self._select_calibration_rows(telemetry)
         forecasts = np.empty(len(rows), np.float32)
         for start in range(0, len(rows), _CALIBRATION_STEP_ROW_COUNT):
             step = slice(start, start + _CALIBRATION_STEP_ROW_COUNT)
-            forecasts[step] = self._predict(telemetry, rows[step])
+            forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
             yield True
         self._calibration = self._calibrate(telemetry, rows, forecasts)
 
     def _calibrate_for_persistence(self, telemetry: Telemetry) -> SurgeCalibration:
         """Return a first calibration, which needs no pass through the network."""
         rows = self._select_calibration_rows(telemetry)
-        return self._calibrate(telemetry, rows, self._predict_persistence(telemetry, rows))
+        return self._calibrate(telemetry, rows, apply_log_scale(self._get_target(telemetry)[rows]))
 
     def _select_calibration_rows(self, telemetry: Telemetry) -> Rows:
         return select_calibration_rows(self._get_target(telemetry), self._config.horizon_steps)
@@ -158,19 +179,6 @@ class ForecastStream:
 
     def _get_target(self, telemetry: Telemetry) -> Floats:
         return telemetry.get_column(self._config.target_column)
-
-    def _predict_persistence(self, telemetry: Telemetry, rows: Rows) -> Floats:
-        return apply_log_scale(self._get_target(telemetry)[rows])
-
-    def _predict(self, telemetry: Telemetry, rows: Rows) -> Floats:
-        persistence = self._predict_persistence(telemetry, rows)
-        if not self._model.is_trained:
-            return persistence
-        model = self._model
-        weights, shell_count = model.training_slice or (model.get_weights(), model.shell_count)
-        forecasts = self._forecaster.predict_candidates((weights, shell_count), telemetry, rows)[-1]
-        # A diverged model must not give the firmware a value that no float32 target can have.
-        return np.where(np.abs(forecasts) <= _MAXIMUM_LOG_FORECAST, forecasts, persistence)
 
 
 def _round_significant(value: float) -> float:

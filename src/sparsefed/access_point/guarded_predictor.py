@@ -1,0 +1,65 @@
+"""The guard's mix of persistence, the regression and the weights that the device holds now."""
+
+import logging
+from collections.abc import Iterator
+
+import numpy as np
+
+from sparsefed.device.local_model import LocalModel
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.guard import Guard, Source
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+
+# The first forecast waits for a guard, so that one is fitted on fewer rows.
+_FIRST_GUARD_ROW_COUNT = 32
+_MAXIMUM_LOG_FORECAST = apply_log_scale(np.array(np.finfo(np.float32).max))
+
+_logger = logging.getLogger(__name__)
+
+
+class GuardedPredictor:
+    """Falls back to the regression without readable weights, and to persistence after an error."""
+
+    def __init__(self, target_column: str, model: LocalModel, forecaster: Forecaster) -> None:
+        self._target_column = target_column
+        self._model = model
+        self._forecaster = forecaster
+        self._guard: Guard | None = None
+        self._logged_errors: set[type[Exception]] = set()
+
+    def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Floats, Source]:
+        """Return the forecasts from the observed `rows`, on the log scale."""
+        try:
+            model = self._get_model_slice()
+            self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
+            candidates = self._forecaster.predict_candidates(model, telemetry, rows)
+            forecasts = self._guard.mix_candidates(candidates)
+            if (np.abs(forecasts) <= _MAXIMUM_LOG_FORECAST).all():
+                return forecasts, self._guard.get_source(len(candidates))
+        except Exception as error:
+            self._log_error("persistence", error)
+        return apply_log_scale(telemetry.get_column(self._target_column)[rows]), "persistence"
+
+    def discard_guard(self) -> None:
+        self._guard = None
+
+    def generate_refit_steps(self) -> Iterator[bool]:
+        """Refit the guard, and yield True after each short step."""
+        for guard in self._forecaster.generate_guard_steps(self._get_model_slice):
+            self._guard = guard or self._guard
+            yield True
+
+    def _get_model_slice(self) -> ModelSlice | None:
+        model = self._model
+        try:
+            if model.is_trained:
+                return model.training_slice or (model.get_weights(), model.shell_count)
+        except (OSError, MemoryError) as error:
+            self._log_error("the regression", error)
+        return None
+
+    def _log_error(self, fallback: str, error: Exception) -> None:
+        if type(error) not in self._logged_errors:
+            self._logged_errors.add(type(error))
+            _logger.error("a forecast falls back to %s", fallback, exc_info=error)
