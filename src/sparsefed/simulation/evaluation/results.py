@@ -70,6 +70,8 @@ class ClusterSummary(msgspec.Struct, frozen=True):
     aborted_count: int
     versions: list[VersionSummary]
     """From version 1 on."""
+    minimum_quorum: int | None = None
+    """Of those versions. The automatic quorum falls while many devices are absent."""
 
 
 class ShardResult(msgspec.Struct, frozen=True, kw_only=True):

@@ -79,7 +79,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             "maximum_delta_bytes": max((version.delta_bytes for version in versions), default=0),
             "round_seconds": first.plan.round_seconds,
             "cohort_size": first.plan.cohort_size,
-            "quorum": first.plan.quorum,
+            "quorum": (cluster and cluster.minimum_quorum) or first.plan.quorum,
         },
         "updates": {
             "acknowledged": audit.acknowledged_count,

@@ -187,12 +187,15 @@ class Shard:
 
     def _observe_cluster(self) -> results.ClusterSummary:
         collect_cluster_state(self._history, self._client)
+        records = self._client.list_versions()
         versions = [
             results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))
-            for record in self._client.list_versions()
+            for record in records
         ]
         aborted_count = self._client.get_status().aborted_count
-        return results.ClusterSummary(len(self._assignment.config.nodes), aborted_count, versions)
+        minimum_quorum = min((record.quorum for record in records if record.quorum), default=None)
+        node_count = len(self._assignment.config.nodes)
+        return results.ClusterSummary(node_count, aborted_count, versions, minimum_quorum)
 
     def _create_result(self, cluster: results.ClusterSummary | None) -> results.ShardResult:
         scenario, plan = self._setup.scenario, self._assignment.plan
