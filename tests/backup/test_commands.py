@@ -6,6 +6,7 @@ import re
 import pytest
 
 from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
+from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from sparsefed.operations.client import OperatorClient
@@ -145,7 +146,7 @@ def test_backup_outlasts_checkpoints_that_retire_its_segments(cluster, tmp_path,
         wait_for_garbage_collection()
 
     versions, path = cluster.client.list_versions(), tmp_path / "file"
-    call_after_request(monkeypatch, "backups", pass_checkpoint)
+    call_after_request(monkeypatch, "contents", pass_checkpoint)
 
     assert create_backup(cluster.client, path).head.version == 3
 
@@ -156,12 +157,51 @@ def test_backup_outlasts_checkpoints_that_retire_its_segments(cluster, tmp_path,
     assert cluster.client.rollback(2) == 4  # The leader has replayed and verified every segment.
 
 
+def test_device_records_match_the_updates_that_arrive_during_a_backup(
+    cluster, tmp_path, monkeypatch
+):
+    def continue_training():
+        cluster.devices += cluster.enroll([("c", "Oslo", 256)])
+        train_rounds(cluster, 1)
+        del cluster.devices[0]  # The checkpoint retires the segment with its last update.
+        train_rounds(cluster, 16)
+        cluster.devices[0].contribute()
+
+    def get_verdicts():
+        records = cluster.client.get_device_records(range(3))
+        return [(record.receipt, record.acknowledged_version) for record in records]
+
+    call_after_request(monkeypatch, "devices", continue_training)
+
+    assert create_backup(cluster.client, tmp_path / "file").head.version == 20
+
+    verdicts = get_verdicts()
+    lose_all_disks(cluster)
+    restore_backup(cluster.client, tmp_path / "file")
+    assert get_verdicts() == verdicts
+
+
+def test_replacement_of_a_revoked_device_keeps_its_credential(cluster, tmp_path):
+    cluster.client.revoke_devices(["a"])
+    (credential,) = cluster.client.enroll_devices([("a", "Oslo", 256)], replace_revoked=True)
+    create_backup(cluster.client, tmp_path / "file")
+    lose_all_disks(cluster)
+
+    restore_backup(cluster.client, tmp_path / "file")
+
+    assert cluster.client.enroll_devices([("a", "Oslo", 256)]) == [credential]
+    assert cluster.client.get_device_records([0])[0].revoked
+
+
 def test_hold_of_an_abandoned_backup_expires(cluster):
     cluster.client.request_binary("PUT", f"/v1/backups/{0:032}", None, object)
 
     train_rounds(cluster, HOLD_VERSION_COUNT + 1)
 
     wait_until(lambda: not any(cluster.config.directory.glob("data/*/blobs/segment.0.*")))
+    train_rounds(cluster, 16)
+    with pytest.raises(InputError, match="the backup stalled"):
+        cluster.client.request_binary("GET", f"/v1/backups/{0:032}/contents/3", None, object)
 
 
 @pytest.mark.parametrize("cluster", [3], indirect=True)

@@ -1,4 +1,4 @@
-"""Keeps garbage collection from deleting the blobs that a backup has yet to copy."""
+"""Keeps the blobs and the segment records that a running backup has yet to read."""
 
 from msgspec.structs import replace
 

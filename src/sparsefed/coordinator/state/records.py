@@ -29,7 +29,6 @@ DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
-"""Every other key must sort before it, because a backup reads those in one range."""
 SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 # These describe the nodes, not the training.

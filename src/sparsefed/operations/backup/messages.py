@@ -11,7 +11,7 @@ from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobPointer
 BATCH_BYTES = 4 << 20
 """A batch ends with the item that reaches this size. etcd accepts transactions of 10 MiB."""
 MAXIMUM_PART_BYTES = MAXIMUM_BLOB_BYTES + 2 * BATCH_BYTES
-VERSION_PAGE_SIZE = 1000
+RECORD_PAGE_SIZE = 2000
 
 HEADER_KEYS = (records.HEAD_KEY, records.CONTROL_KEY, records.CLOCK_KEY, records.EPOCH_KEY)
 """A restore writes these at its start or its end, and not with the other entries."""
@@ -41,11 +41,13 @@ BackupPart = BackupHeader | BlobBatch | EntryBatch
 
 
 class BackupContents(msgspec.Struct, frozen=True):
-    """One snapshot of the metadata, without the version records, which never change."""
+    """The metadata at one head, without the records of devices and versions."""
 
     header: BackupHeader
     values: dict[str, bytes]
     pointers: list[BlobPointer]
+    receipts: dict[int, records.Receipt]
+    """Each device's last acknowledgement since the backup began, by device number."""
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):

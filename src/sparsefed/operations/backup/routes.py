@@ -11,12 +11,12 @@ from aiohttp import web
 from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.records import get_version_key
+from sparsefed.coordinator.state.records import get_device_key, get_version_key
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
 from sparsefed.operations.backup.restore import Restorer
-from sparsefed.operations.backup.snapshot import read_contents
+from sparsefed.operations.backup.snapshot import begin_backup, read_contents
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
@@ -42,7 +42,8 @@ class BackupRoutes:
         return [
             web.put(backup_path, self._begin_backup),
             web.post(backup_path + "/blobs", self._read_blobs),
-            web.get(backup_path + r"/versions/{first_version:\d{1,10}}", self._read_versions),
+            web.get(backup_path + r"/contents/{number:\d{1,10}}", self._read_contents),
+            web.get(backup_path + r"/{kind:devices|versions}/{number:\d{1,10}}", self._read_page),
             web.delete(backup_path, self._end_backup),
             web.post(restore_path + "/begin", self._begin_restore),
             web.post(restore_path + "/{id}/blobs", self._write_blobs),
@@ -54,24 +55,33 @@ class BackupRoutes:
 
     async def _begin_backup(self, request: web.Request) -> web.StreamResponse:
         _logger.info("backup_started", caller=request.remote)
-        backup_id = request.match_info["id"]
-        contents = await read_contents(self._context, backup_id, self._credential_digest)
+        version = await begin_backup(self._context, request.match_info["id"])
+        return await _send_response(request, version)
+
+    async def _read_contents(self, request: web.Request) -> web.StreamResponse:
+        await self._renew_hold(request)
+        backup_id, version = request.match_info["id"], int(request.match_info["number"])
+        contents = await read_contents(self._context, backup_id, version, self._credential_digest)
         return await _send_response(request, contents)
+
+    async def _renew_hold(self, request: web.Request) -> None:
+        head = (await read_view(self._context)).head
+        await renew_hold(self._context.metadata, request.match_info["id"], head.version)
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])
         if not all(KEY_PATTERN.fullmatch(pointer.key) for pointer in pointers):
             raise InputError("the request has an invalid blob key")
-        head = (await read_view(self._context)).head
-        await renew_hold(self._context.metadata, request.match_info["id"], head.version)
+        await self._renew_hold(request)
         blobs = {item.key: memoryview(await self._context.blobs.read(item)) for item in pointers}
         return await _send_response(request, messages.BlobBatch(blobs))
 
-    async def _read_versions(self, request: web.Request) -> web.StreamResponse:
-        first = int(request.match_info["first_version"])
-        entries = await self._context.metadata.read_range(
-            get_version_key(first), get_version_key(first + messages.VERSION_PAGE_SIZE)
-        )
+    async def _read_page(self, request: web.Request) -> web.StreamResponse:
+        await self._renew_hold(request)
+        get_key = get_device_key if request.match_info["kind"] == "devices" else get_version_key
+        first = int(request.match_info["number"])
+        start, end = get_key(first), get_key(first + messages.RECORD_PAGE_SIZE)
+        entries = await self._context.metadata.read_range(start, end)
         return await _send_response(request, {entry.key: entry.value for entry in entries})
 
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:

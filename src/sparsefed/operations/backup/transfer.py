@@ -23,8 +23,10 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
+from sparsefed.operations.backup.devices import create_device_entries
 from sparsefed.operations.backup.messages import (
     BATCH_BYTES,
+    RECORD_PAGE_SIZE,
     BackupContents,
     BackupHeader,
     BackupPart,
@@ -55,8 +57,9 @@ class RestoreResult(NamedTuple):
 def create_backup(client: OperatorClient, path: Path) -> ClusterView:
     """Write everything that the cluster has acknowledged to `path`, and return that state."""
     route = f"/v1/backups/{secrets.token_hex(16)}"
-    contents = client.request_binary("PUT", route, None, BackupContents)
+    start_version = client.request_binary("PUT", route, None, int)
     try:
+        contents = _download_contents(client, route, start_version)
         if not count_devices(decode_view(contents.header)) and _has_devices(path):
             raise InputError(
                 f"the cluster has no devices, so its backup would replace {path} with an empty "
@@ -126,6 +129,22 @@ def _has_devices(path: Path) -> bool:
     except (FileNotFoundError, InputError):
         return False
     return isinstance(header, BackupHeader) and count_devices(decode_view(header)) > 0
+
+
+def _download_contents(client: OperatorClient, route: str, start_version: int) -> BackupContents:
+    """Read the devices before the head, so that no record refers to a later version."""
+    devices: dict[str, bytes] = {}
+    while True:
+        path = f"{route}/devices/{len(devices)}"
+        devices |= (page := client.request_binary("GET", path, None, dict[str, bytes]))
+        if len(page) == RECORD_PAGE_SIZE:
+            continue
+        path = f"{route}/contents/{start_version}"
+        contents = client.request_binary("GET", path, None, BackupContents)
+        device_count = count_devices(decode_view(contents.header))
+        if max(contents.receipts, default=-1) < device_count == len(devices):  # None has enrolled.
+            entries = create_device_entries(devices, contents.receipts)
+            return replace(contents, values=contents.values | entries)
 
 
 def _download_parts(
