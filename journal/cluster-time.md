@@ -48,5 +48,11 @@ depend on the host. Checking for a complete cohort just before the deadline woul
 refuse anything. The simulator therefore ends a window in the middle of each round, and the leader may seal
 there. Benchmarks and scripted tests keep one window per round.
 
+With 200 devices for half a day, the second window and the counts of participants together took 111.9 s of
+CPU against 109.7 s, with the same 2,088 updates and 239 versions (one run each, on a busy machine). But none
+of those rounds sealed early, nor any of 157 in one campaign seed: with 85% availability and 120 s of
+training, a cohort is hardly ever complete. The campaign now also draws fleets that are online and fast, and
+reports its early seals.
+
 A simulated clock jump passes each node's error to the same function as real readings. It does not shift
 the wall clock of the processes; `tests/cluster/test_wall_clocks.py` does that.

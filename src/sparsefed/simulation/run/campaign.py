@@ -40,6 +40,7 @@ class ScheduleResult(msgspec.Struct, frozen=True):
     """Empty if the schedule passed."""
     faults: list[dict[str, Any]]
     acknowledged_count: int
+    early_seal_count: int
 
 
 def create_schedule(seed: int) -> dict[str, Any]:
@@ -61,6 +62,9 @@ def create_schedule(seed: int) -> dict[str, Any]:
             "clock_skew_seconds": generator.choice([60, 4 * SECONDS_PER_HOUR]),
             "faulty_share": generator.choice([0.0, 0.05]),
             "events": [event],
+            # A round seals early only if its whole cohort is online and fast.
+            "availability": generator.choice([0.85, 1.0, 1.0]),
+            "training_seconds": generator.choice([120, 20, 20]),
         },
         "model": {"parameter_count": 65_000},
         # The run starts at 18:00 UTC, so that it crosses the boundary of a budget day.
@@ -105,10 +109,13 @@ def run_schedule(seed: int, output_directory: Path) -> ScheduleResult:
         faults, acknowledged_count = report["faults"], report["updates"]["acknowledged"]
     except (ChildProcessError, subprocess.TimeoutExpired) as error:
         problems, faults, acknowledged_count = [str(error)], [], 0
+    early_seal_count = _count_early_seals(directory)
     if not problems:
         shutil.rmtree(directory)
     seconds, node_count = round(time.monotonic() - start, 1), schedule["cluster"]["node_count"]
-    return ScheduleResult(seed, node_count, seconds, problems, faults, acknowledged_count)
+    return ScheduleResult(
+        seed, node_count, seconds, problems, faults, acknowledged_count, early_seal_count
+    )
 
 
 def get_schedule_directory(output_directory: Path, seed: int) -> Path:
@@ -133,6 +140,7 @@ def summarize_campaign(results: Sequence[ScheduleResult]) -> dict[str, Any]:
         "schedule_count": len(results),
         "failed_seeds": sorted(result.seed for result in results if result.problems),
         "acknowledged_count": sum(result.acknowledged_count for result in results),
+        "early_seal_count": sum(result.early_seal_count for result in results),
         "phases": Counter(fault["phase"] or "any" for fault in faults),
         "recovery": {kind: _summarize_recovery(group) for kind, group in kinds.items() if group},
         "schedules": msgspec.to_builtins(sorted(results, key=lambda result: result.seed)),
@@ -146,6 +154,10 @@ def _summarize_recovery(faults: Sequence[dict[str, Any]]) -> dict[str, float]:
         "median_seconds": statistics.median(seconds),
         "maximum_seconds": max(seconds),
     }
+
+
+def _count_early_seals(directory: Path) -> int:
+    return sum(path.read_bytes().count(b'"is_early": true') for path in directory.glob("logs/*"))
 
 
 def _run_scenario(directory: Path) -> dict[str, Any]:
