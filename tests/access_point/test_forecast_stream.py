@@ -10,6 +10,7 @@ from sparsefed.device.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.guard import fit_guard
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
@@ -127,6 +128,15 @@ def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_result):
     error, persistence_error = feed.measure_errors(*RECOVERY_ROWS)
     clean_error, _ = clean_result
     assert error < min(persistence_error, 1.1 * clean_error)
+
+
+def test_guard_has_short_term_shares_only_after_the_errors_change():
+    errors = np.random.default_rng(0).standard_normal((2, 384), np.float32) * [[3], [1]]
+    ages = np.arange(384)[::-1]
+    assert fit_guard(errors, ages).short_term is None
+    errors[:, -130:] = [[0.01], [0.7]]
+    guard = fit_guard(errors, ages)
+    assert guard.shares[0] < 0.2 < 0.6 < guard.short_term.shares[0]
 
 
 @pytest.mark.parametrize(

@@ -34,9 +34,10 @@ class GuardedPredictor:
             model = self._get_model_slice()
             self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
             candidates = self._forecaster.predict_candidates(model, telemetry, rows)
-            forecasts = self._guard.mix_candidates(candidates)
+            guard = self._guard.short_term or self._guard
+            forecasts = guard.mix_candidates(candidates)
             if (np.abs(forecasts) <= _MAXIMUM_LOG_FORECAST).all():
-                return forecasts, self._guard.get_source(len(candidates))
+                return forecasts, guard.get_source(len(candidates))
         except Exception as error:
             self._log_error("persistence", error)
         return apply_log_scale(telemetry.get_column(self._target_column)[rows]), "persistence"

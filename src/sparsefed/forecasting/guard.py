@@ -17,6 +17,8 @@ _Matrix = NDArray[np.float64]
 
 LOCAL_CANDIDATE_COUNT = 2
 HALF_LIFE_ROW_COUNT = 720
+SHORT_HALF_LIFE_ROW_COUNT = 24
+SHORT_TERM_EVIDENCE_MARGIN = 3.0
 PRIOR_MODEL_SHARE = 0.8
 PRIOR_STRENGTH = 3.0
 """The relative squared error that is worth a squared distance of 1 from the prior shares."""
@@ -33,6 +35,8 @@ class Guard:
 
     shares: tuple[float, ...] = (1.0,)
     """Of each candidate. They are not negative, and their sum is 1."""
+    short_term: "Guard | None" = None
+    """The guard for the next few rows, if the last hours differ from the days before them."""
 
     def mix_candidates(self, candidates: Floats) -> Floats:
         """Return the mix of `candidates[candidate, row]`. The last replaces any that is missing."""
@@ -57,7 +61,16 @@ def fit_guard(errors: Floats, ages: NDArray[np.intp]) -> Guard:
     squares = np.square(values[:LOCAL_CANDIDATE_COUNT]).mean(axis=0) + 1e-12
     # Without this, one busy period would decide the shares long after it has ended.
     levels = np.convolve(squares, np.ones(min(_NEIGHBOR_ROW_COUNT, len(squares))), "same")
-    weights = np.exp2(-ages / HALF_LIFE_ROW_COUNT) / levels**NORMALIZATION_EXPONENT
+    (shares, evidence), (short_term_shares, short_term_evidence) = (
+        _fit_shares(values, np.exp2(-ages / half_life) / levels**NORMALIZATION_EXPONENT)
+        for half_life in (HALF_LIFE_ROW_COUNT, SHORT_HALF_LIFE_ROW_COUNT)
+    )
+    has_changed = short_term_evidence > evidence + SHORT_TERM_EVIDENCE_MARGIN
+    return Guard(shares, Guard(short_term_shares) if has_changed else None)
+
+
+def _fit_shares(values: _Matrix, weights: _Matrix) -> tuple[tuple[float, ...], float]:
+    """Return the shares, and by how many standard errors the prior loses to a local candidate."""
     gram = (values * weights) @ values.T
     gram /= gram[1, 1] + 1e-9 * gram.trace() + 1e-30
     prior = _create_prior(len(gram))
@@ -67,7 +80,7 @@ def fit_guard(errors: Floats, ages: NDArray[np.intp]) -> Guard:
     # Distances between cumulative shares make adjacent candidates the closest substitutes.
     distances = np.cumsum(np.eye(len(gram)) - prior, axis=1)
     shares = _minimize_on_simplex(gram + strength * distances @ distances.T)
-    return Guard(tuple(shares.tolist()))
+    return tuple(shares.tolist()), float(evidence)
 
 
 def _create_prior(candidate_count: int) -> _Matrix:
