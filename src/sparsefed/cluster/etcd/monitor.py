@@ -9,6 +9,7 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
 from sparsefed.cluster.etcd.quota import QuotaAlarm
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
@@ -52,8 +53,10 @@ class MemberMonitor:
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
                 scrub = tasks.create_task(scrub_member(self._client, self._address))
+                log_scrub = tasks.create_task(scrub_log(self._node))
                 cause = await self._poll_member()
                 scrub.cancel()
+                log_scrub.cancel()
         except* CorruptMemberError as errors:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))

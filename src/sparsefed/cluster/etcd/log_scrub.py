@@ -1,0 +1,42 @@
+"""Checks a running member's log, which etcd itself reads only at its start.
+
+Otherwise damage could accumulate on several voters, and a power loss would find too few logs.
+"""
+
+import asyncio
+import time
+from typing import NoReturn
+
+from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.storage.etcd_verification import CorruptMemberError
+
+MINIMUM_INTERVAL_SECONDS = 2.0
+CORE_SHARE = 0.01
+
+
+async def scrub_log(node: Node) -> NoReturn:
+    """Raise CorruptMemberError if a problem persists, unlike one from a concurrent write."""
+    previous_problem, cpu_seconds = None, 0.0
+    while True:
+        seconds = 0.0 if previous_problem else cpu_seconds / CORE_SHARE
+        await asyncio.sleep(max(seconds, MINIMUM_INTERVAL_SECONDS))
+        problem, cpu_seconds = await asyncio.to_thread(_check_log, node)
+        if problem and problem == previous_problem:
+            raise CorruptMemberError(problem)
+        previous_problem = problem
+
+
+def _check_log(node: Node) -> tuple[str | None, float]:
+    """Return the problem, if there is one, and the CPU time of the check."""
+    start_time, commit_index = time.thread_time(), node.state.etcd_commit_index
+    problem = None
+    try:
+        log = summarize_log(node.etcd_directory)
+        if log and log.position[1] < commit_index:  # A damaged length looks like the log's end.
+            problem = f"the log ends at entry {log.position[1]}, before a committed one"
+    except CorruptLogError as error:
+        problem = str(error)
+    except OSError:
+        pass  # etcd has just deleted an old file.
+    return problem, time.thread_time() - start_time
