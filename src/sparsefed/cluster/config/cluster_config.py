@@ -1,6 +1,7 @@
 """cluster.toml and the files beside it."""
 
 import ipaddress
+import os
 from collections import Counter
 from collections.abc import Sequence
 from enum import IntEnum
@@ -21,6 +22,7 @@ from sparsefed.operations.client import OperatorClient
 from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
 
 CONFIG_FILE_NAME = "cluster.toml"
+TOKEN_VARIABLE = "SPARSEFED_TOKEN"
 DEFAULT_PORT = 8440
 VOTER_COUNTS = (3, 5)
 
@@ -189,11 +191,17 @@ def save_config(config: ClusterConfig) -> None:
     write_atomically(config.directory / CONFIG_FILE_NAME, [content], mode=0o644)
 
 
-def create_operator_client(config: ClusterConfig, retry_seconds: float = 30) -> OperatorClient:
+def create_operator_client(
+    config: ClusterConfig, retry_seconds: float = 30, token: str | None = None
+) -> OperatorClient:
+    """`token` defaults to $SPARSEFED_TOKEN, and then to the directory's operator token."""
+    token = token or os.environ.get(TOKEN_VARIABLE)
+    if token is not None and not (token.isascii() and token.strip().isalnum()):
+        raise InputError(f"${TOKEN_VARIABLE} is empty or not a token; correct it or unset it")
     return OperatorClient(
         [node.operator_address for node in config.nodes],
         config.load_authority("operator"),
-        config.load_operator_token(),
+        token.strip() if token else config.load_operator_token(),
         retry_seconds,
     )
 
