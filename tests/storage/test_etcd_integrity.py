@@ -3,6 +3,7 @@
 import asyncio
 import operator
 import os
+import re
 import signal
 from contextlib import contextmanager
 
@@ -173,3 +174,21 @@ async def test_format_1_values_are_migrated(cluster):
         entries = await EtcdStore(client).read_range("released/", "released0")
 
     assert {entry.key: entry.value for entry in entries} == values
+
+
+@pytest.mark.parametrize("pattern", ["wal/*.wal", "snap/db"])
+async def test_flip_in_data_that_only_a_start_reads_is_found(members, entry, pattern):
+    """Otherwise such flips would accumulate on several nodes."""
+    node, old_value = members[1].node, f"old value in {pattern}".encode()
+    for value in (old_value, VALUE):
+        await members[1].store.transact({}, {entry.key: value})
+    [path] = node.data_directory.glob(f"etcd/member/{pattern}")
+    wait_until(lambda: old_value in path.read_bytes())
+    log_size = node.log_path.stat().st_size
+
+    with pause_process(node, "etcd"):
+        for match in re.finditer(re.escape(old_value), path.read_bytes()):
+            flip_bits(path, match.start())
+
+    wait_until(lambda: b"etcd_data_corrupt" in node.log_path.read_bytes()[log_size:])
+    wait_until(lambda: b"etcd_rejoin" in node.log_path.read_bytes()[log_size:])
