@@ -6,7 +6,7 @@ import pytest
 
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.errors import InputError
-from sparsefed.operations.authentication import derive_metrics_token
+from sparsefed.operations.access.tokens import derive_metrics_token
 from sparsefed.operations.client import OperatorClient
 from tests.support.operated_cluster import run_operated_cluster, send_request
 

@@ -4,7 +4,7 @@ import argparse
 
 from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.operations.authentication import derive_metrics_token
+from sparsefed.operations.access.tokens import derive_metrics_token
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

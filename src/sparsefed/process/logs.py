@@ -15,6 +15,7 @@ def configure_logging(**fields: object) -> None:
         return {**fields, **event}
 
     processors: list[structlog.typing.Processor] = [
+        structlog.contextvars.merge_contextvars,
         structlog.processors.add_log_level,
         structlog.processors.TimeStamper(fmt="iso", utc=True),
         add_fields,

@@ -11,6 +11,7 @@ carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 413 to
 
 import hmac
 import struct
+from enum import StrEnum, auto
 from typing import NamedTuple
 
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
@@ -31,8 +32,22 @@ REQUEST_PREFIX_BYTES = _SIGNED_PREFIX.size + _SIGNATURE_BYTES
 REPLY_PREFIX_BYTES = _REPLY_PREFIX.size
 
 
+class Rejection(StrEnum):
+    """Why a device's credential was rejected."""
+
+    INVALID_SECRET = auto()
+    EXPIRED_SECRET = auto()
+    REUSED_SECRET = auto()
+    UNKNOWN_FACTORY_KEY = auto()
+    REVOKED_DEVICE = auto()
+
+
 class AuthenticationError(Exception):
-    """The signature was not made with the secret of the device that the request names."""
+    """The request has no valid credential of the device that it names."""
+
+    def __init__(self, message: str, rejection: Rejection = Rejection.INVALID_SECRET) -> None:
+        super().__init__(message)
+        self.rejection = rejection
 
 
 class UnsupportedVersionError(Exception):

@@ -67,7 +67,8 @@ class Gateway:
             status = error.status
         except framing.UnsupportedVersionError:
             status = HTTPStatus.UPGRADE_REQUIRED
-        except framing.AuthenticationError:
+        except framing.AuthenticationError as error:
+            self._metrics.record_rejection(error.rejection)
             status = HTTPStatus.UNAUTHORIZED
         except (DecodeError, ConnectionError, TimeoutError):
             status = HTTPStatus.BAD_REQUEST

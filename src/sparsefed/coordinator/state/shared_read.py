@@ -1,0 +1,30 @@
+"""One read at a time for any number of callers, so that requests cannot flood the metadata."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, TypeVar
+
+ValueT = TypeVar("ValueT")
+
+
+class SharedRead(Generic[ValueT]):
+    def __init__(self, read_value: Callable[[], Coroutine[Any, Any, ValueT]]) -> None:
+        self._read_value = read_value
+        self._task: asyncio.Task[ValueT] | None = None
+        self._start_time = 0.0
+
+    async def read(self, maximum_age_seconds: float = 0.0) -> ValueT:
+        """Return the result of a read that began at most `maximum_age_seconds` before this call."""
+        earliest_time = time.monotonic() - maximum_age_seconds
+        if self._task and not self._task.done() and self._start_time < earliest_time:
+            await asyncio.shield(self._task)
+        if self._task is None or self._start_time < earliest_time:
+            self._start_time = time.monotonic()
+            self._task = asyncio.create_task(self._read_value())
+            self._task.add_done_callback(self._discard_failure)
+        return await asyncio.shield(self._task)
+
+    def _discard_failure(self, task: asyncio.Task[ValueT]) -> None:
+        if (task.cancelled() or task.exception()) and task is self._task:
+            self._task = None

@@ -1,0 +1,1 @@
+"""Tokens, and the rotation of the secrets that all nodes share."""

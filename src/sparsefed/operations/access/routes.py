@@ -1,0 +1,39 @@
+"""The operator routes of `sparsefed token`, and of the rotation of shared secrets."""
+
+import structlog
+from aiohttp import web
+
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import NamedToken
+from sparsefed.operations.access import messages, tokens
+from sparsefed.operations.json_bodies import create_json_response, read_json_body
+
+_logger = structlog.get_logger()
+
+
+class AccessRoutes:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(messages.TOKENS_PATH, self._list_tokens),
+            web.post(messages.TOKENS_PATH, self._add_token),
+            web.post(messages.REVOKE_TOKEN_PATH, self._revoke_token),
+        ]
+
+    async def _list_tokens(self, request: web.Request) -> web.Response:
+        return create_json_response(await tokens.read_roles(self._context.metadata))
+
+    async def _add_token(self, request: web.Request) -> web.Response:
+        body = await read_json_body(request, messages.TokenRequest)
+        token = NamedToken(body.role, body.digest)
+        await tokens.add_token(self._context.metadata, body.name, token)
+        _logger.info("token_created", name=body.name, role=body.role)
+        return create_json_response(None)
+
+    async def _revoke_token(self, request: web.Request) -> web.Response:
+        name = await read_json_body(request, str)
+        await tokens.revoke_token(self._context.metadata, name)
+        _logger.info("token_revoked", name=name)
+        return create_json_response(None)
