@@ -30,12 +30,18 @@ class _Collector:
 
 class MetricsExporter:
     def __init__(
-        self, context: CoordinatorContext, leader: Leader, node: NodeInterface, fleet: FleetMonitor
+        self,
+        context: CoordinatorContext,
+        leader: Leader,
+        node: NodeInterface,
+        fleet: FleetMonitor,
+        rejection_counts: Mapping[str, int],
     ) -> None:
         self._context = context
         self._leader = leader
         self._node = node
         self._fleet = fleet
+        self._rejection_counts = rejection_counts
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         metrics = await self._read_cluster_metrics()
@@ -46,7 +52,7 @@ class MetricsExporter:
                 "ready", "Whether this node has recovered and is not draining.", is_ready
             ),
             _create_gauge("leader", "Whether this node is the leader.", self._leader.is_leading),
-            *collect_request_metrics(self._context.cache_directory),
+            *collect_request_metrics(self._context.cache_directory, self._rejection_counts),
         ]
         headers = {hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4}
         return web.Response(body=generate_latest(_Collector(metrics)), headers=headers)
