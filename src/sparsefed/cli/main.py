@@ -32,6 +32,7 @@ COMMANDS = {
     "export": "Write a version and width as a safetensors file.",
     "backup": "Write a consistent backup of a running cluster to one file.",
     "restore": "Load a backup into a running, empty cluster.",
+    "token": "Create, revoke or list named tokens for viewers and operators.",
     "metrics-token": "Print the token for Prometheus, which is valid only for /metrics.",
     "device": "Run the device agent on a growing telemetry file.",
     "check-telemetry": "Say how a telemetry file is read, or why it cannot be.",

@@ -13,11 +13,8 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
-from sparsefed.operations.authentication import (
-    DASHBOARD_PATH,
-    METRICS_PATH,
-    create_authentication_middleware,
-)
+from sparsefed.operations.access.routes import AccessRoutes
+from sparsefed.operations.authentication import DASHBOARD_PATH, METRICS_PATH, Authenticator
 from sparsefed.operations.backup.routes import BackupRoutes
 from sparsefed.operations.dashboard import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
@@ -33,8 +30,10 @@ _RESTORE_PROBE_SECONDS = 0.1
 def create_operator_application(
     context: CoordinatorContext, leader: Leader, node: NodeInterface
 ) -> web.Application:
-    """Return the application. Routes that the caller adds also require the operator token."""
+    """Return the application. Routes that the caller adds also require a token."""
     fleet = FleetMonitor(context)
+    authenticator = Authenticator(context.metadata, node.operator_token)
+    exporter = MetricsExporter(context, leader, node, fleet, authenticator.rejection_counts)
 
     async def check_liveness(_request: web.Request) -> web.Response:
         return web.Response(text="ok")
@@ -50,16 +49,15 @@ def create_operator_application(
         yield
         task.cancel()
 
-    application = web.Application(
-        middlewares=[create_authentication_middleware(node.operator_token), _translate_errors]
-    )
+    application = web.Application(middlewares=[authenticator.check_request, _translate_errors])
     application.add_routes(
         [
             web.get("/healthz", check_liveness),
             web.get("/readyz", check_readiness),
-            web.get(METRICS_PATH, MetricsExporter(context, leader, node, fleet).get_metrics),
+            web.get(METRICS_PATH, exporter.get_metrics),
             web.get(DASHBOARD_PATH, Dashboard(context, node, fleet).get_page),
             *OperatorHandlers(context, node, fleet).list_routes(),
+            *AccessRoutes(context).list_routes(),
             *BackupRoutes(context, node).list_routes(),
         ]
     )

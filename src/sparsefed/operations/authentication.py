@@ -1,47 +1,123 @@
-"""Access control for the operator listener."""
+"""Access control for the operator listener, and the log of who did what."""
 
+import asyncio
 import base64
-import hmac
+import contextlib
+from collections import Counter
+from functools import partial
+from http import HTTPStatus
 
+import structlog
 from aiohttp import hdrs, web
-from aiohttp.typedefs import Handler, Middleware
+from aiohttp.typedefs import Handler
+
+from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.operations.access.messages import CREDENTIALS_PREFIX
+from sparsefed.operations.access.tokens import (
+    Caller,
+    compute_token_digest,
+    index_callers,
+    read_callers,
+)
+from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
 PUBLIC_PATHS = frozenset({"/healthz", "/readyz"})
 """Load balancers probe these. They reveal no model or device data."""
 DASHBOARD_PATH = "/"
 METRICS_PATH = "/metrics"
-DASHBOARD_USER = "operator"
+
+_API_PREFIX = "/v1/"
+_READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
+_QUERY_PATHS = ("/v1/devices/status", "/v1/devices/records")
+_OPERATOR_PREFIXES = ("/v1/backups/", CREDENTIALS_PREFIX)
+# Every tick of a simulated clock has such requests.
+_UNLOGGED_PREFIX = "/v1/simulation/"
+_MONITORING_TIMEOUT_SECONDS = 0.5
+
+_logger = structlog.get_logger()
 
 
-def derive_metrics_token(operator_token: str) -> str:
-    """Return the token for Prometheus, which is valid only for /metrics."""
-    return hmac.new(operator_token.encode(), b"metrics", "sha256").hexdigest()
+class Authenticator:
+    """Denies every path outside `PUBLIC_PATHS` to a caller without a token for it."""
 
-
-def create_authentication_middleware(operator_token: str) -> Middleware:
-    """Deny every path outside `PUBLIC_PATHS` to a caller without a credential for it."""
-    bearer = f"Bearer {operator_token}".encode()
-    # A browser attaches Basic credentials to cross-site requests too, so they are valid only for
-    # the dashboard, which is read-only.
-    authorizations_by_path = {
-        DASHBOARD_PATH: [
-            b"Basic " + base64.b64encode(f"{DASHBOARD_USER}:{operator_token}".encode())
-        ],
-        METRICS_PATH: [f"Bearer {derive_metrics_token(operator_token)}".encode()],
-    }
+    def __init__(self, metadata: MetadataStore, initial_token: str) -> None:
+        self.rejection_counts = Counter(invalid_token=0, insufficient_role=0)
+        self._callers = index_callers(initial_token, {})
+        self._stored_callers = SharedRead(partial(read_callers, metadata, initial_token))
 
     @web.middleware
-    async def authenticate_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        presented = request.headers.get(hdrs.AUTHORIZATION, "").encode(errors="surrogateescape")
-        accepted = [bearer, *authorizations_by_path.get(request.path, [])]
-        if request.path in PUBLIC_PATHS or any(
-            hmac.compare_digest(presented, authorization) for authorization in accepted
-        ):
+    async def check_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.path in PUBLIC_PATHS:
             return await handler(request)
-        scheme = "Basic" if request.path == DASHBOARD_PATH else "Bearer"
+        caller = await self._identify_caller(request)
+        if _is_open_to_viewers(request):
+            return await handler(request)
+        status: int = HTTPStatus.INTERNAL_SERVER_ERROR
+        with structlog.contextvars.bound_contextvars(token_name=caller.name):
+            try:
+                self._require_operator(caller)
+                response = await handler(request)
+                status = response.status
+                return response
+            except web.HTTPException as error:
+                status = error.status
+                raise
+            finally:
+                _log_request(request, status)
+
+    def _require_operator(self, caller: Caller) -> None:
+        if caller.role != "operator":
+            self.rejection_counts["insufficient_role"] += 1
+            raise web.HTTPForbidden(
+                text=f"token {caller.name!r} has the role {caller.role}; this needs an operator"
+            )
+
+    async def _identify_caller(self, request: web.Request) -> Caller:
+        if token := _parse_token(request):
+            await self._refresh_callers(request)
+            caller = self._callers.get(compute_token_digest(token))
+            if caller and (caller.role != "metrics" or request.path == METRICS_PATH):
+                return caller
+            self.rejection_counts["invalid_token"] += 1
+        scheme = "Basic" if _is_dashboard(request) else "Bearer"
         raise web.HTTPUnauthorized(
-            text="the operator token is missing or does not belong to this cluster",
+            text="the operator token is missing, revoked, rotated or of another cluster",
             headers={hdrs.WWW_AUTHENTICATE: f'{scheme} realm="sparsefed"'},
         )
 
-    return authenticate_request
+    async def _refresh_callers(self, request: web.Request) -> None:
+        """Monitoring must work without a quorum, so it may use the tokens that were read last."""
+        is_api = request.path.startswith(_API_PREFIX)
+        try:
+            async with asyncio.timeout(None if is_api else _MONITORING_TIMEOUT_SECONDS):
+                self._callers = await self._stored_callers.read()
+        except (MetadataUnavailableError, TimeoutError) as error:
+            if is_api:
+                raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {error}") from error
+
+
+def _parse_token(request: web.Request) -> str | None:
+    scheme, _, value = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    # A browser attaches Basic credentials to cross-site requests too, so they are valid only for
+    # the dashboard, which is read-only.
+    if scheme == "Basic" and _is_dashboard(request):
+        with contextlib.suppress(ValueError):
+            return base64.b64decode(value).decode().partition(":")[2]
+    return value if scheme == "Bearer" else None
+
+
+def _is_dashboard(request: web.Request) -> bool:
+    is_read = request.method in _READ_METHODS
+    return is_read and not request.path.startswith((_API_PREFIX, METRICS_PATH))
+
+
+def _is_open_to_viewers(request: web.Request) -> bool:
+    if request.method in _READ_METHODS:
+        return not request.path.startswith(_OPERATOR_PREFIXES)
+    return request.path in _QUERY_PATHS
+
+
+def _log_request(request: web.Request, status: int) -> None:
+    if not request.path.startswith(_UNLOGGED_PREFIX):
+        fields = {"method": request.method, "path": request.path, "caller": request.remote}
+        _logger.info("operator_request", status=status, **fields)

@@ -5,7 +5,7 @@ go last and have defaults, so stored records stay readable. An earlier release k
 it changes a record with `replace`, and does not build another from the fields that it knows.
 """
 
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -25,6 +25,7 @@ CHECKPOINT_KEY = "checkpoint"
 RESTORE_KEY = "restore"
 BLOB_HOLD_PREFIX = "blob_hold/"
 MODEL_HEALTH_KEY = "model_health"
+TOKENS_KEY = "tokens"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
 SEGMENT_PREFIX = "segment/"
@@ -35,6 +36,8 @@ QUALITY_PREFIX = "quality/"
 MEMBERSHIP_KEY = "cluster/membership"
 """Holds the JSON of `cluster.node.membership.Membership`."""
 SECRET_DIGEST_KEY = "cluster/secret-digest"
+OPERATOR_TOKEN_KEY = "cluster/operator-token"
+"""Holds the token as text, from its first rotation on."""
 INCARNATION_PREFIX = get_incarnation_key("")
 """The values are empty: a node's incarnation is the revision of its key."""
 
@@ -46,6 +49,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
 
 
 RecordT = TypeVar("RecordT", bound=Record)
+Role = Literal["viewer", "operator"]
 
 
 class Epoch(Record, frozen=True):
@@ -63,6 +67,15 @@ class Restore(Record, frozen=True):
 
     backup_id: str
     restore_id: str
+
+
+class NamedToken(Record, frozen=True):
+    role: Role
+    digest: bytes
+
+
+class NamedTokens(Record, frozen=True):
+    tokens: dict[str, NamedToken]
 
 
 class BlobHold(Record, frozen=True):
