@@ -1,133 +1,111 @@
-"""Compare rules for the surge flag's threshold on one model (journal/surge-flag.md).
+"""Compare rules for the surge flag on one federated model (journal/surge-flag.md).
 
-Usage: python experiments/surge_rules.py [SCENARIO]
+Usage: python -m experiments.surge_rules [SOURCE] [--split SHARE] [--days DAYS]
 
-The model is the narrowest slice, trained without compression by visiting the devices in turn.
+SOURCE and SHARE are those of `tools.learning.dataset.Dataset`.
 """
 
-import sys
-from dataclasses import dataclass
+import argparse
+from dataclasses import dataclass, replace
 from functools import partial
-from pathlib import Path
+from unittest import mock
 
 import numpy as np
 
-from sparsefed.forecasting import surge
-from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.model.weights import compute_weights
-from sparsefed.simulation.scenario.definition import FleetSection, Scenario, load_scenario
-from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
-from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.budget.settings import Settings
+from sparsefed.forecasting.architecture import create_manifest
+from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.surge import flag
+from sparsefed.forecasting.surge.classifier import fit_classifier
+from sparsefed.forecasting.surge.examples import create_examples
+from sparsefed.forecasting.surge.onsets import compute_onset_thresholds
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
+from sparsefed.simulation.evaluation.device_evaluation import sample_rows
+from sparsefed.telemetry.measurements import apply_log_scale
+from tools.learning.dataset import Dataset, TestSet
+from tools.learning.federated import Federation
 
-VISIT_COUNT = 3000
-STEP_COUNT = 4
-LEARNING_RATE = 0.05
+RATE = flag.DEFAULT_FALSE_ALARMS_PER_DAY
+DEVICE_COUNT = 100
+SEED = 101
 
 
 @dataclass
-class Period:
-    """One device's calibration or test rows."""
+class Device:
+    """Each `flag_by` method returns a score and a flag for every test row."""
 
-    scores: np.ndarray
-    is_onset: np.ndarray
-    errors: np.ndarray
-    day_count: float
+    test: TestSet
+    network: Network
+    surge_network: SurgeNetwork | None
 
+    def __post_init__(self):
+        self.history = create_examples(self.test.training_set.series)
+        self.examples = create_examples(self.test.series, self.history.margin)
+        self.classifier = fit_classifier(self.surge_network, self.history)
 
-def choose_by_quantile(quantile, period):
-    """Flag when the upper forecast exceeds the onset threshold."""
-    return -np.quantile(period.errors, quantile)
+    def flag_by_forecast(self):
+        """The rule of release 0.1.0: most detections minus 0.2 per false alarm, at most 4 a day."""
+        rows = sample_rows(self.history.recent_rows, 1024)
+        past_scores, is_onset = self._score_forecasts(rows), self.history.is_onset[rows]
+        candidates = np.sort(np.append(past_scores, 0))[::-1]
+        flags = past_scores > candidates[:, None]
+        false_alarm_counts = flags[:, ~is_onset].sum(axis=1)
+        gains = flags[:, is_onset].sum(axis=1) - 0.2 * false_alarm_counts
+        gains[false_alarm_counts > 4 * len(rows) / self.test.series.rows_per_day] = -np.inf
+        scores = self._score_forecasts(self.test.rows)
+        return scores, scores > candidates[gains.argmax()]
 
+    def flag_by_fixed_quantile(self):
+        rows = self.history.recent_rows
+        compute_logits = partial(self.classifier.compute_logits, self.surge_network, self.examples)
+        quiet_logits = compute_logits(rows[~self.history.is_onset[rows]])
+        logits = compute_logits(self.test.rows)
+        return logits, logits > np.quantile(quiet_logits, 1 - RATE / self.test.series.rows_per_day)
 
-def choose_by_alarm_rate(alarms_per_day, period):
-    """Use up a fixed number of false alarms a day on every device."""
-    quiet_scores = np.sort(period.scores[~period.is_onset])[::-1]
-    return min(quiet_scores[int(alarms_per_day * period.day_count)], 0)
+    def flag_by_product_rule(self, feedback_gain=flag.FEEDBACK_GAIN, **classifier_fields):
+        classifier = replace(self.classifier, **classifier_fields)
+        with mock.patch.object(flag, "FEEDBACK_GAIN", feedback_gain):
+            surges = flag.flag_surges(
+                classifier, self.surge_network, self.examples, self.test.rows, RATE
+            )
+        return surges.probabilities, surges.flags
 
-
-def choose_by_net_detections(alarms_per_day, period):
-    """The product's rule."""
-    limit = alarms_per_day * period.day_count
-    return surge.choose_score_threshold(period.scores, period.is_onset, limit)
+    def _score_forecasts(self, rows):
+        target = self.test.series.telemetry.values[:, 0]
+        thresholds = compute_onset_thresholds(target, rows, self.history.margin)
+        forecasts = replace(self.test, rows=rows).compute_forecasts(self.network)
+        return forecasts - apply_log_scale(thresholds)
 
 
 RULES = {
-    "upper forecast, quantile 0.9": partial(choose_by_quantile, 0.9),
-    "upper forecast, quantile 0.95": partial(choose_by_quantile, 0.95),
-    "2 false alarms a day": partial(choose_by_alarm_rate, 2),
-    "3 false alarms a day": partial(choose_by_alarm_rate, 3),
-    "net detections, no limit": partial(choose_by_net_detections, np.inf),
-    "net detections, at most 4 a day": partial(choose_by_net_detections, 4),
+    "A threshold on the forecast": Device.flag_by_forecast,
+    "The classifier, with a fixed quantile": Device.flag_by_fixed_quantile,
+    "A moving quantile": partial(Device.flag_by_product_rule, feedback_gain=0, alarm_share=1),
+    "A moving quantile and feedback": partial(Device.flag_by_product_rule, alarm_share=1),
+    "A moving quantile and alarm shares": partial(Device.flag_by_product_rule, feedback_gain=0),
+    "The product": Device.flag_by_product_rule,
+    "The product without any version": lambda device: device.test.compute_surges(None)[:2],
 }
 
 
-def train_forecasts(scenario, source, fleet):
-    """Return each device's forecast at every row."""
-    config = ForecasterConfig(
-        scenario.model.parameter_count,
-        source.target_column,
-        source.feature_columns,
-        scenario.telemetry.horizon_steps,
-    )
-    manifest = create_manifest(config)
-    weights = compute_weights(manifest, np.zeros(manifest.shell_bounds[1], manifest.index_dtype))
-    forecasters = [
-        Forecaster(manifest, partial(telemetry.select_rows_until, source.test_start_time))
-        for telemetry in fleet
-    ]
-    for visit in range(VISIT_COUNT):
-        rate = LEARNING_RATE * (1 - visit / VISIT_COUNT)
-        forecasters[visit % len(fleet)].train(weights, 1, STEP_COUNT, rate, visit, lambda: True)
-    return [
-        forecaster.predict(weights, 1, telemetry, np.arange(telemetry.row_count))
-        for forecaster, telemetry in zip(forecasters, fleet, strict=True)
-    ]
-
-
-def split_periods(telemetry, forecasts, source, horizon_steps):
-    """Return a device's calibration period and test period."""
-    target = telemetry.get_column(source.target_column)
-    history = target[: telemetry.count_rows_until(source.test_start_time)]
-    margin = surge.compute_default_margin(history)
-    all_rows = list_origin_rows(target, horizon_steps)
-    test_rows = all_rows[all_rows + horizon_steps >= len(history)]
-    periods = []
-    for rows in (surge.select_calibration_rows(history, horizon_steps), test_rows):
-        outcomes = target[rows + horizon_steps]
-        thresholds = surge.compute_onset_thresholds(target, rows, margin)
-        scores = forecasts[rows] - apply_log_scale(thresholds)
-        errors = apply_log_scale(outcomes) - forecasts[rows]
-        day_count = len(rows) * telemetry.interval_seconds / SECONDS_PER_DAY
-        periods.append(Period(scores, outcomes > thresholds, errors, day_count))
-    return periods
-
-
 def main():
-    scenario = Scenario(seed=100, fleet=FleetSection(device_count=128))
-    if len(sys.argv) > 1:
-        scenario = load_scenario(Path(sys.argv[1]))
-    source = FleetTelemetry(scenario)
-    indices = range(scenario.fleet.device_count)
-    fleet = [source.load_device(index, index % scenario.fleet.site_count) for index in indices]
-    devices = [
-        split_periods(telemetry, forecasts, source, scenario.telemetry.horizon_steps)
-        for telemetry, forecasts in zip(
-            fleet, train_forecasts(scenario, source, fleet), strict=True
-        )
-    ]
-    is_onset = np.concatenate([test.is_onset for _, test in devices])
-    scores = np.concatenate([test.scores for _, test in devices])
-    day_count = sum(test.day_count for _, test in devices)
-    print("| Rule | False alarms a day | Recall | One threshold for the fleet |")
-    for name, choose in RULES.items():
-        flags = np.concatenate([test.scores > choose(history) for history, test in devices])
-        false_alarm_count = np.count_nonzero(flags & ~is_onset)
-        fleet_threshold = np.sort(scores[~is_onset])[::-1][false_alarm_count]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("source", nargs="?", default="builtin")
+    parser.add_argument("--split", type=float, default=0.75)
+    parser.add_argument("--days", type=float, default=2.0)
+    arguments = parser.parse_args()
+    dataset = Dataset(arguments.source, SEED, DEVICE_COUNT, arguments.split)
+    manifest = create_manifest(dataset.config, SEED)
+    federation = Federation(dataset, manifest, Settings(), DEVICE_COUNT, SEED)
+    federation.run_until(arguments.days)
+    network = federation.create_network(128, federation.version)
+    pairs = zip(dataset.test_sets, federation.create_surge_networks(), strict=True)
+    devices = [Device(test, network, surge_network) for test, surge_network in pairs]
+    print("| Rule | Recall, % | False alarms a day | One threshold for the fleet, % |")
+    for name, apply_rule in RULES.items():
+        results = [(*apply_rule(d), d.examples.is_onset[d.test.rows]) for d in devices]
         print(
-            f"| {name} | {false_alarm_count / day_count:.1f} | {flags[is_onset].mean():.3f} "
-            f"| {(scores[is_onset] > fleet_threshold).mean():.3f} |"
+            f"| {name} |", *(f"{value} |" for value in dataset.summarize_surges(results).values())
         )
 
 

@@ -8,14 +8,15 @@ from torch.nn import functional
 from sparsefed.forecasting import architecture, network
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.network import Batch, Network, gather_windows
-from sparsefed.forecasting.series import count_inputs
+from sparsefed.forecasting.series import create_blank_series
 from sparsefed.model.layout import unflatten_slice
 
 CONFIG = ForecasterConfig(parameter_count=20_000)
 MANIFEST = create_manifest(CONFIG)
 ORIGIN_ROWS = np.array([20, 21, 35, 50, 63])
 WINDOW_LENGTH = math.prod(architecture.KERNEL_SIZES)
-CHANNEL_COUNT, CONTEXT_COUNT = count_inputs(CONFIG.design, len(CONFIG.columns))
+SERIES = create_blank_series(CONFIG.design, len(CONFIG.columns))
+CHANNEL_COUNT, CONTEXT_COUNT = len(SERIES.channels), len(SERIES.context)
 CONTEXT = np.random.default_rng(0).normal(size=(CONTEXT_COUNT, len(ORIGIN_ROWS)))
 
 
@@ -88,7 +89,7 @@ def test_gradients_equal_pytorch(shell_count, chunk_size, monkeypatch):
         losses = functional.huber_loss(
             output, torch.tensor(targets), reduction="none", delta=network.ERROR_LIMIT
         )
-        names = [span.tensor.name for span in MANIFEST.spans if span.shell == shell]
+        names = [name for name in tensors if f".shell{shell}." in name]
         loss = (losses * torch.tensor(sample_weights)).mean()
         expected = torch.autograd.grad(loss, [tensors[name] for name in names])
         for name, expected_gradient in zip(names, expected, strict=True):

@@ -8,7 +8,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.simulation.evaluation.baselines import fit_ridge, predict_persistence
+from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.quality import (
     QualityRecorder,
     QualitySums,
@@ -38,13 +40,21 @@ def fleet():
     return fleet
 
 
+def flag_even_rows(rows):
+    return Surges(np.where(rows % 2 == 0, 0.5, 0.125), rows % 2 == 0)
+
+
 def create_oracle(telemetry):
     """Return a model that underestimates every row by 0.25."""
-    return lambda rows: np.log1p(telemetry.values[rows + HORIZON_STEPS, 0]) - 0.25
+    return DevicePredictor(
+        lambda rows: np.log1p(telemetry.values[rows + HORIZON_STEPS, 0]) - 0.25, flag_even_rows
+    )
 
 
 def create_persistence(telemetry):
-    return lambda rows: predict_persistence(telemetry.values[:, 0], rows)
+    return DevicePredictor(
+        lambda rows: predict_persistence(telemetry.values[:, 0], rows), flag_even_rows
+    )
 
 
 def record_devices(fleet, indices, scenario=None):
@@ -101,13 +111,15 @@ def test_errors_follow_their_definitions(fleet):
     assert (start["worse_device_count"], end["worse_device_count"]) == (4, 0)
 
 
-def test_flag_on_an_accurate_model_beats_the_baselines(fleet):
-    surges = summarize_quality([record_devices(fleet, range(4)).sums])["surges"]
-    assert surges["onset_recall"] > 0.9
-    assert surges["false_alarms_per_day"] < 1
+def test_surge_figures_follow_their_definitions(fleet):
+    report = summarize_quality([record_devices(fleet, range(4)).sums])
+    rows, _, is_onset = np.array([row for t in fleet for row in list_test_rows(t)]).T
+    flags, surges = (rows - HORIZON_STEPS) % 2 == 0, report["surges"]
+    assert surges["onset_recall"] == pytest.approx(flags[is_onset == 1].mean())
+    assert surges["false_alarms_per_day"] == pytest.approx(288 * np.mean(flags & (is_onset == 0)))
     assert 300 <= surges["median_lead_seconds"] <= 900
     assert surges["baselines"].keys() == {"persistence", "ridge"}
-    assert all(baseline["onset_recall"] < 0.5 for baseline in surges["baselines"].values())
+    assert report["surges_alone"]["upper_forecast_coverage"] == pytest.approx(0.9, abs=0.02)
 
 
 def test_serialized_shards_merge_to_the_same_report(fleet):
@@ -175,6 +187,8 @@ def test_forecasts_file_covers_every_test_row_also_with_a_row_sample(fleet, tmp_
     assert times == fleet[2].timestamps[rows].tolist()
     forecasts = [float(record["forecast"]) for record in records]
     assert forecasts == pytest.approx(fleet[2].values[rows - HORIZON_STEPS, 0], rel=1e-5)
+    expected = [("0.125", "0") if (row - HORIZON_STEPS) % 2 else ("0.5", "1") for row in rows]
+    assert [(record["surge_probability"], record["surge"]) for record in records] == expected
 
 
 @pytest.mark.parametrize("missing_rows", [slice(TRAINING_ROW_COUNT), slice(None)])
@@ -183,7 +197,8 @@ def test_device_without_history_and_diverged_model_give_valid_json(missing_rows)
     telemetry.values[missing_rows] = np.nan
     recorder = QualityRecorder(Scenario(), TEST_START_TIME)
     recorder.add_device("ap0", "site0", 128, telemetry, create_persistence(telemetry))
-    recorder.record_final(1.0, "ap0", lambda rows: np.full(len(rows), np.nan))
+    diverged = DevicePredictor(lambda rows: np.full(len(rows), np.nan), flag_even_rows)
+    recorder.record_final(1.0, "ap0", diverged)
     report = summarize_quality([recorder.sums])
     assert msgspec.json.decode(msgspec.json.encode(report)) == report
     error = report["quality"][0]["log_rmse"]

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from sparsefed.forecasting.surge import compute_onset_thresholds
+from sparsefed.forecasting.surge.onsets import compute_onset_thresholds
 from sparsefed.simulation.scenario.traffic import COLUMNS, generate_telemetry
 
 ROWS_PER_DAY = 288

@@ -10,8 +10,11 @@ from sparsefed.forecasting.forecaster import compute_candidates, fit_history, se
 from sparsefed.forecasting.guard import fit_guard
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import Series, TrainingSet, create_series
-from sparsefed.forecasting.surge import sample_rows
+from sparsefed.forecasting.surge.classifier import fit_classifier
+from sparsefed.forecasting.surge.examples import create_examples
+from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY, flag_surges
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
+from sparsefed.simulation.evaluation.device_evaluation import sample_rows
 from sparsefed.simulation.scenario.definition import list_telemetry_files, load_scenario
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
@@ -43,6 +46,13 @@ class TestSet:
         rows = data.rows[samples]
         errors = compute_candidates(network, data.series, rows) - data.targets[samples]
         return fit_guard(errors, data.rows[-1] - rows).mix_candidates(candidates)
+
+    def compute_surges(self, network, false_alarms_per_day=DEFAULT_FALSE_ALARMS_PER_DAY) -> tuple:
+        """Return the probability, the flag and the label of each test row."""
+        classifier = fit_classifier(network, create_examples(self.training_set.series))
+        examples = create_examples(self.series, classifier.margin)
+        surges = flag_surges(classifier, network, examples, self.rows, false_alarms_per_day)
+        return surges.probabilities, surges.flags, examples.is_onset[self.rows]
 
 
 class Dataset:
@@ -76,6 +86,18 @@ class Dataset:
         return {
             "gain": round(100 * float(1 - np.sqrt(squares.sum() / reference_squares.sum())), 3),
             "worse_count": int(np.count_nonzero(squares > 1.05**2 * reference_squares)),
+        }
+
+    def summarize_surges(self, results: list[tuple]) -> dict:
+        """Return the flag's recall and rate, and the recall of one threshold for the fleet."""
+        probabilities, flags, is_onset = map(np.concatenate, zip(*results, strict=True))
+        day_count = sum(len(test.rows) / test.series.rows_per_day for test in self.test_sets)
+        quiet_probabilities = np.sort(probabilities[~is_onset])[::-1]
+        threshold = quiet_probabilities[int(DEFAULT_FALSE_ALARMS_PER_DAY * day_count)]
+        return {
+            "recall": round(100 * float(flags[is_onset].mean()), 1),
+            "false_alarms_per_day": round(float(flags[~is_onset].sum() / day_count), 2),
+            "ranked_recall": round(100 * float((probabilities[is_onset] > threshold).mean()), 1),
         }
 
     def _add_device(self, telemetry: Telemetry, history: Telemetry) -> None:

@@ -18,6 +18,8 @@ from sparsefed.compression.codec import add_payload, encode_dense, inspect_updat
 from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.surge.examples import create_examples
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import train_network
 from sparsefed.model.fixed_point import SCALE, to_fixed_point
 from sparsefed.model.layout import unflatten_slice
@@ -41,6 +43,7 @@ class Federation:
         self.state = create_state(manifest)
         self.generator = np.random.default_rng(seed)
         self.order = self.generator.permutation(len(dataset.training_sets))
+        self.examples = [create_examples(data.series) for data in dataset.training_sets]
         self.faulty_share = faulty_share
         self.slot = self.version = 0
         self.lattices = {0: self.state.lattice.copy()}
@@ -68,18 +71,37 @@ class Federation:
 
     def evaluate(self, tiers=TIERS, is_guarded: bool = True) -> dict:
         """Return the quality of the devices of `tiers`, as if spread over the test series."""
-        held = [(tier, version) for tier in tiers for version in self.held_versions[tier]]
-        forecasts, tests = [], self.dataset.test_sets
-        for position, index in enumerate(self.order[self.order < len(tests)]):
-            tier, version = held[position * len(held) // len(tests)]
-            network = self.create_network(tier, version) if version else None
-            forecasts.append((index, tests[index].compute_forecasts(network, is_guarded)))
-        return self.dataset.summarize([values for _, values in sorted(forecasts)])
+        networks = [
+            self.create_network(tier, version) if version else None
+            for tier, version in self._list_held_versions(tiers)
+        ]
+        pairs = zip(self.dataset.test_sets, networks, strict=True)
+        return self.dataset.summarize([test.compute_forecasts(n, is_guarded) for test, n in pairs])
+
+    def evaluate_surges(self) -> dict:
+        pairs = zip(self.dataset.test_sets, self.create_surge_networks(), strict=True)
+        return self.dataset.summarize_surges([test.compute_surges(n) for test, n in pairs])
 
     def create_network(self, tier: int, version: int) -> Network:
+        return Network(self._compute_tensors(tier, version), self._get_shell_count(tier))
+
+    def create_surge_networks(self) -> list[SurgeNetwork | None]:
+        """Return the surge network that the device of each test series holds."""
+        return [
+            SurgeNetwork.from_tensors(self._compute_tensors(tier, version)) if version else None
+            for tier, version in self._list_held_versions(TIERS)
+        ]
+
+    def _list_held_versions(self, tiers) -> list[tuple[int, int]]:
+        """Return the tier and version of each test series."""
+        held = [(tier, version) for tier in tiers for version in self.held_versions[tier]]
+        test_count = len(self.dataset.test_sets)
+        positions = np.argsort(self.order[self.order < test_count])
+        return [held[position * len(held) // test_count] for position in positions]
+
+    def _compute_tensors(self, tier: int, version: int) -> dict:
         weights = compute_weights(self.manifest, self.lattices[version][: self._get_size(tier)])
-        shell_count = self._get_shell_count(tier)
-        return Network(unflatten_slice(self.manifest, weights, shell_count), shell_count)
+        return unflatten_slice(self.manifest, weights, self._get_shell_count(tier))
 
     def _get_shell_count(self, tier: int) -> int:
         return min(TIERS.index(tier) + 1, self.plan.maximum_shell_count)
@@ -118,15 +140,18 @@ class Federation:
         recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
         training_sets = self.dataset.training_sets
         earlier_count = sum(len(self.held_versions[other]) for other in TIERS if other < tier)
-        data = training_sets[self.order[(earlier_count + rank) % len(training_sets)]]
+        index = self.order[(earlier_count + rank) % len(training_sets)]
         # A slow device stops at the deadline.
         seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
         share = min(0.8 * self.plan.round_seconds / seconds, 1)
         weights = published.copy()
-        network = Network(unflatten_slice(self.manifest, weights, shell_count), shell_count)
+        tensors = unflatten_slice(self.manifest, weights, shell_count)
+        network = Network(tensors, shell_count)
         step_count, seed = math.ceil(share * recipe.step_count), self.generator.integers(2**32)
         rate = recipe.learning_rate * self.dataset.config.design.rate_factor
-        train_network(network, data, step_count, rate, seed, lambda: True)
+        train_network(network, training_sets[index], step_count, rate, seed, lambda: True)
+        if surge_network := SurgeNetwork.from_tensors(tensors):
+            surge_network.apply_gradient(self.examples[index], rate * step_count, seed)
         return weights - published
 
     def _measure_download(self, tier: int, held_version: int) -> float:

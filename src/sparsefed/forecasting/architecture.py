@@ -8,7 +8,9 @@ from dataclasses import asdict, dataclass
 
 from sparsefed.errors import InputError
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS, Design
-from sparsefed.forecasting.series import count_inputs
+from sparsefed.forecasting.series import create_blank_series
+from sparsefed.forecasting.surge.examples import create_examples
+from sparsefed.forecasting.surge.shared_network import create_surge_tensors
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.telemetry.tables import normalize_name
 
@@ -92,11 +94,20 @@ def create_manifest(
 ) -> Manifest:
     """Return the manifest of the largest network with at most `config.parameter_count` weights."""
     factor = FINE_LATTICE_FACTOR if has_fine_lattice else 1
-    channel_count, context_count = count_inputs(config.design, len(config.columns))
-    layer_sizes = _choose_layer_sizes(config.parameter_count, channel_count, context_count)
+    series = create_blank_series(config.design, len(config.columns))
+    channel_count, context_count = len(series.channels), len(series.context)
+    surge_tensors = []
+    if config.design.has_surge_network:
+        examples = create_examples(series)
+        surge_tensors = create_surge_tensors(
+            len(examples.gather_inputs(examples.recent_rows)), factor
+        )
+    remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
+    layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
+    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor)
     attributes = asdict(config) | {"feature_columns": [*config.feature_columns]}
     return Manifest(
-        tensors=tuple(_create_tensors(channel_count, context_count, layer_sizes, factor)),
+        tensors=(*tensors, *surge_tensors),
         widths=WIDTHS,
         seed=seed,
         index_limit=31 if factor == 1 else 127 * factor,

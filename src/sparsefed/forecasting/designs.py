@@ -28,6 +28,8 @@ class Design:
     channel_groups: tuple[inputs.InputGroup, ...]
     distance_groups: tuple[inputs.InputGroup, ...] = ()
     condition_groups: tuple[inputs.InputGroup, ...] = ()
+    has_surge_network: bool = False
+    """Without it, the surge classifier is only local."""
 
 
 REFERENCE_FORMAT = 1
@@ -57,5 +59,6 @@ DESIGNS = {
         channel_groups=(inputs.generate_change_channels,),
         distance_groups=(inputs.generate_distances,),
         condition_groups=(inputs.generate_conditions,),
+        has_surge_network=True,
     ),
 }

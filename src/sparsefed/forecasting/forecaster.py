@@ -18,6 +18,10 @@ from sparsefed.forecasting.series import (
     create_series,
     create_training_set,
 )
+from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
+from sparsefed.forecasting.surge.examples import create_examples
+from sparsefed.forecasting.surge.flag import Surges, flag_surges
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import BATCH_SIZE, gather_batch, train_network
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
@@ -62,7 +66,9 @@ class Forecaster:
             return False
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
-        train_network(network, data, step_count, rate, seed, should_continue)
+        step_count = train_network(network, data, step_count, rate, seed, should_continue)
+        if surge_network := self._create_surge_network((weights, shell_count)):
+            surge_network.apply_gradient(create_examples(data.series), rate * step_count, seed)
         return True
 
     def predict_candidates(
@@ -77,12 +83,38 @@ class Forecaster:
         persistence = fill_forward(apply_log_scale(target))[None, origin_rows]
         if statistics is None or len(origin_rows) == 0:
             return persistence
-        start = max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
-        inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
-        series = create_series(config.design, inputs, statistics, config.horizon_steps)
+        series, start = self._create_series(statistics, telemetry, origin_rows)
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
         return np.vstack([persistence, statistics.scaling.restore_target(candidates[1:])])
+
+    def fit_surge_classifier(
+        self, model: ModelSlice | None, margin: float | None = None
+    ) -> SurgeClassifier | None:
+        """Return the classifier for `model`, or None if there are too few rows."""
+        data = self._create_training_set()
+        if data is None:
+            return None
+        return fit_classifier(
+            self._create_surge_network(model), create_examples(data.series, margin)
+        )
+
+    def predict_surges(
+        self,
+        model: ModelSlice | None,
+        classifier: SurgeClassifier | None,
+        telemetry: Telemetry,
+        origin_rows: Rows,
+        false_alarms_per_day: float,
+    ) -> Surges:
+        """Return the probability of an onset `horizon_steps` after each origin, and the flag."""
+        statistics = self._fit_statistics()
+        if classifier is None or statistics is None or len(origin_rows) == 0:
+            return Surges.from_prior(len(origin_rows))
+        series, start = self._create_series(statistics, telemetry, origin_rows)
+        examples = create_examples(series, classifier.margin)
+        network = self._create_surge_network(model)
+        return flag_surges(classifier, network, examples, origin_rows - start, false_alarms_per_day)
 
     def generate_guard_steps(
         self, get_model: Callable[[], ModelSlice | None], row_count: int = GUARD_ROW_COUNT
@@ -127,6 +159,17 @@ class Forecaster:
 
     def _create_network(self, weights: Floats, shell_count: int) -> Network:
         return Network(unflatten_slice(self._manifest, weights, shell_count), shell_count)
+
+    def _create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
+        return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None
+
+    def _create_series(
+        self, statistics: LocalStatistics, telemetry: Telemetry, origin_rows: Rows
+    ) -> tuple[Series, int]:
+        """Return the series that `origin_rows` need, and its first row in `telemetry`."""
+        config, start = self._config, max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
+        inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
+        return create_series(config.design, inputs, statistics, config.horizon_steps), start
 
     def _fit_statistics(self) -> LocalStatistics | None:
         if self._last_fit and self._last_fit[0]() is self._get_telemetry():

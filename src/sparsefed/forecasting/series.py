@@ -52,6 +52,11 @@ class Series:
     floors: Floats
     distance_count: int
     """The first context inputs are `arcsinh(distance / scale)`."""
+    telemetry: Telemetry
+    """The rows in their own units, with the target first."""
+    scaling: Scaling
+    horizon_steps: int
+    rows_per_day: float
 
 
 @dataclass(frozen=True)
@@ -68,12 +73,12 @@ class TrainingSet:
     """The network has never trained on these rows, so they show its real error."""
 
 
-def count_inputs(design: Design, column_count: int) -> tuple[int, int]:
-    """Return the number of channels and of context inputs."""
+def create_blank_series(design: Design, column_count: int) -> Series:
+    """Return a series of zeros, whose shapes give the number of inputs."""
     values = np.zeros((MINIMUM_TRAINING_ROW_COUNT + 1, column_count), np.float32)
     data = create_training_set(design, Telemetry(0, 1, ("",) * column_count, values), 1)
     assert data is not None
-    return len(data.series.channels), len(data.series.context)
+    return data.series
 
 
 def create_training_set(
@@ -90,7 +95,7 @@ def create_training_set(
     coefficients, forecasts = design.regression.fit_coefficients(signals, rows, weights)
     return TrainingSet(
         LocalStatistics(scaling, signals.variability, coefficients),
-        _assemble_series(design, signals, forecasts),
+        _assemble_series(design, telemetry, signals, forecasts),
         rows,
         signals.target[rows + horizon_steps],
         weights,
@@ -104,7 +109,7 @@ def create_series(
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
     signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
     forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
-    return _assemble_series(design, signals, forecasts)
+    return _assemble_series(design, telemetry, signals, forecasts)
 
 
 def _create_signals(
@@ -119,7 +124,9 @@ def _create_signals(
     return Signals(features, scaling, variability, horizon_steps, rows_per_day)
 
 
-def _assemble_series(design: Design, signals: Signals, forecasts: Floats) -> Series:
+def _assemble_series(
+    design: Design, telemetry: Telemetry, signals: Signals, forecasts: Floats
+) -> Series:
     target, scales = signals.target, design.compute_scales(signals)
 
     def stack_inputs(groups: Sequence[InputGroup]) -> Floats:
@@ -137,6 +144,10 @@ def _assemble_series(design: Design, signals: Signals, forecasts: Floats) -> Ser
         scales=scales,
         floors=signals.floors,
         distance_count=len(distances),
+        telemetry=telemetry,
+        scaling=signals.scaling,
+        horizon_steps=signals.horizon_steps,
+        rows_per_day=signals.rows_per_day,
     )
 
 

@@ -46,8 +46,8 @@ def train_network(
     learning_rate: float,
     seed: int,
     should_continue: Callable[[], bool],
-) -> None:
-    """Fit `network` to the errors of the base forecast, with SGD."""
+) -> int:
+    """Fit `network` to the errors of the base forecast, with SGD. Return the steps taken."""
     corrections, weights = compute_corrections(data)
     # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
     # which keeps the gradient's expectation and lowers its variance.
@@ -56,10 +56,11 @@ def train_network(
     bounds = np.cumsum(weights * priorities, dtype=np.float64)
     rates = learning_rate * float(bounds[-1]) / priorities
     generator = np.random.default_rng(seed)
-    for _ in range(step_count):
+    for step in range(step_count):
         if not should_continue():
-            break
+            return step
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
         batch = gather_batch(data.series, data.rows[samples])
         factors = augment_batch(batch, data.series.distance_count, generator)
         network.apply_gradient(batch, corrections[samples] / factors, rates[samples] * factors)
+    return step_count

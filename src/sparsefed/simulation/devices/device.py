@@ -4,7 +4,7 @@ import dataclasses
 import math
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -16,10 +16,12 @@ from sparsefed.budget.plan import Plan
 from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.surge.flag import Surges
+from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.devices.task_loop import TaskLoop
-from sparsefed.simulation.evaluation.device_evaluation import Predictor
+from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
 from sparsefed.simulation.scenario.fleet import DeviceProfile, RandomStream, create_generator
 from sparsefed.simulation.scenario.setup import RunSetup
@@ -92,22 +94,36 @@ class SimulatedDevice(ABC):
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         """Return the active slice, or None without a trained model."""
 
-    def create_predictor(self, time: float, uses_model: bool = True) -> Predictor:
-        """Return the device's forecasts, with its weights, regression and guard as of `time`."""
+    def create_predictor(self, time: float, uses_model: bool = True) -> DevicePredictor:
+        """Return the device's outputs, with its weights and all local fits as of `time`."""
         weights = self._get_trained_weights() if uses_model else None
         model = None if weights is None else (weights, self.get_held_model()[1])
         manifest, row_count = self._context.setup.manifest, self._count_readable_rows(time)
         guard = self._create_forecaster(lambda: time).fit_guard(model)
+        section = self._context.setup.scenario.telemetry
+
+        def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
+            for mask, history, view in self._views.generate_views(row_count, origin_rows):
+                yield mask, create_forecaster(manifest, partial(dataclasses.replace, history)), view
 
         def predict(origin_rows: Rows) -> Floats:
             forecasts = np.empty(len(origin_rows), np.float32)
-            for mask, history, view in self._views.generate_views(row_count, origin_rows):
-                forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
+            for mask, forecaster, view in generate_forecasters(origin_rows):
                 candidates = forecaster.predict_candidates(model, view, origin_rows[mask])
                 forecasts[mask] = guard.mix_candidates(candidates)
             return forecasts
 
-        return predict
+        def predict_surges(origin_rows: Rows) -> Surges:
+            surges = Surges.from_prior(len(origin_rows))
+            for mask, forecaster, view in generate_forecasters(origin_rows):
+                classifier = forecaster.fit_surge_classifier(model, section.surge_margin)
+                part = forecaster.predict_surges(
+                    model, classifier, view, origin_rows[mask], section.false_alarms_per_day
+                )
+                surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
+            return surges
+
+        return DevicePredictor(predict, predict_surges)
 
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster:
         manifest = self._context.setup.manifest

@@ -2,13 +2,17 @@
 
 import zlib
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting import surge
+from sparsefed.forecasting import upper_forecast
+from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.surge.flag import Surges
+from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
 from sparsefed.simulation.evaluation import baselines
 from sparsefed.simulation.evaluation.surge_metrics import ScoreHistogram, SurgeSums
 from sparsefed.simulation.scenario.definition import Scenario
@@ -20,7 +24,23 @@ Forecasts = NDArray[np.floating]
 Predictor = Callable[[NDArray[np.intp]], Forecasts]
 """A device's current model, as a function of origin rows in its whole telemetry."""
 
+_BASELINE_CALIBRATION_ROW_COUNT = 4032
 _MAXIMUM_LOG = float(np.log(np.finfo(np.float32).max))
+
+
+@dataclass(frozen=True)
+class DevicePredictor:
+    """A device's outputs, as functions of origin rows in its whole telemetry."""
+
+    predict: Predictor
+    predict_surges: Callable[[Rows], Surges]
+
+
+def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
+    """Return a sorted random subset of `rows`. A stride would alias with periodic traffic."""
+    if len(rows) <= maximum_count:
+        return rows
+    return np.sort(np.random.default_rng(seed).choice(rows, maximum_count, replace=False))
 
 
 class DeviceErrors(msgspec.Struct, frozen=True, array_like=True):
@@ -51,12 +71,13 @@ class DeviceEvaluation:
         self._site, self._tier, self._telemetry = site, tier, telemetry
         self._target_column = scenario.telemetry.target_column
         self._horizon_steps = scenario.telemetry.horizon_steps
+        self._false_alarms_per_day = scenario.telemetry.false_alarms_per_day
         self._target = telemetry.get_column(self._target_column)
         self._training_row_count = telemetry.count_rows_until(test_start_time)
 
         rows = list_origin_rows(self._target, self._horizon_steps)
         self._all_origin_rows = rows[rows + self._horizon_steps >= self._training_row_count]
-        self.origin_rows = surge.sample_rows(
+        self.origin_rows = sample_rows(
             self._all_origin_rows,
             scenario.evaluation.row_count or telemetry.row_count,
             seed=zlib.crc32(device_id.encode()),
@@ -64,10 +85,8 @@ class DeviceEvaluation:
 
         margin = scenario.telemetry.surge_margin
         self._history = self._target[: self._training_row_count]
-        self._margin = surge.compute_default_margin(self._history) if margin is None else margin
-        self._thresholds = surge.compute_onset_thresholds(
-            self._target, self.origin_rows, self._margin
-        )
+        self._margin = compute_default_margin(self._history) if margin is None else margin
+        self._thresholds = compute_onset_thresholds(self._target, self.origin_rows, self._margin)
         outcomes = self._target[self.origin_rows + self._horizon_steps]
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
@@ -85,10 +104,14 @@ class DeviceEvaluation:
         forecasts = np.nan_to_num(predict(origin_rows), nan=_MAXIMUM_LOG)
         return forecasts.clip(-_MAXIMUM_LOG, _MAXIMUM_LOG)
 
-    def predict_test_period(self, predict: Predictor) -> tuple[NDArray[np.float64], Forecasts]:
-        """Return the timestamp and the forecast of every test row, sampled or not."""
-        timestamps = self._telemetry.timestamps[self._all_origin_rows + self._horizon_steps]
-        return timestamps, self.predict_rows(predict, self._all_origin_rows)
+    def predict_test_period(
+        self, predictor: DevicePredictor
+    ) -> tuple[NDArray[np.float64], Forecasts, Surges]:
+        """Return the timestamp and the outputs of every test row, sampled or not."""
+        rows = self._all_origin_rows
+        timestamps = self._telemetry.timestamps[rows + self._horizon_steps]
+        forecasts = self.predict_rows(predictor.predict, rows)
+        return timestamps, forecasts, predictor.predict_surges(rows)
 
     def create_baselines(self) -> dict[str, Predictor]:
         telemetry, horizon_steps = self._telemetry, self._horizon_steps
@@ -127,18 +150,20 @@ class DeviceEvaluation:
         levels = {
             "margin": apply_log_scale(np.array(self._margin)),
             "onset_threshold": log_thresholds,
-            "calibrated": log_thresholds + self._calibrate_surges(predict).score_threshold,
+            "calibrated": log_thresholds + self._fit_baseline_threshold(predict),
         }
         for name, level in levels.items():
             histogram = histograms.setdefault(name, ScoreHistogram())
             histogram.add_scores(forecasts - level, self._is_onset)
 
-    def add_surge_flags(self, sums: SurgeSums, predict: Predictor, forecasts: Forecasts) -> None:
-        """Record the flags of a device that calibrates on the rows before the test period."""
+    def add_surge_flags(
+        self, sums: SurgeSums, predictor: DevicePredictor, forecasts: Forecasts
+    ) -> None:
+        """Record the device's surge flags and upper forecasts."""
         interval_seconds = self._telemetry.interval_seconds
-        upper_forecasts, flags = surge.predict_surges(
-            self._calibrate_surges(predict), self._target, self.origin_rows, forecasts
-        )
+        upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
+        flags = predictor.predict_surges(self._all_origin_rows).flags
+        flags = flags[np.searchsorted(self._all_origin_rows, self.origin_rows)]
         sums.device_days += len(flags) * interval_seconds / SECONDS_PER_DAY
         sums.row_count += len(flags)
         sums.covered_row_count += int(np.count_nonzero(self._log_outcomes <= upper_forecasts))
@@ -151,13 +176,36 @@ class DeviceEvaluation:
         lead_steps = steps[(following > self._thresholds[is_detected, None]).argmax(axis=1)]
         sums.lead_seconds += (lead_steps * float(interval_seconds)).tolist()
 
-    def _calibrate_surges(self, predict: Predictor) -> surge.SurgeCalibration:
-        rows = surge.select_calibration_rows(self._history, self._horizon_steps)
-        return surge.calibrate_surges(
-            self._history,
-            rows,
-            self.predict_rows(predict, rows),
-            self._horizon_steps,
-            self._telemetry.interval_seconds,
-            self._margin,
-        )
+    def _compute_upper_forecasts(self, predict: Predictor, forecasts: Forecasts) -> Forecasts:
+        """Recalibrate as often as a device does, on the evaluated rows whose outcome it knows."""
+        horizon_steps = self._horizon_steps
+        past_rows = upper_forecast.select_calibration_rows(self._history, horizon_steps)
+        rows = np.concatenate([past_rows, self.origin_rows])
+        forecasts = np.concatenate([self.predict_rows(predict, past_rows), forecasts])
+        outcomes = self._target[rows + horizon_steps]
+        spreads = upper_forecast.compute_spreads(self._target, horizon_steps)[rows]
+        uppers, start = forecasts.copy(), len(past_rows)
+        while start < len(rows):
+            offsets = [1 - horizon_steps, upper_forecast.CALIBRATION_INTERVAL_ROW_COUNT]
+            known_count, stop = np.searchsorted(rows, rows[start] + offsets)
+            known = slice(max(known_count - upper_forecast.CALIBRATION_ROW_COUNT, 0), known_count)
+            factor = upper_forecast.fit_upper_factor(
+                outcomes[known], forecasts[known], spreads[known]
+            )
+            uppers[start:stop] = upper_forecast.compute_upper_forecasts(
+                factor, forecasts[start:stop], spreads[start:stop]
+            )
+            start = stop
+        return uppers[len(past_rows) :]
+
+    def _fit_baseline_threshold(self, predict: Predictor) -> float:
+        """Return the score that had the configured false alarm rate before the test period."""
+        history, horizon_steps = self._history, self._horizon_steps
+        rows = list_origin_rows(history, horizon_steps)[-_BASELINE_CALIBRATION_ROW_COUNT:]
+        thresholds = compute_onset_thresholds(history, rows, self._margin)
+        is_onset = history[rows + horizon_steps] > thresholds
+        if is_onset.all() or not is_onset.any():
+            return 0.0
+        scores = self.predict_rows(predict, rows) - apply_log_scale(thresholds)
+        share = self._false_alarms_per_day * self._telemetry.interval_seconds / SECONDS_PER_DAY
+        return float(np.quantile(scores[~is_onset], max(1 - share, 0)))

@@ -12,6 +12,7 @@ import msgspec
 from sparsefed.simulation.evaluation.device_evaluation import (
     DeviceErrors,
     DeviceEvaluation,
+    DevicePredictor,
     Forecasts,
     Predictor,
 )
@@ -20,7 +21,7 @@ from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp, invert_log_scale
 
 FORECAST_DEVICE_COUNT = 256
-FORECAST_COLUMNS = ("device_id", "timestamp", "forecast")
+FORECAST_COLUMNS = ("device_id", "timestamp", "forecast", "surge_probability", "surge")
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _SURGE_BASELINES = ("persistence", "ridge")
@@ -58,48 +59,51 @@ class QualityRecorder:
         self._devices: dict[str, DeviceEvaluation] = {}
 
     def add_device(
-        self, device_id: str, site: str, tier: int, telemetry: Telemetry, predict_alone: Predictor
+        self, device_id: str, site: str, tier: int, telemetry: Telemetry, alone: DevicePredictor
     ) -> None:
         """Register a device's whole `telemetry`, and evaluate the baselines on it.
 
-        `predict_alone` is the same agent without any version.
+        `alone` is the same agent without any version.
         """
         device = DeviceEvaluation(
             self._scenario, self._test_start_time, device_id, site, tier, telemetry
         )
         self._devices[device_id] = device
-        for name, predict in (device.create_baselines() | {"alone": predict_alone}).items():
+        for name, predict in (device.create_baselines() | {"alone": alone.predict}).items():
             forecasts = predict(device.origin_rows)
             self.sums.by_baseline.setdefault(name, []).append(device.measure_errors(forecasts))
             if name == "alone":
-                device.add_surge_flags(self.sums.surges_alone, predict, forecasts)
+                device.add_surge_flags(self.sums.surges_alone, alone, forecasts)
             if name in _SURGE_BASELINES:
                 histograms = self.sums.surges.histograms.setdefault(name, {})
                 device.add_baseline_scores(histograms, predict, forecasts)
 
-    def record_quality(self, day: float, device_id: str, predict: Predictor) -> None:
+    def record_quality(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the model that the device holds `day` days after the run's start."""
-        self._record_errors(day, self._devices[device_id], predict)
+        self._record_errors(day, self._devices[device_id], predictor.predict)
 
-    def record_final(self, day: float, device_id: str, predict: Predictor) -> None:
+    def record_final(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
         device = self._devices[device_id]
-        device.add_surge_flags(self.sums.surges, predict, self._record_errors(day, device, predict))
+        forecasts = self._record_errors(day, device, predictor.predict)
+        device.add_surge_flags(self.sums.surges, predictor, forecasts)
 
-    def write_forecasts(self, path: Path, models: Iterable[tuple[str, Predictor]]) -> None:
+    def write_forecasts(self, path: Path, models: Iterable[tuple[str, DevicePredictor]]) -> None:
         """Write `forecasts.csv` for `models`, which pairs device IDs with their final models."""
         with path.open("w", encoding="utf-8", newline="") as file:
             writer = csv.writer(file, lineterminator="\n")
             writer.writerow(FORECAST_COLUMNS)
-            for device_id, predict in models:
-                timestamps, forecasts = self._devices[device_id].predict_test_period(predict)
-                values = invert_log_scale(forecasts)
+            for device_id, predictor in models:
+                times, forecasts, surges = self._devices[device_id].predict_test_period(predictor)
                 # A spreadsheet would evaluate such an ID as a formula.
                 cell = f"'{device_id}" if device_id.startswith(_FORMULA_PREFIXES) else device_id
-                writer.writerows(
-                    (cell, format_timestamp(timestamp), f"{value:.7g}")
-                    for timestamp, value in zip(timestamps.tolist(), values.tolist(), strict=True)
+                columns = (
+                    map(format_timestamp, times.tolist()),
+                    (f"{value:.7g}" for value in invert_log_scale(forecasts).tolist()),
+                    (f"{value:.6g}" for value in surges.probabilities.tolist()),
+                    surges.flags.astype(int).tolist(),
                 )
+                writer.writerows((cell, *row) for row in zip(*columns, strict=True))
 
     def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
         forecasts = device.predict_rows(predict, device.origin_rows)

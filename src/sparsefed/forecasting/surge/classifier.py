@@ -1,0 +1,109 @@
+"""A device's logistic regression of surge onsets, which corrects the shared network's logit."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.surge.examples import Examples
+from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
+
+LOCAL_PENALTY = 25.0
+CORRECTION_PENALTY = 120.0
+"""The ridge penalty with a shared network, which leaves less to learn."""
+
+_FOLD_COUNT = 5
+_FOLD_BLOCK_ROW_COUNT = 36
+_CALIBRATION_GAIN = 3.0
+"""Weakens the penalty on the intercept and on the shared logit, so that a bad one is discarded."""
+_MAXIMUM_ITERATION_COUNT = 12
+_MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
+_LOGIT_TOLERANCE = 0.5
+_BATCH_SIZE = 1024
+
+
+@dataclass(frozen=True)
+class SurgeClassifier:
+    """Local statistics, which never leave the device."""
+
+    margin: float
+    input_means: Floats
+    coefficients: Floats
+    """`[fold, input]`, each fitted without its fold. Past and new rows then have equally
+    distributed logits, so that a threshold from the former holds for the latter."""
+    has_onsets: bool
+    alarm_share: float
+
+    def compute_logits(
+        self, network: SurgeNetwork | None, examples: Examples, rows: Rows
+    ) -> Floats:
+        logits = np.empty(len(rows), np.float32)
+        for start in range(0, len(rows), _BATCH_SIZE):
+            batch = slice(start, start + _BATCH_SIZE)
+            inputs, offsets = _gather_design(network, examples, rows[batch])
+            inputs -= self.input_means
+            folds = _assign_folds(examples, rows[batch])
+            logits[batch] = offsets + np.choose(folds, self.coefficients @ inputs)
+        return logits
+
+
+def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeClassifier:
+    """Fit the ridge-penalized log loss on the recent rows, with damped Newton steps."""
+    rows = examples.recent_rows
+    folds = _assign_folds(examples, rows)
+    rows = rows[np.argsort(folds, kind="stable")]
+    bounds = np.cumsum(np.bincount(folds, minlength=_FOLD_COUNT))[:-1]
+    labels = examples.is_onset[rows]
+    inputs, logits = _gather_design(network, examples, rows)
+    means = inputs.mean(axis=1, keepdims=True)
+    means[-1] = 0
+    inputs -= means
+    penalty = CORRECTION_PENALTY if network else LOCAL_PENALTY
+    coefficients = np.zeros(len(inputs), np.float32)
+
+    def compute_derivatives(samples: slice) -> Floats:
+        """Return the log loss's Hessian, with its gradient as one more column."""
+        design, probabilities = inputs[:, samples], apply_sigmoid(logits[samples])
+        weighted = design * np.sqrt(probabilities * (1 - probabilities))
+        return np.column_stack([weighted @ weighted.T, design @ (probabilities - labels[samples])])
+
+    def solve_step(derivatives: Floats) -> Floats:
+        hessian = derivatives[:, :-1] + penalty * np.eye(len(inputs), dtype=np.float32)
+        step = np.linalg.solve(hessian, -derivatives[:, -1] - penalty * coefficients)
+        return step.astype(np.float32)
+
+    for _ in range(_MAXIMUM_ITERATION_COUNT):
+        step = solve_step(compute_derivatives(slice(None)))
+        changes = step @ inputs
+        largest_change = float(np.abs(changes).max())
+        damping = _MAXIMUM_LOGIT_STEP / max(largest_change, _MAXIMUM_LOGIT_STEP)
+        coefficients += damping * step
+        logits += damping * changes
+        if largest_change < _LOGIT_TOLERANCE:
+            break
+    # One Newton step from the fit to all rows approximates the fit without a fold.
+    total = compute_derivatives(slice(None))
+    fold_slices = map(slice, [0, *bounds], [*bounds, len(rows)])
+    steps = np.array([solve_step(total - compute_derivatives(fold)) for fold in fold_slices])
+    alarm_share = network.compute_alarm_share(examples) if network else 1.0
+    return SurgeClassifier(
+        examples.margin, means, coefficients + steps, bool(labels.any()), alarm_share
+    )
+
+
+def _gather_design(
+    network: SurgeNetwork | None, examples: Examples, rows: Rows
+) -> tuple[Floats, Floats]:
+    """Return the regression's inputs, of which the last is the intercept, and its offsets."""
+    inputs = examples.gather_inputs(rows)
+    outputs = network.compute_outputs(inputs) if network else np.zeros(len(rows), np.float32)
+    calibration_inputs = _CALIBRATION_GAIN * np.array([outputs, np.ones_like(outputs)])
+    return np.vstack([inputs, calibration_inputs]), outputs + PRIOR_LOGIT
+
+
+def _assign_folds(examples: Examples, rows: Rows) -> Rows:
+    # Blocks are counted from the Unix epoch, so a row stays in its fold while the history moves.
+    telemetry = examples.series.telemetry
+    cycle_row_count = _FOLD_COUNT * _FOLD_BLOCK_ROW_COUNT
+    offset = round(telemetry.start_time / telemetry.interval_seconds) % cycle_row_count
+    return (rows + offset) % cycle_row_count // _FOLD_BLOCK_ROW_COUNT

@@ -1,0 +1,159 @@
+"""The surge classifier's inputs and labels. The inputs are causal and have no unit.
+
+A *load* is the target divided by the onset margin. Constants bring each input near zero mean and
+unit variance. The shared weights depend on all of them.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from sparsefed.forecasting.features import INPUT_LIMIT, Floats, Rows, fill_forward
+from sparsefed.forecasting.rolling import (
+    compute_changes,
+    compute_periodic_means,
+    compute_rolling_means,
+)
+from sparsefed.forecasting.series import Series
+from sparsefed.forecasting.surge.onsets import (
+    RECENT_ROW_COUNT,
+    Mask,
+    compute_default_margin,
+    compute_onset_thresholds,
+)
+from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
+from sparsefed.units import HOURS_PER_DAY
+
+EXAMPLE_ROW_COUNT = 4032  # Two weeks of 5-minute rows; bounds the memory and time of a fit.
+WINDOW_ROW_COUNT = 4
+_LOAD_LIMIT = 1e4
+_DAY_COUNT = 14
+
+
+@dataclass(frozen=True)
+class Examples:
+    """A series, and arrays whose last axis is its origin row."""
+
+    series: Series
+    margin: float
+    onset_inputs: Floats
+    is_onset: Mask
+    labelled_rows: Rows
+    """The origin rows whose outcome is known."""
+
+    @property
+    def recent_rows(self) -> Rows:
+        return self.labelled_rows[-EXAMPLE_ROW_COUNT:]
+
+    def gather_inputs(self, rows: Rows) -> Floats:
+        """Return `inputs[input, sample]`: the onset inputs, the conditions and a short window."""
+        series = self.series
+        window_rows = rows - np.arange(WINDOW_ROW_COUNT)[:, None]
+        return np.vstack(
+            [
+                self.onset_inputs.take(rows, axis=1),
+                series.context[series.distance_count :].take(rows, axis=1),
+                *series.channels.take(window_rows, axis=1, mode="clip"),
+            ]
+        )
+
+
+def create_examples(series: Series, margin: float | None = None) -> Examples:
+    """Return the examples of `series`. Without `margin`, it is that of the whole series."""
+    target, horizon = series.telemetry.values[:, 0], series.horizon_steps
+    if margin is None:
+        margin = compute_default_margin(target)
+    thresholds = np.fmax(compute_onset_thresholds(target, np.arange(len(target)), margin), margin)
+    is_onset = np.zeros(len(target), np.bool_)
+    is_onset[:-horizon] = target[horizon:] > thresholds[:-horizon]
+
+    unit = max(margin, 1e-30)
+    loads = (fill_forward(target).astype(np.float64) / unit).clip(0, _LOAD_LIMIT).astype(np.float32)
+    limits = (thresholds / unit).clip(1, 2 * _LOAD_LIMIT).astype(np.float32)
+    scaling = series.scaling
+    levels = (apply_log_scale(thresholds) - scaling.means[0]) / scaling.deviations[0]
+    past_onsets = np.roll(is_onset, horizon).astype(np.float32)  # At the rows of their outcomes.
+    inputs = np.vstack(
+        [
+            np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2,
+            *_generate_load_inputs(loads, limits),
+            *_generate_exceedance_rates(loads, limits, series),
+            *_generate_onset_rates(loads, past_onsets, series),
+        ]
+    )
+    np.clip(inputs, -INPUT_LIMIT, INPUT_LIMIT, out=inputs)
+    return Examples(series, margin, inputs, is_onset, list_origin_rows(target, horizon))
+
+
+def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]:
+    """Yield the load, its recent values relative to the onset threshold, and its volatility."""
+    yield np.log(thresholds) - 1
+    yield np.log(loads + 0.003) / 3 + 0.5
+    yield (loads == 0).astype(np.float32)
+    yield 4 * loads / thresholds - 1
+    yield (4 * loads + 2) / thresholds - 2  # The fall from the recent maximum.
+    yield 4 * compute_changes(loads, 1) / thresholds
+    earlier = [loads - compute_changes(loads, lag) for lag in range(1, RECENT_ROW_COUNT)]
+    for values in (loads, *earlier, compute_rolling_means(loads, 24)):
+        yield _compress_ratios(np.abs(values) / thresholds)
+    squared_changes = np.square(compute_changes(np.log(loads + 0.5), 1))
+    for row_count in (4, 12, 72):
+        yield _compress_ratios(np.sqrt(compute_rolling_means(squared_changes, row_count)))
+
+
+def _generate_exceedance_rates(
+    loads: Floats, thresholds: Floats, series: Series
+) -> Iterator[Floats]:
+    """Yield how often the present threshold was exceeded: lately, at this time and this minute."""
+
+    def compute_rates(lags: Iterable[int]) -> Floats:
+        counts, first_rows = np.zeros((2, len(loads)), np.uint8)
+        for lag in lags:
+            if 0 <= lag < len(loads):
+                counts[lag:] += (loads[: len(loads) - lag] > thresholds[lag:]).view(np.uint8)
+                first_rows[lag] += 1
+        rates: Floats = np.divide(counts, np.cumsum(first_rows, dtype=np.float32) + 1)
+        return rates
+
+    for lags in (range(RECENT_ROW_COUNT, 12), range(12, 48, 2), range(48, 288, 7)):
+        yield _compress_rates(compute_rates(lags), 0.02)
+    day, horizon = series.rows_per_day, series.horizon_steps
+    daily_lags = [round(n * day) - horizon + shift for n in range(1, 8) for shift in (-2, 0, 2)]
+    yield _compress_rates(compute_rates(daily_lags), 0.03)
+    hourly_lags = [round(n * day / HOURS_PER_DAY) - horizon for n in range(1, 25)]
+    yield _compress_rates(compute_rates(hourly_lags), 0.03)
+
+
+def _generate_onset_rates(loads: Floats, onsets: Floats, series: Series) -> Iterator[Floats]:
+    """Yield the rate of onsets and the mean rise: lately, and at this phase of each period."""
+    day, horizon = series.rows_per_day, series.horizon_steps
+    rises = np.maximum(compute_changes(np.log(loads + 0.5), horizon), 0) / 3
+    events = np.array([onsets, rises, np.ones_like(onsets)])
+    overall_rates = compute_rolling_means(events[:2], EXAMPLE_ROW_COUNT)
+    yield _compress_rates(overall_rates, 0.01)
+    for row_count in (12, 72, 432):
+        yield _compress_rates(compute_rolling_means(onsets, row_count), 0.01)
+    hour = max(day / HOURS_PER_DAY, 1)
+    for period, period_count, radius in (
+        (hour, 6, 0),
+        (hour, 48, 0),
+        (day, _DAY_COUNT, 0),
+        (day, _DAY_COUNT, 3),
+        (7 * day, 4, 0),
+    ):
+        smoothed = compute_rolling_means(events, 2 * radius + 1) if radius else events
+        means = compute_periodic_means(smoothed, period, period_count, horizon + radius)
+        # The overall rate counts as one period. Otherwise, a rate would grow with the history.
+        rates = (period_count * means[:2] + overall_rates) / (period_count * means[2] + 1)
+        yield _compress_rates(rates, 0.015)
+
+
+def _compress_rates(rates: Floats, resolution: float) -> Floats:
+    inputs: Floats = np.log1p(rates / resolution) / 2
+    return inputs
+
+
+def _compress_ratios(ratios: Floats) -> Floats:
+    inputs: Floats = np.log(ratios + 0.02) / 1.5 + 1.3
+    return inputs
