@@ -12,6 +12,10 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
 from sparsefed.documents import read_toml
 from sparsefed.errors import InputError
+from sparsefed.forecasting.surge.flag import (
+    DEFAULT_FALSE_ALARMS_PER_DAY,
+    MAXIMUM_FALSE_ALARMS_PER_DAY,
+)
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
 from sparsefed.telemetry.read_options import ReadOptions
@@ -141,6 +145,10 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
     test_share: Annotated[float, Meta(gt=0, le=0.9)] = 0.25
     surge_margin: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     """In the target's unit. `None`: each device's mean target before the test period."""
+    false_alarms_per_day: Annotated[float, Meta(gt=0, le=MAXIMUM_FALSE_ALARMS_PER_DAY)] = (
+        DEFAULT_FALSE_ALARMS_PER_DAY
+    )
+    """The surge flag's false alarms per device and day, as a mean over the fleet."""
     full_history: bool = False
     """Whether devices can read all rows before the test period from the run's start."""
 
