@@ -128,6 +128,16 @@ def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_result):
     error, persistence_error = feed.measure_errors(*RECOVERY_ROWS)
     clean_error, _ = clean_result
     assert error < min(persistence_error, 1.1 * clean_error)
+    assert feed.surge_count == pytest.approx(clean_result[1], rel=0.25, abs=2)
+
+
+def test_negative_target_raises_no_surge_flag():
+    feed = Feed()
+    values = feed.telemetry.values
+    values[:, 0] = np.random.default_rng(0).uniform(-30, -10, len(values))
+    forecasts = [forecast for count in range(2, 1_000, 20) for forecast in feed.poll(count)]
+    assert not any(forecast.surge for forecast in forecasts)
+    assert 0 < forecasts[-1].surge_probability < 0.02
 
 
 def test_guard_has_short_term_shares_only_after_the_errors_change():

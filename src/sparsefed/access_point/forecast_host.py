@@ -18,6 +18,7 @@ from sparsefed.device.host import Host
 from sparsefed.files import write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.factory import create_forecaster
+from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
 
@@ -40,6 +41,7 @@ class ForecastHost(Host):
         output: TextOutput,
         busy_path: Path | None = None,
         forecast_path: Path | None = None,
+        false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
     ) -> None:
         config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
@@ -47,7 +49,9 @@ class ForecastHost(Host):
             telemetry_path, config.columns, read_options, agent.storage, self, self._fault_log
         )
         self.forecaster = create_forecaster(agent.manifest, source.get_telemetry)
-        self.stream = ForecastStream(config, agent.model, self.forecaster, source.get_telemetry)
+        self.stream = ForecastStream(
+            config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
+        )
         self._output = output
         self._busy_path = busy_path
         self._forecast_path = forecast_path

@@ -11,10 +11,12 @@ from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import Source
-from sparsefed.forecasting.surge import (
-    SurgeCalibration,
-    calibrate_surges,
-    predict_surges,
+from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
+from sparsefed.forecasting.upper_forecast import (
+    CALIBRATION_INTERVAL_ROW_COUNT,
+    compute_spreads,
+    compute_upper_forecasts,
+    fit_upper_factor,
     select_calibration_rows,
 )
 from sparsefed.telemetry.measurements import (
@@ -24,9 +26,7 @@ from sparsefed.telemetry.measurements import (
     invert_log_scale,
 )
 
-# A calibration costs about a thousand forecasts, so it is repeated only after this many rows.
-_CALIBRATION_INTERVAL_ROW_COUNT = 72
-# Without an optimized BLAS it takes minutes, so it runs in steps between which forecasts continue.
+# Without an optimized BLAS a calibration is slow, so forecasts continue between its steps.
 _CALIBRATION_STEP_ROW_COUNT = 32
 # Limits the work after a stall. Older forecasts would be about the past.
 _MAXIMUM_BACKLOG_ROW_COUNT = 64
@@ -43,6 +43,7 @@ class Forecast:
     origin_timestamp: str
     forecast: float
     upper_forecast: float
+    surge_probability: float
     surge: bool
     model_version: int | None
     """None while a state file is unreadable."""
@@ -61,6 +62,7 @@ class ForecastStream:
         model: LocalModel,
         forecaster: Forecaster,
         get_telemetry: Callable[[], Telemetry],
+        false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
     ) -> None:
         self._config = config
         self._model = model
@@ -68,7 +70,8 @@ class ForecastStream:
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
         self._last_activation = model.version, model.shell_count
-        self._calibration: SurgeCalibration | None = None
+        self._false_alarms_per_day = false_alarms_per_day
+        self._upper_factor: float | None = None
         self._is_trained, self._target_level = False, 0.0
         self._rows_until_guard = self._rows_until_calibration = 0
         self._calibration_steps: Iterator[bool] = iter(())
@@ -81,12 +84,14 @@ class ForecastStream:
         if len(rows) == 0:
             return []
         self._discard_outdated_calibration(target)
-        calibration = self._calibration or self._calibrate_for_persistence(telemetry)
-        self._calibration = calibration
+        if self._upper_factor is None:
+            self._upper_factor = self._calibrate_for_persistence(telemetry)
         self._rows_until_calibration -= len(rows)
         self._rows_until_guard -= len(rows)
         log_forecasts, source = self._predictor.predict(telemetry, rows)
-        log_uppers, surges = predict_surges(calibration, target, rows, log_forecasts)
+        spreads = compute_spreads(target, self._config.horizon_steps)[rows]
+        log_uppers = compute_upper_forecasts(self._upper_factor, log_forecasts, spreads)
+        surges = self._predictor.predict_surges(telemetry, rows, self._false_alarms_per_day)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(
@@ -94,17 +99,19 @@ class ForecastStream:
                 origin_timestamp=format_timestamp(time),
                 forecast=_round_significant(value),
                 upper_forecast=_round_significant(upper),
+                surge_probability=_round_significant(probability),
                 surge=bool(surge),
                 model_version=self._model.version if self._model.is_loaded else None,
                 shell_count=self._model.shell_count,
                 source=source,
                 training=self._model.training_slice is not None,
             )
-            for time, value, upper, surge in zip(
+            for time, value, upper, probability, surge in zip(
                 telemetry.timestamps[rows],
                 invert_log_scale(log_forecasts),
                 invert_log_scale(log_uppers),
-                surges,
+                surges.probabilities,
+                surges.flags,
                 strict=True,
             )
         ]
@@ -113,7 +120,7 @@ class ForecastStream:
         """Do one short step of a due calibration. Return whether there was one to do."""
         if next(self._calibration_steps, False):
             return True
-        if self._calibration is None or self._rows_until_guard > 0:
+        if self._last_time is None or self._rows_until_guard > 0:
             return False
         self._calibration_steps = self._generate_calibration_steps(self._get_telemetry())
         return True
@@ -126,8 +133,8 @@ class ForecastStream:
             higher_level > _LEVEL_CHANGE_FACTOR * lower_level
             or self._is_trained != self._model.is_trained
         ):
-            self._predictor.discard_guard()
-            self._calibration, self._calibration_steps = None, iter(())
+            self._predictor.discard_fits()
+            self._upper_factor, self._calibration_steps = None, iter(())
             self._rows_until_guard = self._rows_until_calibration = 0
         self._target_level, self._is_trained = level, self._model.is_trained
 
@@ -156,16 +163,17 @@ class ForecastStream:
         yield from self._predictor.generate_refit_steps()
         if self._rows_until_calibration > 0:
             return
-        self._rows_until_calibration = min(_CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
+        self._rows_until_calibration = min(CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
         rows = self._select_calibration_rows(telemetry)
         forecasts = np.empty(len(rows), np.float32)
         for start in range(0, len(rows), _CALIBRATION_STEP_ROW_COUNT):
             step = slice(start, start + _CALIBRATION_STEP_ROW_COUNT)
             forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
             yield True
-        self._calibration = self._calibrate(telemetry, rows, forecasts)
+        self._upper_factor = self._calibrate(telemetry, rows, forecasts)
+        self._predictor.refit_surge_classifier()
 
-    def _calibrate_for_persistence(self, telemetry: Telemetry) -> SurgeCalibration:
+    def _calibrate_for_persistence(self, telemetry: Telemetry) -> float | None:
         """Return a first calibration, which needs no pass through the network."""
         rows = self._select_calibration_rows(telemetry)
         return self._calibrate(telemetry, rows, apply_log_scale(self._get_target(telemetry)[rows]))
@@ -173,9 +181,10 @@ class ForecastStream:
     def _select_calibration_rows(self, telemetry: Telemetry) -> Rows:
         return select_calibration_rows(self._get_target(telemetry), self._config.horizon_steps)
 
-    def _calibrate(self, telemetry: Telemetry, rows: Rows, forecasts: Floats) -> SurgeCalibration:
+    def _calibrate(self, telemetry: Telemetry, rows: Rows, forecasts: Floats) -> float | None:
         target, horizon_steps = self._get_target(telemetry), self._config.horizon_steps
-        return calibrate_surges(target, rows, forecasts, horizon_steps, telemetry.interval_seconds)
+        spreads = compute_spreads(target, horizon_steps)[rows]
+        return fit_upper_factor(target[rows + horizon_steps], forecasts, spreads)
 
     def _get_target(self, telemetry: Telemetry) -> Floats:
         return telemetry.get_column(self._config.target_column)

@@ -9,6 +9,8 @@ from sparsefed.device.local_model import LocalModel
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
+from sparsefed.forecasting.surge.classifier import SurgeClassifier
+from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
 # The first forecast waits for a guard, so that one is fitted on fewer rows.
@@ -26,6 +28,7 @@ class GuardedPredictor:
         self._model = model
         self._forecaster = forecaster
         self._guard: Guard | None = None
+        self._classifier: SurgeClassifier | None = None
         self._logged_errors: set[type[Exception]] = set()
 
     def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Floats, Source]:
@@ -42,8 +45,24 @@ class GuardedPredictor:
             self._log_error("persistence", error)
         return apply_log_scale(telemetry.get_column(self._target_column)[rows]), "persistence"
 
-    def discard_guard(self) -> None:
-        self._guard = None
+    def predict_surges(
+        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
+    ) -> Surges:
+        try:
+            model = self._get_model_slice()
+            self._classifier = self._classifier or self._forecaster.fit_surge_classifier(model)
+            return self._forecaster.predict_surges(
+                model, self._classifier, telemetry, rows, false_alarms_per_day
+            )
+        except Exception as error:
+            self._log_error("the prior surge probability", error)
+            return Surges.from_prior(len(rows))
+
+    def discard_fits(self) -> None:
+        self._guard = self._classifier = None
+
+    def refit_surge_classifier(self) -> None:
+        self._classifier = self._forecaster.fit_surge_classifier(self._get_model_slice())
 
     def generate_refit_steps(self) -> Iterator[bool]:
         """Refit the guard, and yield True after each short step."""

@@ -12,6 +12,10 @@ from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.errors import InputError
+from sparsefed.forecasting.surge.flag import (
+    DEFAULT_FALSE_ALARMS_PER_DAY,
+    MAXIMUM_FALSE_ALARMS_PER_DAY,
+)
 
 _LOWEST_PRIORITY = 19
 
@@ -37,6 +41,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FILE",
         help="also keep the newest forecast in this file, which is replaced atomically",
     )
+    parser.add_argument(
+        "--false-alarms-per-day",
+        type=float,
+        default=DEFAULT_FALSE_ALARMS_PER_DAY,
+        metavar="RATE",
+        help="the surge flag's false alarms per device, as a fleet mean (default: %(default)g)",
+    )
     add_read_arguments(parser)
 
 
@@ -48,6 +59,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     ):
         raise InputError(
             f"--forecast-file {forecast_path} must name a regular file in an existing directory"
+        )
+    if not 0 < arguments.false_alarms_per_day <= MAXIMUM_FALSE_ALARMS_PER_DAY:
+        raise InputError(
+            f"--false-alarms-per-day must be above 0 and at most {MAXIMUM_FALSE_ALARMS_PER_DAY:g}, "
+            f"not {arguments.false_alarms_per_day:g}"
         )
     _configure_logging()
     os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
@@ -62,6 +78,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             NonBlockingOutput(sys.stdout),
             arguments.busy_file,
             forecast_path,
+            arguments.false_alarms_per_day,
         )
         try:
             run_agent(agent, host.forecaster, host)
