@@ -192,3 +192,20 @@ async def test_flip_in_data_that_only_a_start_reads_is_found(members, entry, pat
 
     wait_until(lambda: b"etcd_data_corrupt" in node.log_path.read_bytes()[log_size:])
     wait_until(lambda: b"etcd_rejoin" in node.log_path.read_bytes()[log_size:])
+
+
+async def test_member_that_skips_its_log_is_repaired(cluster, members, entry):
+    node = members[1].node
+    node.drain()
+    path = node.data_directory / "etcd/member/snap/db"
+    for match in re.finditer(b"consistent_index", path.read_bytes()):
+        flip_bits(path, match.end() + 3)
+    node.start()
+    await members[1].read_record(entry.key)
+
+    await retry_until_available(lambda: members[1].store.transact({}, {entry.key: b"new"}))
+
+    members[1].prefer_endpoint()
+    [result] = await retry_until_available(lambda: members[1].store.read([entry.key]))
+    assert result.value == b"new"
+    await wait_for_repair(cluster, members, await members[0].read_record(entry.key))

@@ -127,19 +127,22 @@ async def _call_peers(
 
 
 async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
-    """Wait until `member` has applied `revision`, and check that it is not ahead of the cluster."""
+    """Wait until `member` has applied `revision`, which all `peers` have reached.
+
+    A flipped counter can put it ahead of the cluster, or make it skip the entries of its log.
+    """
     for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
-        status = await _fetch_status(member)
-        if status.header.revision >= revision:
+        if (own_revision := (await _fetch_status(member)).header.revision) >= revision:
             break
         await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
-    if status.header.revision > revision:
+    else:  # A member that is only slow answers this after it has caught up, or not at all.
+        probe = await member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
+        own_revision = probe.header.revision
+    if own_revision != revision:
         probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
         latest_revision = max(probe.header.revision for probe in probes.values())
-        if len(probes) > 1 and status.header.revision > latest_revision:
-            raise CorruptMemberError(
-                f"revision {status.header.revision} is above the cluster's, {latest_revision}"
-            )
+        if len(probes) > 1 and not revision <= own_revision <= latest_revision:
+            raise CorruptMemberError(f"its revision is {own_revision}, not {latest_revision}")
 
 
 async def _judge_differences(
