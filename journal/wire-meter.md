@@ -92,6 +92,8 @@ start of a new device, and was rejected. Instead the agent looks for evidence:
 | The change time of a file in `state/`, which no copy preserves. Inode numbers are reused at once on ext4, and are not stable on FAT | Any file-level copy made after the first start |
 | A file beside `state/`. If it cannot be written, no start counts as the first | `state/` as enrollment wrote it |
 
+The same 150 boots now make one connection of 1,323 payload bytes, with lost and with restored state.
+
 What remains is a block-level snapshot, or a writable directory that is restored whole to before its first
 start. No local evidence can exist there. The agent makes no contact in the machine's first 60 s, so such
 a loop costs at most 1,440 exchanges, 3.7 MB (computed). The ledger serves it one transfer and 8 repeats,
