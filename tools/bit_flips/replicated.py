@@ -17,7 +17,7 @@ from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.run.bit_flips import BitFlip, flip_random_bit
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobUnavailableError
-from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS
+from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, Endpoint
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.corruption import truncate_etcd_log
@@ -118,6 +118,17 @@ def _contribute_update(device: ScriptedDevice) -> None:
         device.contribute()
 
 
+async def _hash_history(endpoint: Endpoint, revision: int) -> list[int]:
+    """Hash at `revision` and just after the last compaction. Together they cover all records."""
+    hashes = []
+    for _ in range(2):
+        request = rpc_pb2.HashKVRequest(revision=revision)
+        response = await endpoint.call("HashKV", request, READ_TIMEOUT_SECONDS)
+        hashes.append(response.hash)
+        revision = max(response.compact_revision, 0) + 1
+    return hashes
+
+
 async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
     """Return whether all members have equal data, and `node` has an intact log and blobs."""
     request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0")
@@ -127,10 +138,8 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
             for endpoint in client.list_endpoints():
                 response = await endpoint.call("Range", request, READ_TIMEOUT_SECONDS)
                 request.revision = request.revision or response.header.revision
-                hash_request = rpc_pb2.HashKVRequest(revision=request.revision)
-                history = await endpoint.call("HashKV", hash_request, READ_TIMEOUT_SECONDS)
                 entries = [(item.key, item.value, item.mod_revision) for item in response.kvs]
-                contents.add((history.hash, *entries))
+                contents.add((*await _hash_history(endpoint, request.revision), *entries))
             status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
             _, pointers = await list_live_blobs(EtcdStore(client))
         blobs = BlobDirectory(node.data_directory / "blobs")

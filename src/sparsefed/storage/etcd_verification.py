@@ -96,12 +96,18 @@ async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> 
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if not is_learner:
         with suppress(MetadataUnavailableError):
-            await _compare_histories(member, peers, request.revision)
+            compact_revision = await _compare_histories(member, peers, request.revision)
+            if compact_revision > 0:
+                # That hash omits the records that the last compaction kept and that are now old.
+                await _compare_histories(member, peers, compact_revision + 1)
     return key_count
 
 
-async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
-    """Check the old revisions and the deletions, from which etcd builds its index at a start."""
+async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> int:
+    """Check the old revisions and the deletions, from which etcd builds its index at a start.
+
+    Return the revision of the member's last compaction.
+    """
     request = rpc_pb2.HashKVRequest(revision=revision)
     own, *others = await asyncio.gather(
         *(endpoint.call("HashKV", request, RANGE_TIMEOUT_SECONDS) for endpoint in (member, *peers))
@@ -109,6 +115,7 @@ async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revisi
     hashes = [other.hash for other in others if other.compact_revision == own.compact_revision]
     if own.hash not in hashes and len(set(hashes)) < len(hashes):
         raise CorruptMemberError(f"the history up to revision {revision} differs from the others'")
+    return int(own.compact_revision)
 
 
 async def _call_peers(
