@@ -16,8 +16,8 @@ def create_payload(generator, candidates=COMMON_INDICES, positive_share=0.5):
     return encode_sparse(indices, np.where(generator.random(VALUE_COUNT) < positive_share, 9, -9))
 
 
-def list_anomalies(create_faulty, create_healthy, sampling_interval=1):
-    """Return the anomalies of the faulty and of the healthy devices, from the fourth round on."""
+def list_anomalies(create_faulty, create_healthy, sampling_interval=1, first_round=3):
+    """Return the anomalies of the faulty and of the healthy devices, from `first_round` on."""
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     sketches, faulty, healthy = [b""] * DEVICE_COUNT, set(), set()
     for round_index in range(30):
@@ -28,7 +28,7 @@ def list_anomalies(create_faulty, create_healthy, sampling_interval=1):
                 payload, norm_share, sketches[device], sampling_interval
             )
             sketches[device] = assessment.sketch if assessment else b""
-            if round_index >= 3:
+            if round_index >= first_round:
                 (faulty if is_faulty else healthy).add(assessment.anomaly)
     return faulty, healthy
 
@@ -58,7 +58,7 @@ def test_stuck_update_is_repeated_also_below_the_norm_bound(norm_share):
 def test_minority_against_a_common_direction_is_opposed():
     anomalies = list_anomalies(
         lambda generator: (create_payload(generator, 200, positive_share=0), 1.0),
-        lambda generator: (create_payload(generator, 200, positive_share=1), 1.0),
+        lambda generator: (create_payload(generator, 200, positive_share=1), 0.3),
     )
     assert anomalies == ({"opposed"}, {None})
 
@@ -66,6 +66,14 @@ def test_minority_against_a_common_direction_is_opposed():
 def test_every_large_update_is_assessed_when_few_are_sampled():
     anomalies = list_anomalies(create_stuck_update, create_small_update, sampling_interval=16)
     assert anomalies == ({"repeated"}, {None})
+
+
+def test_healthy_minority_against_a_stuck_majority_is_no_anomaly():
+    # The history spans three rounds, and the first two rounds have no similarities.
+    anomalies = list_anomalies(
+        lambda generator: (create_payload(generator), 1.0), create_stuck_update, first_round=5
+    )
+    assert anomalies == ({None}, {None})
 
 
 def test_large_norm_alone_is_no_anomaly():

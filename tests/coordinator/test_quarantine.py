@@ -33,7 +33,9 @@ async def run_round(fleet, is_faulty=True):
     if is_selected:
         header, payload = device.create_update(reply)
         if is_faulty:
-            payload = encode_sparse(np.arange(0, 32, 2), np.full(16, -100_000))
+            payload = encode_sparse(
+                np.arange(0, 32, 2), np.full(16, -(reply.assignment.norm_bound // 4))
+            )
             header = dataclasses.replace(header, size=len(payload), digest=compute_digest(payload))
         assert (await device.upload(header, payload)).verdict is Verdict.ACKNOWLEDGED
     assert device.progress[0].version == reply.head_version

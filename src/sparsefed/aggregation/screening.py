@@ -124,14 +124,19 @@ class UpdateScreen:
 def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly | None:
     if measurement.norm_share < min(typical.norm_share, _CLIPPED_NORM_SHARE):
         return None
+    # If most updates repeat, most devices may be faulty, and the healthy ones are the outliers.
+    is_fleet_repeating = typical.similarity > _SIMILARITY_LIMIT
+    if is_fleet_repeating and measurement.similarity < typical.similarity:
+        return None
     if measurement.overlap < _OVERLAP_LIMIT * typical.overlap:
         return "unrelated"
     # Error feedback makes a healthy device's next update differ from its last one. They are alike
     # if its residual keeps growing in one direction, which is normal only if the fleet's does too.
+    if measurement.similarity < typical.similarity + _SIMILARITY_MARGIN:
+        return None
     if measurement.agreement < _OPPOSITION_LIMIT:
         return "opposed" if measurement.similarity >= _OPPOSED_SIMILARITY_LIMIT else None
-    similarity_limit = max(_SIMILARITY_LIMIT, typical.similarity + _SIMILARITY_MARGIN)
-    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= similarity_limit:
+    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= _SIMILARITY_LIMIT:
         return "repeated"
     return None
 
