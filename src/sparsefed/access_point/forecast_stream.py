@@ -83,7 +83,11 @@ class ForecastStream:
         rows = self._select_rows(telemetry, np.flatnonzero(~np.isnan(target)))
         if len(rows) == 0:
             return []
-        self._discard_outdated_calibration(target)
+        # A forecast during training sets the peak of memory, so no calibration may add to it.
+        if self._model.training_slice is None:
+            self._discard_outdated_calibration(target)
+        else:
+            self._cancel_calibration()
         if self._upper_factor is None:
             self._upper_factor = self._calibrate_for_persistence(telemetry)
         self._rows_until_calibration -= len(rows)
@@ -134,9 +138,14 @@ class ForecastStream:
             or self._is_trained != self._model.is_trained
         ):
             self._predictor.discard_fits()
-            self._upper_factor, self._calibration_steps = None, iter(())
-            self._rows_until_guard = self._rows_until_calibration = 0
+            self._upper_factor = None
+            self._cancel_calibration()
         self._target_level, self._is_trained = level, self._model.is_trained
+
+    def _cancel_calibration(self) -> None:
+        """Free the arrays of an unfinished calibration, and make a new one due."""
+        self._calibration_steps = iter(())
+        self._rows_until_guard = self._rows_until_calibration = 0
 
     def _select_rows(self, telemetry: Telemetry, observed_rows: Rows) -> Rows:
         if len(observed_rows) == 0:
