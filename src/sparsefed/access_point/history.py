@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 
 from sparsefed.device.state_files import append_frame, read_state, write_state
 from sparsefed.device.storage import StateStorage
-from sparsefed.forecasting.features import Floats
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.protocol.binary import DecodeError
-from sparsefed.telemetry.follower import FOLLOWED_SECONDS, MAXIMUM_FOLLOWED_ROW_COUNT
+from sparsefed.telemetry.follower import FOLLOWED_SECONDS
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.units import SECONDS_PER_HOUR
 
@@ -134,7 +134,7 @@ def _create_row_type(column_count: int) -> np.dtype[np.void]:
 
 
 def _get_capacity(telemetry: Telemetry) -> int:
-    return min(int(FOLLOWED_SECONDS / telemetry.interval_seconds) + 1, MAXIMUM_FOLLOWED_ROW_COUNT)
+    return min(int(FOLLOWED_SECONDS / telemetry.interval_seconds) + 1, HISTORY_ROW_COUNT)
 
 
 def _has_value(telemetry: Telemetry) -> NDArray[np.bool_]:

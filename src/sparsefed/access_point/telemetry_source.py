@@ -1,5 +1,6 @@
 """The rows that a device trains on and forecasts from: its file and its history, cleaned."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from sparsefed.access_point.fault_log import FaultLog
@@ -8,6 +9,7 @@ from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHisto
 from sparsefed.device.host import Host
 from sparsefed.device.storage import StateStorage
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.follower import TelemetryFollower
@@ -78,11 +80,15 @@ class TelemetrySource:
 
     def save_history(self) -> None:
         """Store the rows that are not yet due for it, before a shutdown."""
-        self._history.save_rows(self._file_rows, minimum_seconds=0)
+        self._history.save_rows(self._recent_rows, minimum_seconds=0)
 
     def _adopt_rows(self, rows: Telemetry) -> None:
         self._file_rows = rows
         self.freshness.record_telemetry(rows)
+        if (excess_count := rows.row_count - HISTORY_ROW_COUNT) > 0:  # No fit uses older rows.
+            start_time = rows.start_time + excess_count * rows.interval_seconds
+            rows = replace(rows, start_time=start_time, values=rows.values[excess_count:])
+        self._recent_rows = rows
         self._cleaned = clean_telemetry(self._history.add_stored_rows(rows))
         self._fault_log.record_value_faults(self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)

@@ -17,6 +17,7 @@ from timeit import timeit
 from typing import TextIO
 
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.heap import limit_heap_growth
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import Observer
 from sparsefed.device.service import open_agent, run_agent
@@ -117,6 +118,7 @@ def measure_contact(
     """Measure one contact. `rows` are the lines that continue the telemetry file."""
     measurements, output = Measurements(), io.StringIO()
     with open_agent(enrollment_directory, _ContactObserver(measurements)) as agent:
+        limit_heap_growth(agent.credential.tier)
         host = _ContactHost(agent, telemetry_path, rows, output)
         written_bytes = _read_process_field("io", "write_bytes")
         with contextlib.suppress(_ContactFinishedError):

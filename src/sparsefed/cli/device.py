@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.heap import limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.service import open_agent, run_agent
@@ -70,6 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     # The saved state is valid at every instant, so any operation may be interrupted.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     with open_agent(arguments.enrollment_directory) as agent:
+        limit_heap_growth(agent.credential.tier)
         options = get_read_options(arguments)
         host = ForecastHost(
             agent,
