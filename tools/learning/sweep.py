@@ -29,8 +29,10 @@ from sparsefed.forecasting import (
     inputs,
     network,
     series,
+    signals,
     training,
 )
+from sparsefed.forecasting.surge import classifier, examples, flag, shared_network
 from sparsefed.model.layout import unflatten_slice
 from tools.learning import dataset as dataset_module
 from tools.learning.central import train_centrally
@@ -51,7 +53,9 @@ DEFAULTS = {
     "central_steps": 0,  # If positive, train centrally instead.
     "central_shell_count": 1,
 }
+
 MODULES = (
+    signals,
     architecture,
     autoregression,
     features,
@@ -61,6 +65,10 @@ MODULES = (
     network,
     series,
     training,
+    classifier,
+    examples,
+    flag,
+    shared_network,
     dataset_module,
 )
 
@@ -130,6 +138,7 @@ def run_federated_trial(dataset, manifest, settings, options) -> dict:
     return {
         "curve": curve,
         "unguarded": federation.evaluate(is_guarded=False),
+        "surges": federation.evaluate_surges(),
         "versions": federation.version,
         "cohort_size": plan.cohort_size,
         "move_limits": [round(shell.move_limit, 1) for shell in plan.shells],

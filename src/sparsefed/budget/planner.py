@@ -29,7 +29,7 @@ MAXIMUM_COHORT_SIZE = 2_000
 MINIMUM_DAILY_CONTACTS = 4
 """A device synchronizes only when selected, so a huge fleet exceeds the maximum cohort size."""
 QUORUM_SHARE = 0.4
-FLEET_WEIGHT_DECAY = 0.3
+FLEET_WEIGHT_DECAY = 0.6
 """Divided by the number of devices: a small fleet has few rows, and overfits them."""
 _MOVE_RESOLUTION = 2.0**-10
 

@@ -30,7 +30,7 @@ class Downlink(StrEnum):
 class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Hyperparameters. The defaults are those of the `default` preset."""
 
-    step_count: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 8
+    step_count: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 12
     learning_rate: Positive = 0.35
     compression: Compression = Compression.TENSOR_TERNARY
     uplink_density: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.01
@@ -53,7 +53,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     `None`: the planner chooses. Only the RMS optimizer applies it.
     """
-    full_rate_update_count: Positive = 30.0
+    full_rate_update_count: Positive = 60.0
     """With fewer updates, the mean is noisier and the server rate is lower."""
 
     downlink: Downlink = Downlink.LATTICE

@@ -22,7 +22,7 @@ KERNEL_SIZES = (2, 2, 2)
 """Each layer's stride equals its kernel size, so the window has their product of rows."""
 
 # Initial standard deviations, times the square root of the fan-in.
-INPUT_GAIN = 0.3
+INPUT_GAIN = 0.4
 HIDDEN_GAIN = 1.2
 # Constant factors. They give the few weights that matter most the largest gradients, so that
 # top-k selects them first. Each outer shell's heads are multiplied by OUTER_GAIN once more.
@@ -30,9 +30,9 @@ INPUT_MULTIPLIER = 2.5
 HEAD_MULTIPLIER = 2.0
 OUTER_GAIN = 0.5
 # Lattice steps, relative to each tensor's scale. Coarse steps carry the most per downlink byte.
-INPUT_STEP = 2.0
-HIDDEN_STEP = 1.2
-HEAD_STEP = 0.35
+INPUT_STEP = 1.4
+HIDDEN_STEP = 0.8
+HEAD_STEP = 0.3
 
 FINE_LATTICE_FACTOR = 256
 """A downlink that publishes real values needs a lattice with this many points per default step."""

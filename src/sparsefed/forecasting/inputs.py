@@ -11,6 +11,7 @@ from sparsefed.forecasting.features import Floats
 from sparsefed.forecasting.rolling import (
     compute_changes,
     compute_order_statistics,
+    compute_phase_sums,
     compute_rolling_means,
 )
 from sparsefed.forecasting.signals import Signals
@@ -66,6 +67,7 @@ def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> I
     errors = target - forecasts + compute_changes(forecasts, signals.horizon_steps)
     for distances in (
         *signals.patterns,
+        *signals.schedule_effects,
         compute_order_statistics(target, 72) - target,
         seasonal_means - target,
         2 * compute_changes(seasonal_means[0], signals.horizon_steps),
@@ -78,7 +80,7 @@ def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> I
 
 
 def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator[Floats]:
-    """Yield how volatile and how loaded the device is, and the time."""
+    """Yield how volatile and how loaded the device is."""
     features, target, scaling = signals.features, signals.target, signals.scaling
     for row_count in (12, max(round(signals.rows_per_day), 1)):
         volatilities = np.sqrt(compute_rolling_means(signals.squared_changes, row_count))
@@ -93,8 +95,19 @@ def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator
     anomalies = others - compute_rolling_means(others, 12)
     yield np.arcsinh(anomalies / (2 * signals.variability.change_deviations[1:]))
     yield signals.usual_feature_changes
-    yield features.clock_phases
     yield features.observed.astype(np.float32)
+
+
+def generate_times(signals: Signals, *_: Floats) -> Iterator[Floats]:
+    """Yield the phases of the day, the hour and the half hour, and how volatile this minute is."""
+    yield signals.features.clock_phases
+    sines, cosines = signals.features.clock_phases[2:]
+    yield 2 * sines * cosines
+    yield np.square(cosines) - np.square(sines)
+    squares, hour = signals.squared_changes, signals.rows_per_hour
+    prior = 10 * signals.variability.volatility**2
+    sums = compute_phase_sums(squares, hour, signals.horizon_steps)
+    yield 3 * np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior)) - 3
 
 
 def _generate_reversions(signals: Signals) -> Iterator[Floats]:

@@ -27,6 +27,16 @@ def compute_rolling_means(values: Floats, row_count: int) -> Floats:
     return means
 
 
+def compute_rolling_minima(values: Floats, row_count: int) -> Floats:
+    """Return the minimum of the last `row_count` rows. Each pass doubles the rows covered."""
+    minima, covered_count = values.copy(), 1
+    while covered_count < row_count:
+        lag = min(covered_count, row_count - covered_count)
+        minima[..., lag:] = np.minimum(minima[..., lag:], minima[..., :-lag])
+        covered_count += lag
+    return minima
+
+
 def compute_order_statistics(values: Floats, row_count: int) -> Floats:
     """Return the minimum, median and maximum of the last `row_count` rows of one series."""
     padded = np.concatenate([np.full(row_count - 1, values[0]), values])
@@ -51,3 +61,13 @@ def compute_periodic_means(values: Floats, period: float, period_count: int, lea
             totals[..., lag:] += values[..., : row_count - lag]
     totals /= period_count
     return totals
+
+
+def compute_phase_sums(values: Floats, period: int, lead: int) -> Floats:
+    """Return the sum over all rows so far that have the phase of the row `lead` ahead."""
+    lag, row_count = -lead % period, values.shape[-1]
+    padded = np.zeros((*values.shape[:-1], -(-(lag + row_count) // period), period), np.float32)
+    sums = padded.reshape(*values.shape[:-1], -1)
+    sums[..., lag : lag + row_count] = values
+    np.cumsum(padded, axis=-2, out=padded)
+    return sums[..., :row_count]

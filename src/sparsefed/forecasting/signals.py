@@ -11,12 +11,20 @@ from functools import cached_property
 
 import numpy as np
 
-from sparsefed.forecasting.features import Features, Floats, Scaling, compute_floors
+from sparsefed.forecasting.features import (
+    HISTORY_ROW_COUNT,
+    Features,
+    Floats,
+    Scaling,
+    compute_floors,
+)
 from sparsefed.forecasting.rolling import (
     compute_changes,
     compute_order_statistics,
     compute_periodic_means,
+    compute_phase_sums,
     compute_rolling_means,
+    compute_rolling_minima,
 )
 from sparsefed.units import HOURS_PER_DAY
 
@@ -25,6 +33,8 @@ SignalGroup = Callable[["Signals"], Sequence[Floats]]
 _LAG_BOUNDS = (1, 2, 3, 6, 12)
 _TARGET_LAG_BOUNDS = (12, 36, 144)
 _DAY_COUNT = 7
+_PRIOR_HOUR_COUNT = 20  # Shrinks what is estimated for each minute of the hour.
+_PRECURSOR_LIMIT = 8.0
 _MINIMUM_CHANGE_DEVIATION = 0.05
 _MINIMUM_VOLATILITY = 1e-3
 
@@ -64,6 +74,10 @@ class Signals:
         target: Floats = self.features.columns[0]
         return target
 
+    @property
+    def rows_per_hour(self) -> int:
+        return min(max(round(self.rows_per_day / HOURS_PER_DAY), 1), HISTORY_ROW_COUNT)
+
     @cached_property
     def floors(self) -> Floats:
         return compute_floors(
@@ -84,16 +98,51 @@ class Signals:
     def patterns(self) -> list[Floats]:
         """Recent extremes and medians, and what followed this minute and this time of day."""
         target, horizon = self.target, self.horizon_steps
-        hour = max(self.rows_per_day / HOURS_PER_DAY, 1)
-        anomalies = target - compute_rolling_means(target, round(2 * hour))
-        hourly_changes = compute_changes(compute_rolling_means(target, round(hour)), round(hour))
+        hour = self.rows_per_hour
+        anomalies = target - compute_rolling_means(target, 2 * hour)
+        hourly_changes = compute_changes(compute_rolling_means(target, hour), hour)
         return [
             *(compute_order_statistics(target, count) - target for count in (6, 24)),
             *(
                 2 * compute_periodic_means(anomalies, hour, count, lead)
                 for count, lead in ((6, horizon), (24, horizon), (24, 0))
             ),
-            2 * compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, round(hour)),
+            2 * compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour),
+        ]
+
+    @cached_property
+    def schedule_effects(self) -> list[Floats]:
+        """How the target tends to change at this minute of the hour, after such precursors.
+
+        Meetings, lectures and scheduled jobs start and end at fixed minutes.
+        """
+        columns, horizon, hour = self.features.columns, self.horizon_steps, self.rows_per_hour
+        changes = compute_changes(self.target, horizon)
+
+        def normalize_distances(distances: Floats) -> Floats:
+            scaled: Floats = distances / self.variability.change_deviations[: len(distances)]
+            return np.clip(scaled, -_PRECURSOR_LIMIT, _PRECURSOR_LIMIT, out=scaled)
+
+        def compute_effects(precursors: Floats) -> Floats:
+            earlier = precursors - compute_changes(precursors, horizon)
+            moments = np.array([earlier * changes, np.square(earlier)])
+            covariances, variances = np.cumsum(moments, axis=-1)
+            overall_slopes = covariances / (variances + _PRIOR_HOUR_COUNT)
+            covariances, variances = compute_phase_sums(moments, hour, horizon)
+            slopes = (covariances - overall_slopes * variances) / (variances + _PRIOR_HOUR_COUNT)
+            effects: Floats = 3 * slopes * precursors
+            return effects
+
+        rises = [
+            normalize_distances(columns - compute_rolling_minima(columns, row_count))
+            for row_count in (6, 24)
+        ]
+        hour_counts = np.arange(len(changes), dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
+        return [
+            5 * compute_phase_sums(changes, hour, horizon) / hour_counts,
+            self.variability.volatility / 2 * rises[0][1:],
+            compute_effects(normalize_distances(columns - compute_rolling_means(columns, 6))),
+            *(compute_effects(values - compute_rolling_means(values, 288)) for values in rises),
         ]
 
     @cached_property
@@ -121,7 +170,11 @@ def compute_lag_regressors(signals: Signals) -> list[Floats]:
 
 
 def compute_pattern_regressors(signals: Signals) -> list[Floats]:
-    return [*signals.patterns, 0.3 * signals.local_volatilities * signals.usual_feature_changes]
+    return [
+        *signals.patterns,
+        *signals.schedule_effects,
+        0.3 * signals.local_volatilities * signals.usual_feature_changes,
+    ]
 
 
 def _compute_lagged_means(series: Floats, lag_bounds: tuple[int, ...]) -> list[Floats]:
