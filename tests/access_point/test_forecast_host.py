@@ -143,13 +143,16 @@ def test_new_file_with_a_bad_header_is_reported_and_still_forecast(firmware, hea
 def test_spike_changes_no_forecast_and_is_reported_for_a_day(tmp_path, caplog, value):
     firmware = Firmware(tmp_path, row_count=600)
     firmware.add_rows(1, value, 20)
-    firmware.add_rows(287)
+    assert 5 < firmware.get_current_forecast() < 60
+    firmware.add_rows(20)
+    for _ in range(266):
+        firmware.write_row()
+    firmware.add_rows(1)
     assert firmware.get_report() == (True, DeviceFault.SPIKE)
     firmware.add_rows(1)
     assert firmware.get_report() == (True, 0)
-    assert len(firmware.list_lines()) == 290
     assert all(5 < line["forecast"] < 60 for line in firmware.list_lines())
-    assert caplog.text.count("fault spike: telemetry column 'load_mbps'") == 1
+    assert caplog.text.count(f"fault spike: {firmware.path}: column 'load_mbps'") == 1
 
 
 def test_row_that_is_dated_a_day_ahead_does_not_end_the_forecasts(firmware):

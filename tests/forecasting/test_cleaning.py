@@ -102,6 +102,13 @@ def test_nightly_backup_on_an_idle_link_survives():
     assert clean_telemetry(create_single_column(load)).faults == ()
 
 
+def test_overflow_on_an_idle_link_is_removed_but_its_first_traffic_is_not():
+    load = np.zeros(1000)
+    load[[500, 900]] = 2.0**32, 5e6
+    values = clean_telemetry(create_single_column(load)).telemetry.values
+    assert values[900, 0] == np.nanmax(values) == 5e6
+
+
 def test_idle_nights_and_weekends_are_no_fault():
     days = np.arange(21 * ROWS_PER_DAY) / ROWS_PER_DAY
     is_open = (days % 1 > 0.25) & (days % 1 < 0.9) & (days % 7 < 5)

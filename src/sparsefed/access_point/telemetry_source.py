@@ -90,5 +90,5 @@ class TelemetrySource:
             rows = replace(rows, start_time=start_time, values=rows.values[excess_count:])
         self._recent_rows = rows
         self._cleaned = clean_telemetry(self._history.add_stored_rows(rows))
-        self._fault_log.record_value_faults(self._cleaned.faults)
+        self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)

@@ -89,7 +89,9 @@ def _clean_column(column: Floats, rows_per_day: int) -> _Findings:
 
 def _remove_spikes(column: Floats) -> _Findings:
     rows, values = _select_nonzero(column)
-    for start, stop in find_spikes(values, includes_last_row=bool(column[-1:].any())):
+    for start, stop in find_spikes(
+        values, _count_zeros(column), includes_last_row=bool(column[-1:].any())
+    ):
         # The firmware expects a forecast from the newest row, so a short spike gets a value.
         is_short = stop - start < CONFIRMATION_ROW_COUNT
         column[rows[start:stop]] = np.nan
@@ -118,7 +120,7 @@ def _remove_counter_runs(column: Floats) -> _Findings:
 def _correct_level_shifts(column: Floats, rows_per_day: int) -> _Findings:
     for _ in range(_MAXIMUM_SHIFT_COUNT):
         rows, values = _select_nonzero(column)
-        shift = find_level_shift(values, rows, int(np.count_nonzero(column == 0)), rows_per_day)
+        shift = find_level_shift(values, rows, _count_zeros(column), rows_per_day)
         if shift is None:
             return
         start, stop = rows[shift.start], rows[shift.stop - 1] + 1
@@ -138,6 +140,10 @@ def _multiply_values(values: Floats, factor: float) -> None:
     with np.errstate(over="ignore"):
         values[:] = values * np.float64(factor)
     values[np.isinf(values)] = np.nan
+
+
+def _count_zeros(column: Floats) -> int:
+    return int(np.count_nonzero(column == 0))
 
 
 def _select_nonzero(column: Floats) -> tuple[Rows, Floats]:

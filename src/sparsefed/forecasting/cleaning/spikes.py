@@ -16,17 +16,19 @@ _SPIKE_FACTOR = 100.0
 _DAILY_PEAK_FACTOR = 30.0
 _MAXIMUM_SPIKE_LENGTH = 24
 _RECURRENT_BURST_COUNT = 3
+_OVERFLOW_MAGNITUDE = 2.0**31
 _MAXIMUM_NEGATIVE_SHARE = 0.01
 # Errors are measured on log1p, so smaller values are an idle link and not a scale.
 _MINIMUM_PEAK = 1.0
 
 
-def find_spikes(values: Floats, includes_last_row: bool) -> list[Span]:
+def find_spikes(values: Floats, zero_count: int, includes_last_row: bool) -> list[Span]:
     """Return the short runs of the nonzero `values` that are huge, or negative by exception."""
-    if len(values) < 2 * CONFIRMATION_ROW_COUNT:
-        return []
     magnitudes, is_negative = np.abs(values), values < 0
-    is_spike = magnitudes > _find_usual_peak(magnitudes, _SPIKE_FACTOR)
+    if len(values) >= 2 * CONFIRMATION_ROW_COUNT:
+        is_spike = magnitudes > _find_usual_peak(magnitudes, _SPIKE_FACTOR)
+    else:  # An idle column has no scale, so only the size of an integer overflow is a spike.
+        is_spike = (magnitudes >= _OVERFLOW_MAGNITUDE) & (zero_count > _MAXIMUM_SPIKE_LENGTH)
     if len(list_runs(is_spike, CONFIRMATION_ROW_COUNT)) >= _RECURRENT_BURST_COUNT:
         # A scheduled transfer on an otherwise idle link also leaves an empty range.
         is_spike = magnitudes > _find_usual_peak(magnitudes, _SPIKE_FACTOR**2)
