@@ -117,14 +117,19 @@ class Forecaster:
         return flag_surges(classifier, network, examples, origin_rows - start, false_alarms_per_day)
 
     def generate_guard_steps(
-        self, get_model: Callable[[], ModelSlice | None], row_count: int = GUARD_ROW_COUNT
+        self, get_model: Callable[[], ModelSlice | None], row_count: int = HISTORY_ROW_COUNT
     ) -> Iterator[Guard | None]:
         """Yield None after each short step, and then the guard for the model of `get_model`."""
         data = self._create_training_set()
         if data is None:
             yield Guard()
             return
-        samples = select_guard_samples(data, has_model=get_model() is not None)[-row_count:]
+        has_model = get_model() is not None
+        samples = select_guard_samples(data, has_model)[-row_count:]
+        if not has_model:
+            local_errors = self._measure_errors(None, data, samples)
+            yield fit_guard(local_errors, data.rows[-1] - data.rows[samples])
+            return
         errors = []
         for start in range(0, len(samples), BATCH_SIZE):
             batch = samples[start : start + BATCH_SIZE]
@@ -134,7 +139,7 @@ class Forecaster:
         ages = data.rows[-1] - data.rows[samples]
         yield fit_guard(np.hstack([batch[:candidate_count] for batch in errors]), ages)
 
-    def fit_guard(self, model: ModelSlice | None, row_count: int = GUARD_ROW_COUNT) -> Guard:
+    def fit_guard(self, model: ModelSlice | None, row_count: int = HISTORY_ROW_COUNT) -> Guard:
         return next(filter(None, self.generate_guard_steps(lambda: model, row_count)))
 
     def measure_error_ratio(self, weights: Floats, shell_count: int) -> float | None:
@@ -204,7 +209,9 @@ def fit_history(config: ForecasterConfig, telemetry: Telemetry) -> TrainingSet |
 
 def select_guard_samples(data: TrainingSet, has_model: bool) -> Rows:
     """Return the newest indices of `data.rows` that no candidate was fitted on."""
-    return np.flatnonzero(data.is_held_out | (not has_model))[-GUARD_ROW_COUNT:]
+    if not has_model:  # All rows are free then, and fewer could be one idle weekend.
+        return np.arange(len(data.rows))
+    return np.flatnonzero(data.is_held_out)[-GUARD_ROW_COUNT:]
 
 
 def compute_candidates(network: Network | None, series: Series, origin_rows: Rows) -> Floats:
