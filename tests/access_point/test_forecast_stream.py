@@ -140,6 +140,12 @@ def test_negative_target_raises_no_surge_flag():
     assert 0 < forecasts[-1].surge_probability < 0.02
 
 
+def test_guard_without_a_model_keeps_the_regression_after_two_constant_days():
+    telemetry = generate_telemetry(0, 1, 1, day_count=21)
+    telemetry.values[-2 * 288 :] = 0
+    assert Forecaster(MANIFEST, lambda: telemetry).fit_guard(None).shares[1] > 0.9
+
+
 def test_guard_has_short_term_shares_only_after_the_errors_change():
     errors = np.random.default_rng(0).standard_normal((2, 384), np.float32) * [[3], [1]]
     ages = np.arange(384)[::-1]

@@ -16,7 +16,7 @@ Source = Literal["model", "regression", "persistence"]
 _Matrix = NDArray[np.float64]
 
 LOCAL_CANDIDATE_COUNT = 2
-HALF_LIFE_ROW_COUNT = 720
+HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
 SHORT_TERM_EVIDENCE_MARGIN = 3.0
 PRIOR_MODEL_SHARE = 0.8
