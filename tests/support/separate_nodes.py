@@ -12,6 +12,7 @@ from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from tests.support.device_processes import SPARSEFED, run_command
 from tests.support.operated_cluster import MANIFEST, SETTINGS, OperatedCluster
+from tests.support.polling import wait_until
 
 FAST_ROUNDS = msgspec.structs.replace(SETTINGS, daily_bytes=10**10, round_seconds=1, quorum=1)
 
@@ -19,6 +20,28 @@ FAST_ROUNDS = msgspec.structs.replace(SETTINGS, daily_bytes=10**10, round_second
 class SeparateNodes(OperatedCluster):
     def run_cli(self, *arguments):
         return run_command(*SPARSEFED, *arguments, "--config", self.config.directory)
+
+    def provision_unit(self, directory, tier=512):
+        """Register the factory key in `directory`, under the directory's name."""
+        key, path = (directory / "factory.key").read_text(), directory.with_suffix(".csv")
+        path.write_text(f"device_id,site,tier,factory_key\n{directory.name},site,{tier},{key}")
+        self.read_output("provision", "--inventory", path)
+
+    def wait_for_saved_secrets(self):
+        def read_secrets(config):
+            return config.load_operator_token(), config.load_secrets()
+
+        configs = [load_config(self.config.directory.with_name(n.name)) for n in self.config.nodes]
+        wait_until(lambda: set(map(read_secrets, configs)) == {read_secrets(self.config)})
+
+    def restore_to_empty_disks(self, path):
+        self.wait_for_saved_secrets()
+        self.cluster.stop()
+        for node in self.cluster.nodes.values():
+            node.wipe_disk()
+        self.cluster.start()
+        self.cluster.wait_until_ready()
+        self.run_cli("restore", path)
 
     def list_events(self, name):
         logs = "".join(node.log_path.read_text() for node in self.cluster.nodes.values())

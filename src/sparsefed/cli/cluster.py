@@ -22,6 +22,7 @@ from sparsefed.cli.cluster_options import (
 )
 from sparsefed.cli.error_messages import describe_error
 from sparsefed.cli.options import add_config_argument
+from sparsefed.cli.rotate import add_overlap_argument, rotate_node_credentials
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     ClusterConfig,
@@ -36,6 +37,7 @@ _DEFAULT_NODE_COUNT = 3
 _MAXIMUM_NODE_COUNT = 64
 _MAXIMUM_GATEWAY_COUNT = 4
 _POLL_SECONDS = 0.2
+_ROTATION_COMMANDS = "'sparsefed rotate' with certificates, operator-token and cluster-secret"
 _RECOVERY_RISK = (
     "Without the missing voters' logs, the others cannot prove that their own disks are current. "
     "If one of them has an old or replaced disk, acknowledged updates and published versions may "
@@ -74,6 +76,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = actions["remove-node"].add_argument
     add("name", help="the node to remove; it may be running or dead")
     add("--timeout-seconds", type=_parse_seconds, default=600, help="default: %(default)s")
+    add("--keep-credentials", action="store_true", help="do not rotate what the node's files hold")
+    add_overlap_argument(actions["remove-node"])
 
     add = actions["recover"].add_argument
     add("--missing-node", action="append", required=True, metavar="NAME", help="may be repeated")
@@ -183,9 +187,18 @@ def _add_node(arguments: argparse.Namespace) -> None:
 
 
 def _remove_node(arguments: argparse.Namespace) -> None:
-    """Remove a node from a running cluster, once the others hold its data."""
-    remove_node(load_config(arguments.config), arguments.name, arguments.timeout_seconds, print)
+    """Remove a node once the others hold its data, and invalidate its credentials."""
+    config = load_config(arguments.config)
+    config = remove_node(config, arguments.name, arguments.timeout_seconds, print)
     print(f"Removed {arguments.name}. If it is running, it stops. Its data is no longer needed.")
+    notice = f"The files of {arguments.name} stay valid until you run {_ROTATION_COMMANDS}."
+    if arguments.keep_credentials:
+        print(notice)
+        return
+    try:
+        rotate_node_credentials(config, arguments.overlap_days)
+    except (InputError, OSError) as error:
+        raise InputError(f"{describe_error(error)}. {notice}") from error
 
 
 def _recover_cluster(arguments: argparse.Namespace) -> None:

@@ -1,16 +1,20 @@
 """`sparsefed device`."""
 
 import argparse
+import contextlib
 import logging
 import os
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.access_point.heap import limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
+from sparsefed.device.agent import Agent
+from sparsefed.device.enrollment.renewal import EnrollmentChanged
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
@@ -25,7 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "enrollment_directory",
         type=Path,
-        help="this device's directory from 'sparsefed enroll'; its subdirectory state/ is written",
+        help="this device's directory from 'sparsefed enroll' or 'provision'; it is written to",
     )
     parser.add_argument(
         "--telemetry", type=Path, required=True, metavar="FILE", help="a growing CSV file"
@@ -70,18 +74,28 @@ def run_command(arguments: argparse.Namespace) -> int:
     os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
     # The saved state is valid at every instant, so any operation may be interrupted.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    with open_agent(arguments.enrollment_directory) as agent:
-        limit_heap_growth(agent.credential.tier)
-        options = get_read_options(arguments)
-        host = ForecastHost(
+    options, output = get_read_options(arguments), NonBlockingOutput(sys.stdout)
+
+    def create_host(agent: Agent) -> ForecastHost:
+        return ForecastHost(
             agent,
             arguments.telemetry,
             options,
-            NonBlockingOutput(sys.stdout),
+            output,
             arguments.busy_file,
             forecast_path,
             arguments.false_alarms_per_day,
         )
+
+    while True:
+        with contextlib.suppress(EnrollmentChanged):
+            _run_device(arguments.enrollment_directory, create_host)
+
+
+def _run_device(directory: Path, create_host: Callable[[Agent], ForecastHost]) -> None:
+    with open_agent(directory, create_host=create_host) as agent:
+        limit_heap_growth(agent.credential.tier)
+        host = create_host(agent)
         try:
             run_agent(agent, host.forecaster, host)
         finally:

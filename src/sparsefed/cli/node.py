@@ -7,7 +7,7 @@ from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.services.preflight import prepare_node
-from sparsefed.cluster.services.supervisor import supervise_node
+from sparsefed.cluster.services.supervisor import should_exit, supervise_node
 from sparsefed.errors import InputError
 from sparsefed.process.logs import configure_logging
 
@@ -28,8 +28,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise InputError(f"--name must be one of {', '.join(node.name for node in config.nodes)}")
     name = arguments.name or config.nodes[0].name
     data_directory = arguments.data_directory or config.get_data_directory(name)
-    node = Node(config, name, data_directory.absolute())
     configure_logging(node=name, process="supervisor")
-    with prepare_node(node):
-        supervise_node(node)
-    return 0
+    while True:
+        node = Node(config, name, data_directory.absolute())
+        with prepare_node(node):
+            supervise_node(node)
+        if should_exit(node):
+            return 0

@@ -11,7 +11,8 @@ from sparsefed.operations.backup.transfer import restore_backup, verify_backup
 from sparsefed.operations.inventory import read_device_ids
 
 _LOSS_NOTICE = """\
-Lost: all later updates, versions, enrollments, revocations, rotations and settings.
+Lost: all later updates, versions, enrollments, revocations, token changes and settings,
+and the rotations that the configuration directory does not have.
 Revoke and configure again what you did not pass to this command, and enroll later devices again.
 All other devices continue by themselves."""
 

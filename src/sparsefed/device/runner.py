@@ -7,6 +7,8 @@ from collections.abc import Callable, Generator, Iterator
 from http import HTTPStatus
 
 from sparsefed.device.agent import Agent
+from sparsefed.device.enrollment.exchange import CREDENTIAL_WIRE_BYTES
+from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
@@ -58,7 +60,9 @@ class Runner:
         trainer: Trainer,
         host: Host | None = None,
         seed: int | None = None,
+        renewal: CredentialRenewal | None = None,
     ) -> None:
+        self._renewal = renewal
         self._agent = agent
         self._transport = transport
         self._trainer = trainer
@@ -94,7 +98,9 @@ class Runner:
             yield max(self._schedule.next_contact, now)
             while self._host.is_busy():
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
-            if wait_seconds := self.meter.get_wait_seconds(CHECK_IN_WIRE_BYTES):
+            is_renewal_due = self._renewal is not None and self._renewal.is_due
+            wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
+            if wait_seconds := self.meter.get_wait_seconds(wire_bytes):
                 self._agent.observer.record_budget_wait(wait_seconds)
                 self._schedule.wait_for_budget(wait_seconds)
                 continue
@@ -106,6 +112,8 @@ class Runner:
                     raise
 
     def _run_contact(self) -> Iterator[float]:
+        if self._renewal is not None:
+            self._renewal.renew_credential(self.meter, self._host)
         reply: Reply | None = self._check_in()
         for _ in range(_MAXIMUM_EXCHANGE_COUNT):
             if reply is None or reply.action is Action.WAIT:
@@ -250,7 +258,8 @@ class Runner:
             return
         minimum_seconds = _PERMANENT_STATUS_SECONDS if isinstance(error, IdentityError) else 0.0
         if isinstance(error, StatusError):
-            is_permanent = error.status in _PERMANENT_STATUSES
+            is_renewable = self._renewal is not None and self._renewal.handle_status(error.status)
+            is_permanent = error.status in _PERMANENT_STATUSES and not is_renewable
             minimum_seconds = _PERMANENT_STATUS_SECONDS if is_permanent else error.retry_seconds
         budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.daily_bytes
         deadline = self._deadline if self._agent.updates.pending else math.inf

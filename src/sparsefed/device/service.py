@@ -11,13 +11,15 @@ from pathlib import Path
 from typing import NoReturn
 
 from sparsefed.device.agent import Agent
+from sparsefed.device.enrollment.first_boot import FirstBoot
+from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.runner import Runner
 from sparsefed.device.state_files import check_format, load_record, write_state
 from sparsefed.device.state_origin import discard_copied_meter
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.storage import DirectoryStorage, MemoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile
@@ -25,11 +27,13 @@ from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
+    BOOTSTRAP_FILE_NAME,
     CREDENTIAL_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,
     MANIFEST_FILE_NAME,
     STATE_DIRECTORY_NAME,
     Credential,
+    get_enrollment_id,
     load_credential,
 )
 from sparsefed.protocol.messages import compute_digest
@@ -48,22 +52,31 @@ _logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class _OwnerRecord:
     secret_digest: bytes
+    enrollment_id: int = 0
+
+    def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
+        """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
+        has_same_id = self.enrollment_id == other.enrollment_id != 0
+        return has_same_id or self.secret_digest == other.secret_digest
 
 
 @contextmanager
-def open_agent(enrollment_directory: Path, observer: Observer | None = None) -> Iterator[Agent]:
-    """Load the agent of a directory from `sparsefed enroll`, and lock the directory."""
+def open_agent(
+    enrollment_directory: Path,
+    observer: Observer | None = None,
+    create_host: Callable[[Agent], Host] | None = None,
+) -> Iterator[Agent]:
+    """Load the agent of a directory from `sparsefed enroll` or `provision`, and lock it.
+
+    A device without a credential first waits until its factory key has enrolled it. Meanwhile it
+    polls the host that `create_host` returns for an agent without a trained model.
+    """
+    observer = observer or LoggingObserver()
     if not (enrollment_directory / CREDENTIAL_FILE_NAME).is_file():
-        raise InputError(
-            f"{enrollment_directory} has no {CREDENTIAL_FILE_NAME}; create it with sparsefed enroll"
-        )
-    with (enrollment_directory / CREDENTIAL_FILE_NAME).open("rb") as lock_file:
-        try:
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"another agent is running on {enrollment_directory}") from None
+        _enroll_at_first_boot(enrollment_directory, observer, create_host)
+    with _lock_file(enrollment_directory / CREDENTIAL_FILE_NAME):
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
-        credential, observer = load_credential(enrollment_directory), observer or LoggingObserver()
+        credential = load_credential(enrollment_directory)
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
         prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
@@ -85,24 +98,53 @@ def run_agent(agent: Agent, trainer: Trainer, host: Host | None = None) -> NoRet
     context = create_ssl_context(agent.credential.authority_certificate)
     transport = Transport(agent.credential.addresses, context)
 
+    @functools.cache
     def create_runner() -> Runner:
+        renewal = None
         if isinstance(agent.storage, DirectoryStorage):
             discard_copied_meter(agent.storage, agent.observer)
-        return Runner(agent, transport, trainer, host)
+            renewal = open_renewal(agent.storage.directory.parent, agent, transport)
+        return Runner(agent, transport, trainer, host, renewal=renewal)
 
-    steps = _generate_steps(create_runner, host)
+    steps = _generate_steps(lambda: create_runner().run(), host)
     while True:
         _wait_until(host, next(steps))
 
 
-def _generate_steps(create_runner: Callable[[], Runner], host: Host) -> Iterator[float]:
-    """Yield the runner's uptimes, and a delay after each error. Nothing is sent then."""
+@contextmanager
+def _lock_file(path: Path) -> Iterator[None]:
+    with path.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"another agent is running on {path.parent}") from None
+        yield
+
+
+def _enroll_at_first_boot(
+    directory: Path, observer: Observer, create_host: Callable[[Agent], Host] | None
+) -> None:
+    if not (directory / BOOTSTRAP_FILE_NAME).is_file():
+        raise InputError(
+            f"{directory} has no {CREDENTIAL_FILE_NAME}; create it with sparsefed enroll, "
+            f"or {BOOTSTRAP_FILE_NAME} with sparsefed provision"
+        )
+    with _lock_file(directory / BOOTSTRAP_FILE_NAME):
+        first_boot, host = FirstBoot(directory, observer), Host()
+        if create_host is not None:
+            manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
+            host = create_host(Agent(first_boot.bootstrap, manifest, MemoryStorage()))
+        for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
+            _wait_until(host, uptime)
+
+
+def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:
+    """Yield the steps' uptimes, and a delay after each error. Nothing is sent then."""
     yield _MINIMUM_UPTIME_SECONDS
-    runner = None
     while True:
         try:
-            runner = runner or create_runner()
-            yield from runner.run()
+            yield from start_steps()
+            return
         except OSError as error:
             _logger.error("a state file failed; training stops for %g s: %s", _RETRY_SECONDS, error)
         except Exception:
@@ -114,9 +156,9 @@ def _discard_foreign_state(
     storage: DirectoryStorage, credential: Credential, observer: Observer
 ) -> None:
     """Versions and updates of an earlier enrollment mean nothing now. Its bytes still count."""
-    owner = _OwnerRecord(compute_digest(credential.secret))
+    owner = _OwnerRecord(compute_digest(credential.secret), get_enrollment_id(credential.secret))
     stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
-    if stored_owner not in (None, owner):
+    if stored_owner and not stored_owner.is_same_enrollment(owner):
         names = sorted(filter(_ENROLLMENT_FILE_NAME.fullmatch, storage.list_names()))
         for name in names:
             check_format(storage, name)

@@ -11,6 +11,8 @@ from sparsefed.device.http_response import Response
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.metered_socket import MeteredSocket
 from sparsefed.errors import InputError
+from sparsefed.protocol.credentials import get_authority_generation, get_server_name
+from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
 
 CHECK_IN_WIRE_BYTES = 2_000
 """A new connection, a check-in, a reply without parts, and the close."""
@@ -24,7 +26,8 @@ _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
 _NAME_LOOKUP_BYTES = 600
 _STATUS_REMEDIES: dict[int, str] = {
-    HTTPStatus.UNAUTHORIZED: ": the cluster does not know this credential; enroll the device again",
+    HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
+    RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
     HTTPStatus.UPGRADE_REQUIRED: ": the agent and the cluster have different protocol versions",
 }
 
@@ -46,13 +49,27 @@ class StatusError(Exception):
         self.retry_seconds = retry_seconds
 
 
+class _GatewayContext(ssl.SSLContext):
+    """Names its authority in place of the host, so that a gateway can serve all authorities."""
+
+    server_name: bytes | None = None
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        options["server_hostname"] = self.server_name
+        return super().wrap_bio(*arguments, **options)
+
+    def wrap_socket(self, *arguments: Any, **options: Any) -> ssl.SSLSocket:
+        options["server_hostname"] = self.server_name
+        return super().wrap_socket(*arguments, **options)
+
+
 def create_ssl_context(authority_certificate: str) -> ssl.SSLContext:
     """Return a TLS 1.3 context that trusts only the cluster's gateway authority.
 
     That authority signs nothing but gateways, so host names need no check. Validity dates are not
     checked either, because an access point boots in 1970.
     """
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _GatewayContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.verify_flags |= _VERIFY_NO_CHECK_TIME
@@ -65,6 +82,7 @@ def create_ssl_context(authority_certificate: str) -> ssl.SSLContext:
         context.load_verify_locations(cadata=authority_certificate)
     except (ssl.SSLError, ValueError) as error:
         raise InputError(f"invalid authority_certificate: {error}") from error
+    context.server_name = get_server_name(get_authority_generation(authority_certificate))
     return context
 
 
@@ -121,7 +139,7 @@ class Transport:
         if not addresses:
             raise InputError("the credential has no gateway address")
         self._endpoints = [_parse_address(address) for address in addresses]
-        self._context = context
+        self.context = context
         self._create_socket = create_socket
         self._get_header = get_header
         self._timeout_seconds = timeout_seconds
@@ -149,7 +167,7 @@ class Transport:
             raw_socket.close()
             raise
         self._socket.connect(address, wire_bytes)
-        self._stream = _TlsStream(self._context, self._socket)
+        self._stream = _TlsStream(self.context, self._socket)
         self._stream.perform_handshake()
 
     def post(self, body: bytes, response_bytes: int | None) -> Response:

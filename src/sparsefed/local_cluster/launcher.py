@@ -42,7 +42,7 @@ class LocalCluster:
         self.config = config
         self.nodes = {node.name: LocalNode(config, node.name) for node in config.nodes}
         self._proxy: PartitionProxy | None = None
-        self._tls_context = ssl.create_default_context(cadata=config.load_authority("operator"))
+        config.load_authority("operator")  # Reports a corrupt file before any node starts.
 
     @classmethod
     def create(
@@ -142,8 +142,9 @@ class LocalCluster:
     def get_unready_reason(self, name: str) -> str | None:
         """Return None if the node's /readyz succeeds."""
         address = self.config.get_node(name).operator_address
+        context = ssl.create_default_context(cadata=self.config.load_authority("operator"))
         connection = http.client.HTTPSConnection(
-            address, timeout=PROBE_TIMEOUT_SECONDS, context=self._tls_context
+            address, timeout=PROBE_TIMEOUT_SECONDS, context=context
         )
         try:
             with closing(connection):

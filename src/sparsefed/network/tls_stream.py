@@ -92,6 +92,10 @@ class TlsStream:
             raise
         return stream
 
+    def get_server_name(self) -> bytes | None:
+        """Return the name that the client has sent in the handshake."""
+        return self._tls.get_servername()
+
     async def perform_handshake(self) -> None:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await self._retry(SSL.Connection.do_handshake, self._tls)

@@ -19,7 +19,7 @@ from sparsefed.coordinator.state.records import (
 )
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
-from sparsefed.operations.connection import FailoverConnection
+from sparsefed.operations.connection import FailoverConnection, TokenSource
 from sparsefed.operations.device_status import DeviceState, DeviceStatus
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
@@ -53,7 +53,7 @@ class OperatorClient:
         self,
         addresses: Sequence[str],
         authority_certificate: str,
-        token: str,
+        token: TokenSource,
         retry_seconds: float = 30.0,
     ) -> None:
         self._addresses = list(addresses)
@@ -141,6 +141,10 @@ class OperatorClient:
             credentials.update(self._enroll_batch(EnrollmentRequest(batch, replace_revoked)))
         return [credentials[row.device_id] for row in inventory if row.device_id in credentials]
 
+    def send_enrollment(self, body: EnrollmentRequest) -> EnrollmentResponse:
+        path = "/v1/devices/enroll"
+        return self.request("POST", path, body, EnrollmentResponse, _LONG_TIMEOUT_SECONDS)
+
     def revoke_devices(self, device_ids: Iterable[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
         self._change_devices("/v1/devices/revoke", device_ids)
@@ -226,9 +230,7 @@ class OperatorClient:
         return self._connection.send("GET", path, None, _LONG_TIMEOUT_SECONDS)
 
     def _enroll_batch(self, body: EnrollmentRequest) -> dict[str, Credential]:
-        response = self.request(
-            "POST", "/v1/devices/enroll", body, EnrollmentResponse, _LONG_TIMEOUT_SECONDS
-        )
+        response = self.send_enrollment(body)
         return {
             row.device_id: Credential(
                 device_id=row.device_id,

@@ -12,6 +12,11 @@ _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.1
 # Longer than a leader failover, so that waiting for one causes no extra requests.
 _DISCOVERY_INTERVAL_SECONDS = 5.0
+# A rotation saves the new token just after it takes effect.
+_TOKEN_SAVE_SECONDS = 2.0
+
+TokenSource = str | Callable[[], str]
+"""A function is called again once the cluster rejects its result."""
 
 
 class ClusterUnavailableError(ConnectionError):
@@ -25,13 +30,18 @@ class FailoverConnection:
     """
 
     def __init__(
-        self, addresses: Sequence[str], authority_certificate: str, token: str, retry_seconds: float
+        self,
+        addresses: Sequence[str],
+        authority_certificate: str,
+        token: TokenSource,
+        retry_seconds: float,
     ) -> None:
         self._tls_context = ssl.create_default_context(cadata=authority_certificate)
         self._tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
         self._connections: list[http.client.HTTPSConnection] = []
         self._add_addresses(addresses)
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._load_token = None if isinstance(token, str) else token
+        self._token = token if isinstance(token, str) else token()
         self._retry_seconds = retry_seconds
 
     def send(
@@ -74,6 +84,16 @@ class FailoverConnection:
         for connection in self._connections:
             connection.close()
 
+    def _reload_token(self) -> bool:
+        """Return whether the token has changed."""
+        deadline = time.monotonic() + _TOKEN_SAVE_SECONDS
+        while self._load_token is not None and time.monotonic() < deadline:
+            if (token := self._load_token()) != self._token:
+                self._token = token
+                return True
+            time.sleep(_RETRY_DELAY_SECONDS)
+        return False
+
     def _add_addresses(self, addresses: Iterable[str]) -> None:
         known = {(connection.host, connection.port) for connection in self._connections}
         for address in addresses:
@@ -94,11 +114,14 @@ class FailoverConnection:
         if connection.sock is None:
             connection.connect()
         connection.sock.settimeout(timeout_seconds)
-        connection.request(method, path, body, self._headers)
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        connection.request(method, path, body, headers)
         response = connection.getresponse()
         content = response.read()
         if response.status == HTTPStatus.OK:
             return content
+        if response.status == HTTPStatus.UNAUTHORIZED and self._reload_token():
+            return self._exchange(connection, method, path, body, timeout_seconds)
         if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
             raise InputError(content.decode())
         raise ConnectionError(content.decode())

@@ -1,37 +1,51 @@
 """Enrollment and revocation of devices."""
 
 import asyncio
-import secrets
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
+import structlog
 from msgspec.structs import replace
 
+from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
+    SECRETS_KEY,
+    ClusterSecrets,
     DeviceNumber,
     DeviceRecord,
+    decode_value,
     encode_value,
     get_device_id_key,
     get_device_key,
+    get_factory_index_key,
 )
-from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import (
     StoredDevice,
     change_devices,
     find_devices,
+    read_devices,
 )
-from sparsefed.protocol.credentials import MAXIMUM_ENROLLMENT_ID, derive_device_secret
+from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
+from sparsefed.protocol.messages import DIGEST_BYTES
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.storage.metadata import Entry
 
 BATCH_SIZE = 1000
 """The most devices in one request. Each takes two of a transaction's writes."""
+FACTORY_BATCH_SIZE = BATCH_SIZE // 2
+"""The same for devices with a factory key, which take up to four writes."""
 MAXIMUM_NAME_BYTES = 80
+
+_Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
+
+_logger = structlog.get_logger()
 
 
 class InventoryRow(NamedTuple):
@@ -43,6 +57,17 @@ class InventoryRow(NamedTuple):
 class EnrollmentRequest(msgspec.Struct, frozen=True):
     devices: Annotated[list[InventoryRow], msgspec.Meta(max_length=BATCH_SIZE)]
     replace_revoked: bool = False
+    factory_key_digests: dict[str, _Digest] = {}
+    """By device ID."""
+    replace_units: bool = False
+    """Whether a device that does not have its factory key yet is revoked and enrolled anew."""
+
+    def __post_init__(self) -> None:
+        digests = self.factory_key_digests
+        if digests and max(len(digests), len(self.devices)) > FACTORY_BATCH_SIZE:
+            raise ValueError(f"at most {FACTORY_BATCH_SIZE} devices can have factory keys")
+        if len(set(digests.values())) < len(digests):
+            raise ValueError("two devices have the same factory key")
 
 
 class IssuedSecret(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -109,7 +134,7 @@ class Registrar:
         """Enroll unknown devices, update the site of known ones, and return their secrets."""
         rows = deduplicate_inventory(request.devices)
         async with self._lock:
-            while (issued := await self._try_enroll(rows, request.replace_revoked)) is None:
+            while (issued := await self._try_enroll(rows, request)) is None:
                 pass
         return issued
 
@@ -120,64 +145,120 @@ class Registrar:
         )
 
     async def _try_enroll(
-        self, rows: Sequence[InventoryRow], replace_revoked: bool
+        self, rows: Sequence[InventoryRow], request: EnrollmentRequest
     ) -> dict[str, IssuedSecret] | None:
         """Return the secrets by device ID, or None after a conflict with another transaction."""
         # The view is read first, so its revision also guards the absence of the IDs.
-        view = await read_view(self._context)
+        index_keys = list(map(get_factory_index_key, request.factory_key_digests.values()))
+        view, (secrets, *entries) = await read_view_with(self._context, [SECRETS_KEY, *index_keys])
         known = await find_devices(self._context.metadata, [row.device_id for row in rows])
-        batch = _EnrollmentBatch(view, self._context.device_secret)
+        batch = _EnrollmentBatch(view, decode_secrets(self._context, secrets))
+        await self._check_key_holders(request, known, filter(None, entries))
         for row in rows:
-            device = known.get(row.device_id)
-            if device is None or (device.record.revoked and replace_revoked):
-                batch.add_new_device(row)
-            elif not device.record.revoked:
-                batch.add_known_device(row, device)
+            batch.add_row(row, known.get(row.device_id), request)
+        if batch.puts and index_keys:
+            # Like an ID, a factory key is guarded by the control record's revision.
+            batch.puts[CONTROL_KEY] = encode_value(view.control)
         if batch.device_counts != view.control.device_counts:
             settings = view.control.settings
             control = replan_control(self._context.manifest, view, settings, batch.device_counts)
             batch.puts[CONTROL_KEY] = encode_value(control)
         if batch.puts and not await self._context.metadata.transact(batch.comparisons, batch.puts):
             return None
+        if batch.replaced_ids:
+            _logger.info("devices_replaced", device_ids=batch.replaced_ids)
         return batch.secrets
+
+    async def _check_key_holders(
+        self,
+        request: EnrollmentRequest,
+        known: dict[str, StoredDevice],
+        index_entries: Iterable[Entry],
+    ) -> None:
+        """Raise InputError if a factory key of `request` belongs to another, unrevoked device."""
+        numbers = {decode_value(DeviceNumber, entry.value).number for entry in index_entries}
+        numbers -= {device.number for device in known.values()}
+        others = await read_devices(self._context.metadata, list(numbers))
+        ids_by_digest = {digest: name for name, digest in request.factory_key_digests.items()}
+        for holder in (device.record for device in [*known.values(), *others]):
+            device_id = ids_by_digest.get(holder.factory_key_digest or b"", holder.device_id)
+            if device_id != holder.device_id and not holder.revoked:
+                raise InputError(
+                    f"the factory key of device {device_id!r} belongs to device "
+                    f"{holder.device_id!r}; revoke that one first"
+                )
 
 
 class _EnrollmentBatch:
     """One enrollment transaction."""
 
-    def __init__(self, view: ClusterView, cluster_secret: bytes) -> None:
-        self._cluster_secret = cluster_secret
+    def __init__(self, view: ClusterView, cluster_secrets: ClusterSecrets) -> None:
+        self._cluster_secrets = cluster_secrets
+        self.replaced_ids: list[str] = []
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
         self.secrets: dict[str, IssuedSecret] = {}
 
-    def add_new_device(self, row: InventoryRow) -> None:
+    def add_row(
+        self, row: InventoryRow, device: StoredDevice | None, request: EnrollmentRequest
+    ) -> None:
+        key_digest = request.factory_key_digests.get(row.device_id)
+        if device is None or device.record.revoked:
+            if device is None or request.replace_revoked:
+                self._add_new_device(row, key_digest)
+        elif request.replace_units and key_digest != device.record.factory_key_digest:
+            self._change_record(device, replace(device.record, revoked=True))
+            self._add_new_device(row, key_digest)
+            self.replaced_ids.append(row.device_id)
+        else:
+            self._add_known_device(row, device, key_digest or device.record.factory_key_digest)
+
+    def _add_new_device(self, row: InventoryRow, key_digest: bytes | None) -> None:
         number = sum(self.device_counts.values())
         record = DeviceRecord(
             row.device_id,
             row.site,
             row.tier,
             rank=self.device_counts[row.tier],
-            enrollment_id=1 + secrets.randbelow(MAXIMUM_ENROLLMENT_ID),
+            enrollment_id=generate_enrollment_id(),
+            factory_key_digest=key_digest,
+            secret_generation=self._cluster_secrets.generation,
         )
         self.device_counts[row.tier] += 1
         self.puts[get_device_key(number)] = encode_value(record)
         self.puts[get_device_id_key(row.device_id)] = encode_value(DeviceNumber(number))
+        self._index_factory_key(number, key_digest)
         self._issue_secret(number, record)
 
-    def add_known_device(self, row: InventoryRow, device: StoredDevice) -> None:
+    def _add_known_device(
+        self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None
+    ) -> None:
         if row.tier != device.record.tier:
             raise InputError(
                 f"device {row.device_id!r} is enrolled in tier {device.record.tier}, not "
                 f"{row.tier}. To change its tier, revoke it and enroll it with --replace-revoked"
             )
-        if row.site != device.record.site:
+        if device.record.factory_key_digest is None:
+            self._index_factory_key(device.number, key_digest)
+        elif device.record.factory_key_digest != key_digest:
+            raise InputError(
+                f"device {row.device_id!r} has another factory key. Correct the inventory, or use "
+                "'sparsefed replace-device' for a new unit"
+            )
+        record = replace(device.record, site=row.site, factory_key_digest=key_digest)
+        self._change_record(device, record)
+        self._issue_secret(device.number, record)
+
+    def _index_factory_key(self, number: int, key_digest: bytes | None) -> None:
+        if key_digest is not None:
+            self.puts[get_factory_index_key(key_digest)] = encode_value(DeviceNumber(number))
+
+    def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
+        if record != device.record:
             key = get_device_key(device.number)
-            self.comparisons[key] = device.revision
-            self.puts[key] = encode_value(replace(device.record, site=row.site))
-        self._issue_secret(device.number, device.record)
+            self.comparisons[key], self.puts[key] = device.revision, encode_value(record)
 
     def _issue_secret(self, number: int, record: DeviceRecord) -> None:
-        secret = derive_device_secret(self._cluster_secret, number, record.enrollment_id)
+        secret = derive_device_secret(self._cluster_secrets.current, number, record.enrollment_id)
         self.secrets[record.device_id] = IssuedSecret(number, secret)

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow, check_inventory_row, deduplicate_inventory
+from sparsefed.protocol.credentials import check_factory_key, compute_factory_key_digest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.telemetry.tables import (
     Header,
@@ -24,6 +25,7 @@ _ALL_COLUMNS: RequiredColumns = {
     "site": ("site_id", "site_name", "location"),
     "tier": ("tier_mb", "memory_tier", "memory_mb", "memory", "ram_mb", "ram"),
 }
+_FACTORY_COLUMNS: RequiredColumns = {**_ALL_COLUMNS, "factory_key": ()}
 _DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
 _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
@@ -40,12 +42,33 @@ def parse_tier(text: str) -> int:
 def read_inventory(path: Path) -> list[InventoryRow]:
     """Return the distinct devices of a file with the columns device_id, site and tier."""
     with _prefix_errors(str(path)):
-        rows = []
-        for line_number, (device_id, site, tier) in read_cells(path, _ALL_COLUMNS):
-            with _prefix_errors(f"line {line_number}"):
-                rows.append(InventoryRow(device_id, site, parse_tier(tier)))
-                check_inventory_row(rows[-1])
-        return deduplicate_inventory(rows)
+        return _parse_rows(read_cells(path, _ALL_COLUMNS))
+
+
+def read_factory_inventory(path: Path) -> tuple[list[InventoryRow], dict[str, bytes]]:
+    """Like `read_inventory`, and also return the digest of each device's factory_key, by ID."""
+    with _prefix_errors(str(path)):
+        lines = read_cells(path, _FACTORY_COLUMNS)
+        digests: dict[str, bytes] = {}
+        device_ids: dict[bytes, str] = {}
+        for line_number, (device_id, _, _, factory_key) in lines:
+            source = f"line {line_number}: the factory_key of {device_id[:100]!r}"
+            check_factory_key(factory_key, source)
+            digest = compute_factory_key_digest(factory_key)
+            if digests.setdefault(device_id, digest) != digest:
+                raise InputError(f"{source} differs from that in an earlier line")
+            if (other_id := device_ids.setdefault(digest, device_id)) != device_id:
+                raise InputError(f"{source} is also that of {other_id[:100]!r}")
+        return _parse_rows(lines), digests
+
+
+def _parse_rows(lines: list[tuple[int, list[str]]]) -> list[InventoryRow]:
+    rows = []
+    for line_number, (device_id, site, tier, *_) in lines:
+        with _prefix_errors(f"line {line_number}"):
+            rows.append(InventoryRow(device_id, site, parse_tier(tier)))
+            check_inventory_row(rows[-1])
+    return deduplicate_inventory(rows)
 
 
 def read_device_ids(path: Path) -> list[str]:

@@ -36,3 +36,5 @@ class NodeInterface:
     """Returns None once the node has recovered and until it starts to drain."""
     initial_weights_path: Path | None = None
     """The .npy file of a pretrained version 0."""
+    rotated_device_authorities: tuple[str, ...] = ()
+    """All authorities whose devices the gateways serve, from the first rotation on."""

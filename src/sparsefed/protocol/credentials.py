@@ -1,21 +1,27 @@
 """What enrollment gives a device.
 
 An enrollment directory holds `credential.json`, `manifest.json` and, for a pretrained start,
-`initial_weights.npy` (the flat float32 vector).
+`initial_weights.npy` (the flat float32 vector). A firmware image has `bootstrap.json` in place of
+the credential, which the device gets at its first boot for the key in `factory.key`.
 """
 
 import dataclasses
 import hmac
 import json
+import re
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
+from sparsefed.protocol.messages import compute_digest
 from sparsefed.protocol.tiers import TIERS
 
 CREDENTIAL_FILE_NAME = "credential.json"
+BOOTSTRAP_FILE_NAME = "bootstrap.json"
+FACTORY_KEY_FILE_NAME = "factory.key"
 MANIFEST_FILE_NAME = "manifest.json"
 INITIAL_WEIGHTS_FILE_NAME = "initial_weights.npy"
 STATE_DIRECTORY_NAME = "state"
@@ -23,6 +29,10 @@ MAXIMUM_ENROLLMENT_ID = 2**32 - 1
 
 _FORMAT_VERSION = 1
 _KEY_BYTES = 32
+_FACTORY_KEY_PATTERN = re.compile(r"[!-~]{16,256}")
+# PEM allows text before a certificate.
+_GENERATION_PATTERN = re.compile(r"Generation: (\d{1,9})")
+_UNENROLLED_FIELDS = {"device_id": "", "device_number": 0, "tier": TIERS[0], "secret": "", "day": 0}
 
 
 @dataclass(frozen=True)
@@ -44,14 +54,15 @@ class Credential:
         return json.dumps({"format_version": _FORMAT_VERSION, **fields}, indent=2)
 
     @classmethod
-    def from_json(cls, text: str | bytes) -> "Credential":
+    def from_json(cls, text: str | bytes, **defaults: object) -> "Credential":
         try:
-            fields = parse_json(text)
+            fields = {**defaults, **parse_json(text)}
             if (version := fields.pop("format_version")) != _FORMAT_VERSION:
                 raise ValueError(f"format_version is {version}, not {_FORMAT_VERSION}")
             fields["secret"] = bytes.fromhex(fields["secret"])
             _check_fields(fields)
-            return cls(**fields | {"addresses": tuple(fields["addresses"])})
+            fields["addresses"] = tuple(fields["addresses"])
+            return cls(**fields)
         except KeyError as error:
             raise InputError(f"invalid device credential: {error} is missing") from error
         except (ValueError, TypeError, AttributeError) as error:
@@ -72,6 +83,59 @@ def _check_fields(fields: dict[str, Any]) -> None:
 
 def load_credential(enrollment_directory: Path) -> Credential:
     return Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
+
+
+def encode_bootstrap(
+    addresses: tuple[str, ...], authority_certificate: str, daily_bytes: int
+) -> str:
+    """Return the fields that the credentials of all devices share, as JSON."""
+    fields = {
+        "format_version": _FORMAT_VERSION,
+        "addresses": addresses,
+        "authority_certificate": authority_certificate,
+        "daily_bytes": daily_bytes,
+    }
+    return json.dumps(fields, indent=2)
+
+
+def load_bootstrap(image_directory: Path) -> Credential:
+    """Return a credential of no device, which suffices to reach a gateway."""
+    text = read_text(image_directory / BOOTSTRAP_FILE_NAME)
+    return Credential.from_json(text, **_UNENROLLED_FIELDS)
+
+
+def check_factory_key(factory_key: str, source: object) -> None:
+    if not _FACTORY_KEY_PATTERN.fullmatch(factory_key):
+        raise InputError(f"{source} must have 16 to 256 printable ASCII characters, and no spaces")
+
+
+def read_factory_key(path: Path) -> str:
+    check_factory_key(factory_key := read_text(path).strip(), path)
+    return factory_key
+
+
+def compute_factory_key_digest(factory_key: str) -> bytes:
+    """Return all that the cluster stores of a factory key."""
+    return compute_digest(b"sparsefed factory key " + factory_key.encode())
+
+
+def label_authority(certificate: bytes, generation: int) -> bytes:
+    """Return the PEM of the device authority that has `generation` predecessors."""
+    return b"Generation: %d\n%b" % (generation, certificate) if generation else certificate
+
+
+def get_authority_generation(authority_certificate: str) -> int:
+    match = _GENERATION_PATTERN.match(authority_certificate)
+    return int(match[1]) if match else 0
+
+
+def get_server_name(generation: int) -> bytes | None:
+    """Return the TLS server name that selects the gateway certificate of a device authority."""
+    return b"g%d" % generation if generation else None
+
+
+def generate_enrollment_id() -> int:
+    return 1 + secrets.randbelow(MAXIMUM_ENROLLMENT_ID)
 
 
 def derive_device_secret(

@@ -5,19 +5,31 @@ Request: protocol version (u8), kind (u8), device number (u32), enrollment ID (u
 the payload, whose digest is in the message, so a gateway checks it before it reads the payload.
 
 Response with status 200: message size (u16), `Reply`, and the bytes of its parts. No other status
-carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 413 too large,
-426 `upgrade_required`, 503 overloaded or without quorum (`Retry-After` has the delay in seconds).
+carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 409 the credential must be
+renewed, 413 too large, 426 `upgrade_required`, 503 overloaded or without quorum (`Retry-After`
+has the delay in seconds).
 """
 
 import hmac
 import struct
 from enum import StrEnum, auto
-from typing import NamedTuple
+from http import HTTPStatus
+from typing import NamedTuple, get_args
 
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 from sparsefed.protocol.credentials import get_enrollment_id
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader
+from sparsefed.protocol.messages import (
+    CheckIn,
+    FactoryEnrollment,
+    Reply,
+    SecretExchange,
+    UpdateHeader,
+)
 
+RequestMessage = CheckIn | UpdateHeader | SecretExchange | FactoryEnrollment
+"""A request's kind is the index in this union."""
+
+RENEWAL_REQUIRED_STATUS = HTTPStatus.CONFLICT
 PROTOCOL_VERSION = 2
 MAXIMUM_REQUEST_MESSAGE_BYTES = 512
 SIMULATED_TIME_HEADER = "T"
@@ -26,7 +38,7 @@ SIMULATED_TIME_HEADER = "T"
 _SIGNED_PREFIX = struct.Struct("<BBIIH")
 _SIGNATURE_BYTES = 12
 _REPLY_PREFIX = struct.Struct("<H")
-_MESSAGE_TYPES: tuple[type[CheckIn], type[UpdateHeader]] = (CheckIn, UpdateHeader)
+_MESSAGE_TYPES: tuple[type[RequestMessage], ...] = get_args(RequestMessage)
 
 REQUEST_PREFIX_BYTES = _SIGNED_PREFIX.size + _SIGNATURE_BYTES
 REPLY_PREFIX_BYTES = _REPLY_PREFIX.size
@@ -61,8 +73,12 @@ class RequestPrefix(NamedTuple):
     message_size: int
     signature: bytes
 
+    @property
+    def message_type(self) -> type[RequestMessage]:
+        return _MESSAGE_TYPES[self.kind]
 
-def encode_request(device_number: int, secret: bytes, message: CheckIn | UpdateHeader) -> bytes:
+
+def encode_request(device_number: int, secret: bytes, message: RequestMessage) -> bytes:
     """Return a signed request body. The caller appends the payload of an upload."""
     encoded = encode_record(message)
     kind = _MESSAGE_TYPES.index(type(message))
@@ -87,14 +103,12 @@ def decode_request_prefix(data: bytes) -> RequestPrefix:
     )
 
 
-def decode_request_message(
-    prefix: RequestPrefix, secret: bytes, data: bytes
-) -> CheckIn | UpdateHeader:
+def decode_request_message(prefix: RequestPrefix, secret: bytes, data: bytes) -> RequestMessage:
     """Authenticate and decode the `prefix.message_size` bytes that follow the prefix."""
     signed = _SIGNED_PREFIX.pack(PROTOCOL_VERSION, *prefix[:-1]) + data
     if not hmac.compare_digest(prefix.signature, _compute_signature(secret, signed)):
         raise AuthenticationError(f"the signature is not that of device {prefix.device_number}")
-    message: CheckIn | UpdateHeader = decode_record(_MESSAGE_TYPES[prefix.kind], data)
+    message: RequestMessage = decode_record(prefix.message_type, data)
     return message
 
 

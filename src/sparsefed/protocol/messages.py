@@ -212,6 +212,33 @@ class Reply:
     """The coordinator's, if the request had the fingerprint of another. Nothing was decided."""
 
 
+@dataclass(frozen=True, slots=True)
+class SecretExchange:
+    """Asks for the successors of the secret that signs it, and of the gateway authority."""
+
+    nonce: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class FactoryEnrollment:
+    """Asks for a new secret. It is signed with an empty one."""
+
+    nonce: bytes
+    factory_key: str = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class IssuedCredential:
+    """The whole body of the response to a `SecretExchange` or a `FactoryEnrollment`."""
+
+    device_id: str
+    device_number: int
+    tier: int
+    secret: bytes = field(repr=False)
+    authority_certificate: str | None = None
+    """Set if the connection has used a retired one."""
+
+
 def compute_fingerprint(identity: Identity) -> int:
     """Return a hash of `identity` that takes 4 bytes in a message."""
     digest = hashlib.sha256(encode_record(identity)).digest()

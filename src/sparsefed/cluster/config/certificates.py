@@ -21,6 +21,7 @@ from sparsefed.cluster.config.cluster_config import (
 from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
+from sparsefed.protocol.credentials import label_authority
 
 PrivateKey = ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey
 
@@ -42,14 +43,16 @@ AUTHORITY_KEY_USAGE = x509.KeyUsage(
 )
 
 
-def create_authorities(config: ClusterConfig) -> None:
-    """Write each authority's certificate and private key."""
+def create_authorities(config: ClusterConfig, generation: int = 0) -> None:
+    """Write each authority's certificate and private key. `generation` counts the rotations."""
     for listener in get_args(Listener):
         key = _generate_key(listener)
         if listener == "device":  # Every contact pays for the bytes of this name.
             name = _create_name("ca")
-        else:  # A browser finds an authority by its name, so each cluster needs its own.
-            name = _create_name(f"sparsefed {listener} authority {config.cluster_id[:16]}")
+        else:  # A browser finds an authority by its name, so each needs its own.
+            name = _create_name(
+                f"sparsefed {listener} authority {config.cluster_id[:16]} {generation}"
+            )
         builder = (
             _create_builder(name, name, key, x509.random_serial_number())
             .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
@@ -57,22 +60,28 @@ def create_authorities(config: ClusterConfig) -> None:
             .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
         )
         _write_private_file(config.get_authority_key_path(listener), _encode_key(key))
-        write_atomically(config.get_authority_path(listener), [_sign(builder, key)], mode=0o644)
+        content = label_authority(_sign(builder, key), generation if listener == "device" else 0)
+        write_atomically(config.get_authority_path(listener), [content], mode=0o644)
 
 
 def issue_node_certificates(config: ClusterConfig, node: NodeConfig) -> None:
     """Write the node's certificate and private key for each listener."""
     for listener in get_args(Listener):
-        issuer = x509.load_pem_x509_certificate(config.load_authority(listener).encode())
-        issuer_key = _read_authority_key(config.get_authority_key_path(listener))
-        key = _generate_key(listener)
-        if listener == "device":
-            # Every contact pays for this certificate's bytes, and devices check only its issuer.
-            builder = _create_builder(_create_name("g"), issuer.subject, key, serial_number=2)
-        else:
-            builder = _create_host_builder(node, issuer, key)
-        content = _sign(builder, issuer_key) + _encode_key(key)
+        content = issue_certificate(config, node, listener)
         _write_private_file(config.get_identity_path(node.name, listener), content)
+
+
+def issue_certificate(config: ClusterConfig, node: NodeConfig, listener: Listener) -> bytes:
+    """Return a new certificate and its private key, as PEM."""
+    issuer = x509.load_pem_x509_certificate(config.load_authority(listener).encode())
+    issuer_key = _read_authority_key(config.get_authority_key_path(listener))
+    key = _generate_key(listener)
+    if listener == "device":
+        # Every contact pays for this certificate's bytes, and devices check only its issuer.
+        builder = _create_builder(_create_name("g"), issuer.subject, key, serial_number=2)
+    else:
+        builder = _create_host_builder(node, issuer, key)
+    return _sign(builder, issuer_key) + _encode_key(key)
 
 
 def _read_authority_key(path: Path) -> PrivateKey:

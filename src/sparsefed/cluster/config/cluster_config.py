@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
-from sparsefed.cluster.config.credential_files import read_certificate, read_secret, read_token
+from sparsefed.cluster.config.credential_files import read_certificate, read_secrets, read_token
+from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.documents import read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
@@ -131,6 +132,18 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def get_authority_key_path(self, listener: Listener) -> Path:
         return self.directory / "authority_keys" / f"{listener}.key"
 
+    def list_device_generations(self) -> list[int]:
+        """Return the generations of the device authority, or none before its first rotation."""
+        paths = self.get_device_authority_path(0).parent.glob("*.pem")
+        return sorted(int(path.stem) for path in paths if path.stem.isdecimal())
+
+    def get_device_authority_path(self, generation: int) -> Path:
+        return self.directory / "device_authorities" / f"{generation}.pem"
+
+    def get_gateway_identity_path(self, generation: int) -> Path:
+        """Return the file with the certificate and private key that all gateways present."""
+        return self.get_device_authority_path(generation).with_suffix(".gateway.pem")
+
     def get_identity_path(self, node_name: str, listener: Listener) -> Path:
         """Return the file with the node's certificate and private key."""
         return self.directory / "nodes" / node_name / f"{listener}.pem"
@@ -149,7 +162,10 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         return read_token(self.operator_token_path)
 
     def load_secret(self) -> bytes:
-        return read_secret(self.secret_path)
+        return self.load_secrets().current
+
+    def load_secrets(self) -> ClusterSecrets:
+        return read_secrets(self.secret_path)
 
     def load_authority(self, listener: Listener) -> str:
         """Return the authority's certificate as PEM."""
@@ -201,7 +217,7 @@ def create_operator_client(
     return OperatorClient(
         [node.operator_address for node in config.nodes],
         config.load_authority("operator"),
-        token.strip() if token else config.load_operator_token(),
+        token.strip() if token else config.load_operator_token,
         retry_seconds,
     )
 

@@ -60,7 +60,10 @@ def create_cluster(
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
-    source_paths = _list_credential_paths(credential_source) if credential_source else []
+    generations = credential_source.list_device_generations() if credential_source else []
+    source_paths = (
+        _list_credential_paths(credential_source, generations) if credential_source else []
+    )
     credentials = [path.read_bytes() for path in source_paths]
     directory.mkdir(parents=True, exist_ok=True)
     write_atomically(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
@@ -69,9 +72,11 @@ def create_cluster(
         np.save(content, initial_weights.astype("<f4", copy=False))
         write_atomically(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
     if credentials:
-        for path, credential in zip(_list_credential_paths(config), credentials, strict=True):
+        paths = _list_credential_paths(config, generations)
+        for path, credential in zip(paths, credentials, strict=True):
             path.parent.mkdir(mode=0o700, exist_ok=True)
-            write_atomically(path, [credential], mode=0o644 if path.suffix == ".pem" else 0o600)
+            is_public = path.suffix == ".pem" and b"PRIVATE KEY" not in credential
+            write_atomically(path, [credential], mode=0o644 if is_public else 0o600)
     else:
         write_atomically(config.operator_token_path, [secrets.token_hex(32).encode()])
         write_atomically(config.secret_path, [secrets.token_hex(32).encode()])
@@ -82,12 +87,14 @@ def create_cluster(
     return config
 
 
-def _list_credential_paths(config: ClusterConfig) -> list[Path]:
+def _list_credential_paths(config: ClusterConfig, device_generations: list[int]) -> list[Path]:
     return [
         config.operator_token_path,
         config.secret_path,
         *map(config.get_authority_path, get_args(Listener)),
         *map(config.get_authority_key_path, get_args(Listener)),
+        *map(config.get_device_authority_path, device_generations),
+        *map(config.get_gateway_identity_path, device_generations),
     ]
 
 

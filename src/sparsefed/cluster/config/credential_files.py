@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 
@@ -30,10 +31,20 @@ def read_token(path: Path) -> str:
         return token
 
 
-def read_secret(path: Path) -> bytes:
-    text = read_token(path)
+def read_secrets(path: Path) -> ClusterSecrets:
     with report_corruption(path):
-        return bytes.fromhex(text)
+        current, *lines = read_text(path, MAXIMUM_FILE_BYTES).strip().splitlines()
+        retired = tuple(
+            RetiredSecret(bytes.fromhex(secret), float(expiry_time))
+            for secret, expiry_time in map(str.split, lines)
+        )
+        return ClusterSecrets(bytes.fromhex(current), retired)
+
+
+def encode_secrets(secrets: ClusterSecrets) -> bytes:
+    """Return the current secret, and then a line for each retired one."""
+    lines = (f"{item.secret.hex()} {item.expiry_time}" for item in secrets.retired)
+    return "\n".join([secrets.current.hex(), *lines]).encode()
 
 
 def read_certificate(path: Path) -> str:

@@ -11,7 +11,7 @@ import structlog
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, PeerService
-from sparsefed.cluster.config.tls import create_server_context
+from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
 from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
@@ -41,6 +41,7 @@ class NodeState(ctypes.Structure):
         ("is_serving", ctypes.c_bool),
         ("is_draining", ctypes.c_bool),
         ("is_removed", ctypes.c_bool),
+        ("is_restart_requested", ctypes.c_bool),
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
@@ -56,6 +57,7 @@ class Node:
         self.cluster_config = cluster_config
         self.config = cluster_config.get_node(name)
         self.name = name
+        self.certificate_digest = compute_certificate_digest(cluster_config, name)
         self.data_directory = data_directory
         self.blob_directory = data_directory / "blobs"
         self.cache_directory = data_directory / "cache"

@@ -6,11 +6,15 @@ from functools import cache, partial
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
+from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
+from sparsefed.cluster.rotation.certificate_route import create_certificate_route
+from sparsefed.cluster.rotation.shared_secrets import save_rotated_secrets
 from sparsefed.cluster.services.membership_changes import MembershipChanges
 from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
@@ -26,7 +30,6 @@ from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
-from sparsefed.network.tls_stream import create_tls_context
 from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
@@ -40,8 +43,8 @@ async def run_gateway(node: Node) -> None:
     """Serve devices. Until the node has recovered the port is closed, so they try another."""
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
-        gateway = Gateway(context)
-        tls_context = create_tls_context(node.cluster_config.get_identity_path(node.name, "device"))
+        gateway = Gateway(context, node.cluster_config.load_authority("device"))
+        tls_context = create_gateway_context(node.cluster_config, node.name)
         await wait_until(lambda: node.state.is_initialized and node.state.has_checked_blobs)
         await wait_for_cluster_time(context)
         host, port = node.config.get_listen_host(), node.config.device_port
@@ -59,13 +62,15 @@ async def run_controller(node: Node) -> None:
         leader = Leader(context, clock)
         application = create_operator_application(context, leader, _create_interface(node, stores))
         application.middlewares.append(_create_startup_middleware(node))
-        application.add_routes(clock_routes)
+        application.add_routes([*clock_routes, create_certificate_route(node)])
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
         async with node.serve(application, "operator", node.config.operator_port):
             await _initialize_cluster(node, context)
             await wait_until(lambda: node.state.has_checked_blobs)
-            await leader.run()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(save_rotated_secrets(node.cluster_config, context.metadata))
+                await leader.run()
 
 
 async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
@@ -138,4 +143,8 @@ def _create_interface(node: Node, stores: Stores) -> NodeInterface:
         list_nodes=partial(list_nodes, node, stores),
         get_unready_reason=node.get_unready_reason,
         initial_weights_path=config.find_initial_weights(),
+        rotated_device_authorities=tuple(
+            read_certificate(config.get_device_authority_path(generation))
+            for generation in config.list_device_generations()
+        ),
     )

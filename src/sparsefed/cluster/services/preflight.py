@@ -2,6 +2,7 @@
 
 import fcntl
 import shutil
+import ssl
 import stat
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -51,7 +52,8 @@ def _check_credentials(node: Node) -> None:
     """Report here what would otherwise crash the node's processes again and again."""
     config = node.cluster_config
     identity_paths = [config.get_identity_path(node.name, kind) for kind in get_args(Listener)]
-    for path in [config.operator_token_path, config.secret_path, *identity_paths]:
+    gateway_paths = list(map(config.get_gateway_identity_path, config.list_device_generations()))
+    for path in [config.operator_token_path, config.secret_path, *identity_paths, *gateway_paths]:
         if (mode := stat.S_IMODE(path.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
             raise InputError(f"{path} holds a secret but has mode {mode:o}; it must be 600")
     config.load_operator_token()
@@ -61,6 +63,9 @@ def _check_credentials(node: Node) -> None:
     for listener in get_args(Listener):
         with report_corruption(config.get_identity_path(node.name, listener)):
             create_server_context(config, node.name, listener)
+    for path in gateway_paths:
+        with report_corruption(path):
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(path)
 
 
 def _check_topology(node: Node) -> None:

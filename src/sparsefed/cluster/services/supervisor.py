@@ -55,7 +55,7 @@ class Service:
 
 
 def supervise_node(node: Node) -> None:
-    """Run the node until SIGTERM or SIGINT, its removal from the cluster, or a fatal error."""
+    """Run the node until SIGTERM or SIGINT, its removal, a restart request or a fatal error."""
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
@@ -63,7 +63,7 @@ def supervise_node(node: Node) -> None:
     stages = _list_stages(node)
     logger.info("node_started", device_address=node.config.device_address)
     try:
-        while not (node.state.is_removed or node.fatal_error or signal.sigpending() & STOP_SIGNALS):
+        while not (should_exit(node) or node.state.is_restart_requested):
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
@@ -77,6 +77,10 @@ def supervise_node(node: Node) -> None:
     logger.info("node_stopped")
     if node.fatal_error:
         raise InputError(node.fatal_error)
+
+
+def should_exit(node: Node) -> bool:
+    return bool(node.state.is_removed or node.fatal_error or signal.sigpending() & STOP_SIGNALS)
 
 
 def _list_stages(node: Node) -> list[list[Service]]:

@@ -1,6 +1,7 @@
 """Answers one request of a device: framing, authentication, size limits and load shedding."""
 
 import contextlib
+import dataclasses
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -11,13 +12,24 @@ import structlog
 
 from sparsefed.coordinator.clock.request_time import RequestClock
 from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError, Sender
+from sparsefed.coordinator.gateway.credentials import (
+    DeviceCredentials,
+    RenewalRequiredError,
+    SignedMessage,
+)
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.protocol import framing
-from sparsefed.protocol.binary import DecodeError
-from sparsefed.protocol.credentials import derive_device_secret
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader
+from sparsefed.protocol.binary import DecodeError, encode_record
+from sparsefed.protocol.credentials import get_authority_generation, get_server_name
+from sparsefed.protocol.messages import (
+    CheckIn,
+    FactoryEnrollment,
+    Reply,
+    SecretExchange,
+    UpdateHeader,
+)
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -34,16 +46,19 @@ class _RejectionError(Exception):
         self.status = status
 
 
-class _Request(NamedTuple):
-    sender: Sender
-    message: CheckIn | UpdateHeader
-    signed_size: int
-    """The bytes of the body that precede the payload."""
+class _Response(NamedTuple):
+    outcome: str
+    chunks: list[bytes | memoryview]
 
 
 class Gateway:
-    def __init__(self, context: CoordinatorContext) -> None:
-        self._device_secret = context.device_secret
+    """`authority_certificate` is the current device authority, for devices with a retired one."""
+
+    def __init__(self, context: CoordinatorContext, authority_certificate: str = "") -> None:
+        self._credentials = DeviceCredentials(context)
+        self._authority_certificate = authority_certificate
+        retired_generations = range(get_authority_generation(authority_certificate))
+        self._retired_server_names = set(map(get_server_name, retired_generations))
         self._admission = Admission(context)
         self._metrics = RequestMetrics(context.cache_directory)
         self._request_count = 0
@@ -60,11 +75,14 @@ class Gateway:
         start_time = time.monotonic()
         try:
             head = await connection.read_head()
-            request = await self._authenticate_request(connection, head)
-            on_authenticated(request.sender.device_number)
-            reply, parts = await self._admit_request(connection, head, request)
+            signed = await self._authenticate_request(connection, head)
+            if not isinstance(signed.message, FactoryEnrollment):
+                on_authenticated(signed.prefix.device_number)
+            response = await self._create_response(connection, head, signed)
         except _RejectionError as error:
             status = error.status
+        except RenewalRequiredError:
+            status = framing.RENEWAL_REQUIRED_STATUS
         except framing.UnsupportedVersionError:
             status = HTTPStatus.UPGRADE_REQUIRED
         except framing.AuthenticationError as error:
@@ -79,9 +97,8 @@ class Gateway:
             _logger.exception("request_failed")
             status = HTTPStatus.INTERNAL_SERVER_ERROR
         else:
-            outcome = reply.verdict or reply.reason or reply.action
-            self._metrics.record_request(outcome.name.lower(), time.monotonic() - start_time)
-            await connection.send_response([framing.encode_reply(reply), *parts])
+            self._metrics.record_request(response.outcome, time.monotonic() - start_time)
+            await connection.send_response(response.chunks)
             return head.is_persistent
         self._metrics.record_request(f"http_{status.value}", time.monotonic() - start_time)
         is_temporary = status == HTTPStatus.SERVICE_UNAVAILABLE
@@ -92,26 +109,57 @@ class Gateway:
 
     async def _authenticate_request(
         self, connection: HttpConnection, head: RequestHead
-    ) -> _Request:
+    ) -> SignedMessage:
         if head.method != b"POST" or head.target != b"/":
             raise _RejectionError(HTTPStatus.NOT_FOUND)
         encoded_prefix = await connection.read_body(framing.REQUEST_PREFIX_BYTES)
         prefix = framing.decode_request_prefix(encoded_prefix)
-        sender = Sender(prefix.device_number, prefix.enrollment_id)
-        secret = derive_device_secret(self._device_secret, *sender)
         encoded = await connection.read_body(prefix.message_size)
-        message = framing.decode_request_message(prefix, secret, encoded)
-        return _Request(sender, message, len(encoded_prefix) + len(encoded))
+        return await self._credentials.verify_signature(prefix, encoded)
+
+    async def _create_response(
+        self, connection: HttpConnection, head: RequestHead, signed: SignedMessage
+    ) -> _Response:
+        has_retired_authority = connection.get_server_name() in self._retired_server_names
+        if isinstance(message := signed.message, SecretExchange | FactoryEnrollment):
+            _check_content_length(head, signed.prefix, 0)
+            return await self._issue_credential(signed, message, has_retired_authority)
+        if signed.is_retired or has_retired_authority:
+            self._check_capacity(0)
+            with self._reserve_capacity(request_count=1):
+                await self._credentials.refuse_retired(signed)
+        reply, parts = await self._admit_request(connection, head, signed.prefix, message)
+        outcome = reply.verdict or reply.reason or reply.action
+        return _Response(outcome.name.lower(), [framing.encode_reply(reply), *parts])
+
+    async def _issue_credential(
+        self,
+        signed: SignedMessage,
+        message: SecretExchange | FactoryEnrollment,
+        has_retired_authority: bool,
+    ) -> _Response:
+        self._check_capacity(0)
+        with self._reserve_capacity(request_count=1):
+            if isinstance(message, SecretExchange):
+                issued = await self._credentials.exchange_secret(signed, message.nonce)
+            else:
+                issued = await self._credentials.enroll_device(message)
+        if has_retired_authority:
+            issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
+        return _Response("credential_issued", [encode_record(issued)])
 
     async def _admit_request(
-        self, connection: HttpConnection, head: RequestHead, request: _Request
+        self,
+        connection: HttpConnection,
+        head: RequestHead,
+        prefix: framing.RequestPrefix,
+        message: CheckIn | UpdateHeader,
     ) -> tuple[Reply, list[memoryview]]:
-        sender, message, signed_size = request
+        sender = Sender(prefix.device_number, prefix.enrollment_id)
         payload_size = 0 if isinstance(message, CheckIn) else message.size
         if not await self._admission.is_upload_size_allowed(payload_size):
             raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
-        if head.content_length != signed_size + payload_size:
-            raise DecodeError(f"Content-Length {head.content_length} does not fit the message")
+        _check_content_length(head, prefix, payload_size)
         clock = RequestClock(head.headers)
         self._check_capacity(payload_size)
         # A request counts only once it has arrived, so that slow uploads delay no other request.
@@ -138,3 +186,10 @@ class Gateway:
         finally:
             self._request_count -= request_count
             self._upload_bytes -= upload_bytes
+
+
+def _check_content_length(
+    head: RequestHead, prefix: framing.RequestPrefix, payload_size: int
+) -> None:
+    if head.content_length != framing.REQUEST_PREFIX_BYTES + prefix.message_size + payload_size:
+        raise DecodeError(f"Content-Length {head.content_length} does not fit the message")

@@ -59,6 +59,9 @@ class HttpConnection:
         self._has_responded = False
         self._deadline = 0.0
 
+    def get_server_name(self) -> bytes | None:
+        return self._stream.get_server_name()
+
     async def wait_for_request(self) -> None:
         """Return once the first bytes of the next request have arrived."""
         if not self._buffer:

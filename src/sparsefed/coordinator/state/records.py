@@ -28,6 +28,7 @@ MODEL_HEALTH_KEY = "model_health"
 TOKENS_KEY = "tokens"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
+FACTORY_INDEX_PREFIX = "factory/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
 SNAPSHOT_PREFIX = "snapshot/"
@@ -36,6 +37,9 @@ QUALITY_PREFIX = "quality/"
 MEMBERSHIP_KEY = "cluster/membership"
 """Holds the JSON of `cluster.node.membership.Membership`."""
 SECRET_DIGEST_KEY = "cluster/secret-digest"
+"""Identifies the cluster's first secret."""
+SECRETS_KEY = "cluster/secrets"
+"""Holds `ClusterSecrets`, from their first rotation on."""
 OPERATOR_TOKEN_KEY = "cluster/operator-token"
 """Holds the token as text, from its first rotation on."""
 INCARNATION_PREFIX = get_incarnation_key("")
@@ -76,6 +80,26 @@ class NamedToken(Record, frozen=True):
 
 class NamedTokens(Record, frozen=True):
     tokens: dict[str, NamedToken]
+
+
+class RetiredSecret(Record, frozen=True):
+    secret: bytes
+    expiry_time: float
+    """The Unix time until which a device can exchange a secret that derives from this one."""
+
+
+class ClusterSecrets(Record, frozen=True):
+    current: bytes
+    retired: tuple[RetiredSecret, ...] = ()
+    """From the oldest on."""
+
+    @property
+    def generation(self) -> int:
+        return len(self.retired)
+
+    def list_secrets(self) -> list[bytes]:
+        """Return the secret of each generation."""
+        return [*(item.secret for item in self.retired), self.current]
 
 
 class BlobHold(Record, frozen=True):
@@ -254,6 +278,11 @@ class DeviceRecord(Record, frozen=True):
     """`CheckIn.faults` of the last check-in."""
     screening: Screening | None = None
     quarantine: Quarantine | None = None
+    factory_key_digest: bytes | None = None
+    secret_generation: int = 0
+    """The earliest generation of the cluster secret from which the device may have its secret."""
+    nonce_digest: bytes | None = None
+    """Identifies the request for which a gateway last issued a secret."""
 
 
 class DeviceNumber(Record, frozen=True):
@@ -357,6 +386,11 @@ def get_device_key(device_number: int) -> str:
 
 def get_device_id_key(device_id: str) -> str:
     return DEVICE_ID_PREFIX + device_id
+
+
+def get_factory_index_key(factory_key_digest: bytes) -> str:
+    """Return the key of the `DeviceNumber` that a factory key was last assigned to."""
+    return FACTORY_INDEX_PREFIX + factory_key_digest.hex()
 
 
 def get_segment_prefix(base_version: int) -> str:

@@ -1,1 +1,1 @@
-"""Tokens, and the rotation of the secrets that all nodes share."""
+"""Tokens, factory keys, and the rotation of the secrets that all nodes share."""

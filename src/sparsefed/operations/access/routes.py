@@ -1,10 +1,13 @@
 """The operator routes of `sparsefed token`, and of the rotation of shared secrets."""
 
+import asyncio
+
 import structlog
 from aiohttp import web
 
+from sparsefed.coordinator.state.cluster_secrets import MAXIMUM_CACHE_SECONDS, rotate_secret
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import NamedToken
+from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations.access import messages, tokens
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
@@ -20,7 +23,26 @@ class AccessRoutes:
             web.get(messages.TOKENS_PATH, self._list_tokens),
             web.post(messages.TOKENS_PATH, self._add_token),
             web.post(messages.REVOKE_TOKEN_PATH, self._revoke_token),
+            web.put(messages.OPERATOR_TOKEN_PATH, self._rotate_operator_token),
+            web.put(messages.CLUSTER_SECRET_PATH, self._rotate_cluster_secret),
         ]
+
+    async def _rotate_operator_token(self, request: web.Request) -> web.Response:
+        token = await read_json_body(request, messages.OperatorToken)
+        await self._context.metadata.transact({}, {OPERATOR_TOKEN_KEY: token.encode()})
+        _logger.info("operator_token_rotated")
+        return create_json_response(None)
+
+    async def _rotate_cluster_secret(self, request: web.Request) -> web.Response:
+        body = await read_json_body(request, messages.SecretRotation)
+        secrets = await rotate_secret(self._context, body.secret, body.overlap_seconds)
+        _logger.info(
+            "cluster_secret_rotated",
+            generation=secrets.generation,
+            overlap_seconds=body.overlap_seconds,
+        )
+        await asyncio.sleep(MAXIMUM_CACHE_SECONDS)  # Then every gateway refuses the old secrets.
+        return create_json_response(secrets)
 
     async def _list_tokens(self, request: web.Request) -> web.Response:
         return create_json_response(await tokens.read_roles(self._context.metadata))

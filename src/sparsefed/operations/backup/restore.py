@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Mapping
 
 from sparsefed.budget.settings import apply_changes
+from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
@@ -31,6 +32,7 @@ from sparsefed.operations.backup.messages import (
     BackupHeader,
     EntryRequest,
     RestoreRequest,
+    compute_credential_digest,
     is_copied_key,
 )
 from sparsefed.storage.blob_directory import KEY_PATTERN
@@ -52,10 +54,10 @@ def decode_view(header: BackupHeader) -> ClusterView:
 
 
 class Restorer:
-    def __init__(self, context: CoordinatorContext, credential_digest: bytes) -> None:
+    def __init__(self, context: CoordinatorContext, device_authorities: list[str]) -> None:
         self._context = context
         self._metadata = context.metadata
-        self._credential_digest = credential_digest
+        self._device_authorities = device_authorities
 
     async def begin_restore(self, request: RestoreRequest) -> bool:
         """Stop serving, unless `request` is invalid. Return False if it is already complete."""
@@ -127,7 +129,12 @@ class Restorer:
     async def _create_final_values(self, request: RestoreRequest) -> dict[str, bytes]:
         """Raise InputError if the backup does not fit this cluster, or the settings do not fit."""
         header, view = request.header, decode_view(request.header)
-        if header.credential_digest != self._credential_digest:
+        known_digests = [
+            compute_credential_digest(secret, authority)
+            for secret in (await read_secrets(self._context)).list_secrets()
+            for authority in self._device_authorities
+        ]
+        if header.credential_digest not in known_digests:
             raise InputError(
                 "the backup is of a cluster with another cluster.secret or device_authority.pem, "
                 "so its devices could not connect. Use that cluster's configuration directory, "

@@ -9,6 +9,7 @@ import structlog
 from aiohttp import web
 
 from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
+from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import get_device_key, get_version_key
@@ -32,10 +33,8 @@ _logger = structlog.get_logger()
 class BackupRoutes:
     def __init__(self, context: CoordinatorContext, node: NodeInterface) -> None:
         self._context = context
-        self._credential_digest = messages.compute_credential_digest(
-            context.device_secret, node.device_authority_certificate
-        )
-        self._restorer = Restorer(context, self._credential_digest)
+        self._authority = node.device_authority_certificate
+        self._restorer = Restorer(context, [self._authority, *node.rotated_device_authorities])
 
     def list_routes(self) -> list[web.RouteDef]:
         backup_path, restore_path = "/v1/backups/{id:[0-9a-f]{32}}", "/v1/restore"
@@ -61,12 +60,18 @@ class BackupRoutes:
     async def _read_contents(self, request: web.Request) -> web.StreamResponse:
         await self._renew_hold(request)
         backup_id, version = request.match_info["id"], int(request.match_info["number"])
-        contents = await read_contents(self._context, backup_id, version, self._credential_digest)
+        contents = await read_contents(
+            self._context, backup_id, version, await self._compute_credential_digest()
+        )
         return await _send_response(request, contents)
 
     async def _renew_hold(self, request: web.Request) -> None:
         head = (await read_view(self._context)).head
         await renew_hold(self._context.metadata, request.match_info["id"], head.version)
+
+    async def _compute_credential_digest(self) -> bytes:
+        secret = (await read_secrets(self._context)).current
+        return messages.compute_credential_digest(secret, self._authority)
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])

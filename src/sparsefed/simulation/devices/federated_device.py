@@ -5,8 +5,11 @@ import contextlib
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.device.enrollment.exchange import RenewalFile
+from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
+from sparsefed.device.storage import MemoryStorage
 from sparsefed.device.transport import Transport
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice
@@ -54,6 +57,7 @@ class FederatedDevice(SimulatedDevice):
             credential.device_number, self.totals, self._link, context.history
         )
         self._defect = create_defect(context.setup, profile)
+        self._renewal_file = RenewalFile(MemoryStorage(), credential.secret, self._recorder)
         write_first_meter(self._storage, credential)
         self._boot()
 
@@ -136,5 +140,6 @@ class FederatedDevice(SimulatedDevice):
         )
         trainer = TimedTrainer(forecaster, link, self.profile.training_seconds, self._defect)
         seed = int(self._generator.integers(2**63))
-        self._steps = Runner(self._agent, transport, trainer, self._host, seed).run()
+        renewal = CredentialRenewal(self._agent, transport, self._renewal_file)
+        self._steps = Runner(self._agent, transport, trainer, self._host, seed, renewal).run()
         self.due_time = link.time

@@ -1,0 +1,43 @@
+"""`sparsefed provision`."""
+
+import argparse
+import sys
+from pathlib import Path
+
+from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.errors import InputError
+from sparsefed.operations.access.provisioning import provision_devices, write_image_directory
+from sparsefed.operations.inventory import read_factory_inventory
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_config_argument(parser)
+    parser.add_argument(
+        "--inventory",
+        type=Path,
+        metavar="CSV",
+        help="a file with columns device_id, site, tier and factory_key",
+    )
+    parser.add_argument(
+        "--image-directory",
+        type=Path,
+        metavar="DIR",
+        help="receives the files for the firmware image, which hold no secret",
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    if not arguments.inventory and not arguments.image_directory:
+        raise InputError("pass --inventory, --image-directory or both")
+    with connect_operator(arguments) as client:
+        if arguments.inventory:
+            rows, key_digests = read_factory_inventory(arguments.inventory)
+            device_count = provision_devices(client, rows, key_digests)
+            if revoked_count := len(rows) - device_count:
+                notice = f"Revoked devices skipped: {revoked_count:,}. See replace-device."
+                print(notice, file=sys.stderr)
+            print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")
+        if arguments.image_directory:
+            write_image_directory(client, arguments.image_directory)
+            print(f"The files for the firmware image are in {arguments.image_directory}.")
+    return 0

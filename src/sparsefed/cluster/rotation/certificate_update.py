@@ -1,0 +1,66 @@
+"""The certificates that one step of a rotation puts into a configuration directory."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
+from sparsefed.errors import InputError
+from sparsefed.files import sync_directory, write_atomically
+from sparsefed.protocol.credentials import get_authority_generation
+
+_PARSE_ERRORS = (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm)
+
+
+class CertificateUpdate(msgspec.Struct, frozen=True):
+    """All values are PEM. An identity is a certificate and its private key."""
+
+    authorities: dict[Listener, str]
+    identities: dict[Listener, str] = {}
+    gateway_identities: dict[str, str] = {}
+    """By device authority."""
+
+
+def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate) -> None:
+    """Write the files of `update`, or none if the node could not start with them."""
+    files: dict[Path, tuple[str, int]] = {}
+    for authority, identity in update.gateway_identities.items():
+        _check_identity("device", identity, authority)
+        generation = get_authority_generation(authority)
+        files[config.get_gateway_identity_path(generation)] = identity, 0o600
+        files[config.get_device_authority_path(generation)] = authority, 0o644
+    for listener in update.authorities | update.identities:
+        identity_path = config.get_identity_path(node_name, listener)
+        authority = update.authorities.get(listener) or config.load_authority(listener)
+        identity = update.identities.get(listener) or identity_path.read_text("ascii")
+        _check_identity(listener, identity, authority)
+        files[identity_path] = identity, 0o600
+        files[config.get_authority_path(listener)] = authority, 0o644
+    for path, (text, mode) in files.items():
+        if not path.exists() or path.read_bytes() != text.encode():
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(config.directory)
+            write_atomically(path, [text.encode()], mode)
+
+
+def _check_identity(listener: Listener, identity: str, authorities: str) -> None:
+    with contextlib.suppress(*_PARSE_ERRORS):
+        certificate = x509.load_pem_x509_certificate(identity.encode("ascii"))
+        key = serialization.load_pem_private_key(identity.encode("ascii"), None)
+        issuers = x509.load_pem_x509_certificates(authorities.encode("ascii"))
+        is_trusted = any(_is_issued_by(certificate, issuer) for issuer in issuers)
+        if is_trusted and key.public_key() == certificate.public_key():
+            return
+    raise InputError(f"the {listener} certificate does not match its key or its authority")
+
+
+def _is_issued_by(certificate: x509.Certificate, issuer: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(issuer)
+    except _PARSE_ERRORS:
+        return False
+    return True

@@ -1,0 +1,175 @@
+"""Checks a device's signature, and issues a secret for a retired one or for a factory key.
+
+A request has a nonce that the device saves before it sends. The device's record keeps the digest,
+so the retry after a lost response gets the same secret, and nobody else does.
+"""
+
+import contextlib
+from functools import partial
+from typing import NamedTuple, NoReturn
+
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state.cluster_secrets import (
+    MAXIMUM_CACHE_SECONDS,
+    decode_secrets,
+    read_secrets,
+)
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    SECRETS_KEY,
+    ClusterSecrets,
+    DeviceNumber,
+    DeviceRecord,
+    decode_value,
+    encode_value,
+    get_device_key,
+    get_factory_index_key,
+)
+from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.coordinator.state.view import ClusterView, read_view_with
+from sparsefed.protocol import framing
+from sparsefed.protocol.credentials import (
+    compute_factory_key_digest,
+    derive_device_secret,
+    generate_enrollment_id,
+)
+from sparsefed.protocol.framing import AuthenticationError, Rejection, RequestPrefix
+from sparsefed.protocol.messages import FactoryEnrollment, IssuedCredential, compute_digest
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+_logger = structlog.get_logger()
+
+
+class RenewalRequiredError(Exception):
+    """The device must send a `SecretExchange` before any other request."""
+
+
+class SignedMessage(NamedTuple):
+    prefix: RequestPrefix
+    message: framing.RequestMessage
+    generation: int
+    """That of the cluster secret from which the signing secret derives."""
+    is_retired: bool
+
+
+class _Read(NamedTuple):
+    number: int
+    record: DeviceRecord
+    revision: int
+    secrets: ClusterSecrets
+    unix_time: float
+
+
+class DeviceCredentials:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._secrets = SharedRead(partial(read_secrets, context))
+
+    async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
+        """Decode the message `data`, or raise AuthenticationError."""
+        if prefix.message_type is FactoryEnrollment:  # Its key is in the message.
+            return SignedMessage(
+                prefix, framing.decode_request_message(prefix, b"", data), 0, False
+            )
+        # Another gateway may have issued a secret that is newer than the cached ones.
+        for maximum_age_seconds in (MAXIMUM_CACHE_SECONDS, 0.0):
+            secrets = await self._secrets.read(maximum_age_seconds)
+            if signed := _decode_signed_message(secrets, prefix, data):
+                return signed
+        raise AuthenticationError(f"the signature is not that of device {prefix.device_number}")
+
+    async def refuse_retired(self, signed: SignedMessage) -> NoReturn:
+        """Raise RenewalRequiredError if an exchange can succeed, or else AuthenticationError."""
+        _check_exchange(await self._read_signer(signed.prefix), signed.generation)
+        raise RenewalRequiredError
+
+    async def exchange_secret(self, signed: SignedMessage, nonce: bytes) -> IssuedCredential:
+        while True:
+            read = await self._read_signer(signed.prefix)
+            if read.record.nonce_digest == compute_digest(nonce):
+                return _create_credential(read, read.record)
+            _check_exchange(read, signed.generation)
+            if credential := await self._issue_secret(read, read.record, nonce):
+                return credential
+
+    async def enroll_device(self, request: FactoryEnrollment) -> IssuedCredential:
+        """Issue a secret that invalidates all earlier ones of the device. Its record continues."""
+        key = get_factory_index_key(compute_factory_key_digest(request.factory_key))
+        view, (entry,) = await read_view_with(self._context, [key])
+        if entry is None:
+            _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
+        while True:
+            read = await self._read_device(decode_value(DeviceNumber, entry.value).number)
+            if read.record.nonce_digest == compute_digest(request.nonce):
+                return _create_credential(read, read.record)
+            record = replace(read.record, enrollment_id=generate_enrollment_id())
+            if credential := await self._issue_secret(read, record, request.nonce):
+                is_repeat = record.contact is not None
+                _logger.info("factory_key_used", device_id=record.device_id, is_repeat=is_repeat)
+                return credential
+
+    async def _read_signer(self, prefix: RequestPrefix) -> _Read:
+        read = await self._read_device(prefix.device_number)
+        if read.record.enrollment_id != prefix.enrollment_id:
+            raise AuthenticationError(f"device {read.number} has another enrollment")
+        return read
+
+    async def _read_device(self, number: int) -> _Read:
+        keys = [SECRETS_KEY, get_device_key(number)]
+        view, (secrets_entry, entry) = await read_view_with(self._context, keys)
+        if entry is None:
+            _refuse_unknown_device(view, Rejection.INVALID_SECRET)
+        record = decode_value(DeviceRecord, entry.value)
+        if record.revoked:
+            raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)
+        secrets = decode_secrets(self._context, secrets_entry)
+        return _Read(number, record, entry.revision, secrets, view.convert_to_utc(view.time))
+
+    async def _issue_secret(
+        self, read: _Read, record: DeviceRecord, nonce: bytes
+    ) -> IssuedCredential | None:
+        """Return None if the record has changed since `read`."""
+        record = replace(
+            record, secret_generation=read.secrets.generation, nonce_digest=compute_digest(nonce)
+        )
+        key = get_device_key(read.number)
+        if await self._context.metadata.transact({key: read.revision}, {key: encode_value(record)}):
+            return _create_credential(read, record)
+        return None
+
+
+def _decode_signed_message(
+    secrets: ClusterSecrets, prefix: RequestPrefix, data: bytes
+) -> SignedMessage | None:
+    for generation, cluster_secret in reversed(list(enumerate(secrets.list_secrets()))):
+        secret = derive_device_secret(cluster_secret, prefix.device_number, prefix.enrollment_id)
+        with contextlib.suppress(AuthenticationError):
+            message = framing.decode_request_message(prefix, secret, data)
+            return SignedMessage(prefix, message, generation, generation < secrets.generation)
+    return None
+
+
+def _check_exchange(read: _Read, generation: int) -> None:
+    """Raise AuthenticationError unless the device's secret of `generation` can be exchanged."""
+    if generation < read.record.secret_generation:
+        rejection = Rejection.REUSED_SECRET
+    elif any(item.expiry_time <= read.unix_time for item in read.secrets.retired[generation:]):
+        rejection = Rejection.EXPIRED_SECRET
+    else:
+        return
+    _logger.error("device_secret_rejected", device_id=read.record.device_id, reason=rejection)
+    raise AuthenticationError(f"device {read.number} has a retired secret", rejection)
+
+
+def _refuse_unknown_device(view: ClusterView, rejection: Rejection) -> NoReturn:
+    if not any(view.control.device_counts.values()):
+        raise MetadataUnavailableError("the cluster has no devices: enroll them, or restore it")
+    raise AuthenticationError("the device is not enrolled", rejection)
+
+
+def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
+    cluster_secret = read.secrets.list_secrets()[record.secret_generation]
+    secret = derive_device_secret(cluster_secret, read.number, record.enrollment_id)
+    return IssuedCredential(record.device_id, read.number, record.tier, secret)

@@ -1,0 +1,1 @@
+"""How a device gets its credential at its first boot, and renews it after a rotation."""

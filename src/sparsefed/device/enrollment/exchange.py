@@ -1,0 +1,105 @@
+"""The requests for a credential, and the file that makes them safe to repeat."""
+
+import dataclasses
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from sparsefed.device.host import Host
+from sparsefed.device.meter import WireMeter
+from sparsefed.device.observer import Observer
+from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.storage import DirectoryStorage, StateStorage
+from sparsefed.device.transport import Transport
+from sparsefed.files import write_atomically
+from sparsefed.protocol import framing
+from sparsefed.protocol.binary import DecodeError, decode_record
+from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, STATE_DIRECTORY_NAME, Credential
+from sparsefed.protocol.messages import (
+    FactoryEnrollment,
+    IssuedCredential,
+    SecretExchange,
+    compute_digest,
+)
+
+_MAXIMUM_RESPONSE_BYTES = 800
+CREDENTIAL_WIRE_BYTES = 2_600
+"""A new connection, a request for a credential, a response with a certificate, and the close."""
+
+_FILE_NAME = "renewal"
+_NONCE_BYTES = 16
+
+
+@dataclass(frozen=True, slots=True)
+class RenewalRecord:
+    owner_digest: bytes
+    """Of the secret in credential.json, which the other fields supersede."""
+    secret: bytes | None = dataclasses.field(default=None, repr=False)
+    authority_certificate: str | None = None
+    nonce: bytes | None = None
+    """Set while a request may have been sent, and its response is not saved."""
+    uses_factory_key: bool = False
+
+
+class RenewalFile:
+    def __init__(self, storage: StateStorage, enrolled_secret: bytes, observer: Observer) -> None:
+        self._storage = storage
+        self.record = RenewalRecord(compute_digest(enrolled_secret))
+        stored = load_record(self._storage, _FILE_NAME, RenewalRecord, observer)
+        if stored and stored.owner_digest == self.record.owner_digest:
+            self.record = stored
+
+    def begin_request(self, uses_factory_key: bool) -> bytes:
+        """Return the nonce, which stays the same until `save_credential`."""
+        nonce = self.record.nonce or os.urandom(_NONCE_BYTES)
+        self._save_record(
+            dataclasses.replace(self.record, nonce=nonce, uses_factory_key=uses_factory_key)
+        )
+        return nonce
+
+    def save_credential(self, credential: Credential) -> None:
+        owner_digest = self.record.owner_digest
+        self._save_record(
+            RenewalRecord(owner_digest, credential.secret, credential.authority_certificate)
+        )
+
+    def _save_record(self, record: RenewalRecord) -> None:
+        if record != self.record:
+            write_state(self._storage, _FILE_NAME, record)
+            self.record = record
+
+
+def open_renewal_storage(directory: Path) -> StateStorage:
+    """Prefer the enrollment `directory` itself, where the file outlasts a loss of state."""
+    state_directory = directory / STATE_DIRECTORY_NAME
+    for candidate in (state_directory, directory):
+        if (candidate / _FILE_NAME).exists():
+            return DirectoryStorage(candidate)
+    return DirectoryStorage(directory if os.access(directory, os.W_OK) else state_directory)
+
+
+def request_credential(
+    credential: Credential,
+    message: SecretExchange | FactoryEnrollment,
+    transport: Transport,
+    meter: WireMeter,
+    host: Host,
+) -> Credential:
+    """Return the successor of `credential`. After an error, the caller closes `transport`."""
+    secret = credential.secret if isinstance(message, SecretExchange) else b""
+    transport.connect(meter, CREDENTIAL_WIRE_BYTES, host.poll)
+    body = framing.encode_request(credential.device_number, secret, message)
+    response = transport.post(body, _MAXIMUM_RESPONSE_BYTES)
+    if response.remaining_bytes > _MAXIMUM_RESPONSE_BYTES:
+        raise DecodeError(f"the issued credential exceeds {_MAXIMUM_RESPONSE_BYTES} bytes")
+    issued = decode_record(IssuedCredential, response.read(response.remaining_bytes))
+    transport.close()
+    fields = dataclasses.asdict(issued)
+    fields["authority_certificate"] = (
+        issued.authority_certificate or credential.authority_certificate
+    )
+    return dataclasses.replace(credential, **fields)
+
+
+def write_credential(directory: Path, credential: Credential) -> None:
+    write_atomically(directory / CREDENTIAL_FILE_NAME, [credential.to_json().encode()])

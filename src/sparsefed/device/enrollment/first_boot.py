@@ -1,0 +1,86 @@
+"""Enrolls a device that has only the firmware image and its factory key."""
+
+import logging
+import math
+import random
+from collections.abc import Iterator
+from pathlib import Path
+
+from sparsefed.device.enrollment.exchange import (
+    CREDENTIAL_WIRE_BYTES,
+    RenewalFile,
+    open_renewal_storage,
+    request_credential,
+    write_credential,
+)
+from sparsefed.device.host import Host
+from sparsefed.device.meter import BudgetExhaustedError, WireMeter, has_meter, write_first_meter
+from sparsefed.device.observer import Observer
+from sparsefed.device.schedule import ContactSchedule
+from sparsefed.device.state_origin import discard_copied_meter, has_started
+from sparsefed.device.storage import DirectoryStorage, MemoryStorage
+from sparsefed.device.training_timer import BUSY_POLL_SECONDS
+from sparsefed.device.transport import StatusError, Transport, create_ssl_context
+from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.credentials import (
+    FACTORY_KEY_FILE_NAME,
+    STATE_DIRECTORY_NAME,
+    load_bootstrap,
+    read_factory_key,
+)
+from sparsefed.protocol.messages import FactoryEnrollment
+
+_METER_SAVE_SECONDS = 900.0
+
+_logger = logging.getLogger(__name__)
+
+
+class FirstBoot:
+    """The constructor raises InputError for an incomplete image or an invalid factory key."""
+
+    def __init__(self, directory: Path, observer: Observer) -> None:
+        self.bootstrap = load_bootstrap(directory)
+        self._directory = directory
+        self._observer = observer
+        self._factory_key = read_factory_key(directory / FACTORY_KEY_FILE_NAME)
+        context = create_ssl_context(self.bootstrap.authority_certificate)
+        self._transport = Transport(self.bootstrap.addresses, context)
+        self._transport.rotate_addresses(random.randrange(len(self.bootstrap.addresses)))
+
+    def enroll_device(self, host: Host) -> Iterator[float]:
+        """Write credential.json. Until then, yield each uptime at which to be resumed."""
+        meter = self._open_meter(host)
+        storage = open_renewal_storage(self._directory)
+        file = RenewalFile(storage, self.bootstrap.secret, self._observer)
+        message = FactoryEnrollment(file.begin_request(uses_factory_key=True), self._factory_key)
+        schedule = ContactSchedule(MemoryStorage(), host, self._observer, random.Random())
+        while True:
+            yield schedule.next_contact
+            while host.is_busy():
+                yield host.get_uptime() + BUSY_POLL_SECONDS
+            while wait_seconds := meter.get_wait_seconds(CREDENTIAL_WIRE_BYTES):
+                yield host.get_uptime() + min(wait_seconds, _METER_SAVE_SECONDS)
+                meter.save()
+            earlier_bytes = meter.get_spent_bytes()
+            if self._try_request(message, meter, host):
+                return
+            budget_share = (meter.get_spent_bytes() - earlier_bytes) / meter.daily_bytes
+            schedule.back_off(0.0, budget_share, math.inf)
+
+    def _try_request(self, message: FactoryEnrollment, meter: WireMeter, host: Host) -> bool:
+        try:
+            credential = request_credential(self.bootstrap, message, self._transport, meter, host)
+        except (OSError, DecodeError, StatusError, BudgetExhaustedError) as error:
+            self._observer.record_failure(None, error)
+            self._transport.close(error)
+            return False
+        write_credential(self._directory, credential)
+        _logger.info("enrolled as device %s", credential.device_id)
+        return True
+
+    def _open_meter(self, host: Host) -> WireMeter:
+        storage = DirectoryStorage(self._directory / STATE_DIRECTORY_NAME)
+        if not has_started(self._directory) and not has_meter(storage, self._observer):
+            write_first_meter(storage, self.bootstrap)
+        discard_copied_meter(storage, self._observer)
+        return WireMeter(storage, self.bootstrap, host.get_uptime, self._observer)

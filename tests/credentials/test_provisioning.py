@@ -1,0 +1,145 @@
+import secrets
+import shutil
+
+import msgspec
+import pytest
+
+import sparsefed
+from sparsefed.device.enrollment.renewal import EnrollmentChanged
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.credentials import load_credential
+from sparsefed.protocol.messages import Reason
+from tests.support.credential_agents import RenewingAgent, send_check_in
+from tests.support.device_processes import (
+    EVERY_SECOND,
+    EXAMPLE_TELEMETRY_PATH,
+    SPARSEFED,
+    read_line_until,
+    start_process,
+)
+from tests.support.operated_cluster import ScriptedDevice
+from tests.support.polling import wait_until
+from tests.support.recording_agent import PowerLoss
+from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
+
+KEY_A, KEY_B = "a" * 32, "b" * 32
+
+
+def manufacture_unit(cluster, directory):
+    """Return a directory with the firmware image and a new factory key."""
+    image = directory.with_name("image")
+    if not image.exists():
+        cluster.read_output("provision", "--image-directory", image)
+    shutil.copytree(image, directory)
+    (directory / "factory.key").write_text(secrets.token_hex(16) + "\n")
+    return directory
+
+
+def test_units_of_one_image_enroll_train_and_are_replaced(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        first, second, spare = (
+            RenewingAgent(manufacture_unit(cluster, tmp_path / name)) for name in ("a", "b", "new")
+        )
+        cluster.provision_unit(first.directory, tier=128)
+        cluster.provision_unit(second.directory, tier=512)
+        second.lose_next_credential()
+        for agent in (first, second):
+            agent.train_once()
+        assert (first.credential.device_id, first.credential.tier) == ("a", 128)
+        assert (second.credential.device_id, second.credential.tier) == ("b", 512)
+        assert len(cluster.list_events("factory_key_used")) == 2
+
+        for _ in range(2):
+            key_path = spare.directory / "factory.key"
+            cluster.run_cli("replace-device", "--device", "b", "--factory-key-file", key_path)
+        spare.train_once()
+
+        assert (spare.credential.device_id, spare.credential.tier) == ("b", 512)
+        assert cluster.client.get_status().device_count == 3
+        assert ScriptedDevice(second.credential).check_in().reason is Reason.REVOKED
+
+
+def test_command_forecasts_until_its_inventory_row_arrives_and_then_trains(tmp_path):
+    config = create_config(tmp_path, create_manifest(ForecasterConfig(15_000)), EVERY_SECOND, 1)
+    with run_separate_nodes(config) as cluster:
+        cluster.enroll([("other", "Oslo", 128)])
+        unit = manufacture_unit(cluster, tmp_path / "ap")
+        command = [*SPARSEFED, "device", unit, "--telemetry", EXAMPLE_TELEMETRY_PATH]
+        with start_process(*command) as device:
+            assert read_line_until(device)["source"] == "regression"
+            wait_until(lambda: cluster.count_rejections("unknown_factory_key"))
+            cluster.provision_unit(unit)
+            read_line_until(device, lambda line: line["model_version"] >= 1)
+
+
+class RebootingHost(sparsefed.Host):
+    """Loses power after five minutes of virtual uptime."""
+
+    uptime = 0.0
+
+    def get_uptime(self):
+        return self.uptime
+
+    def sleep(self, seconds):
+        self.uptime += seconds
+        if self.uptime > 300:
+            raise PowerLoss
+
+
+class FailureCounter(sparsefed.Observer):
+    failure_count = 0
+
+    def record_failure(self, message, error):
+        self.failure_count += 1
+
+
+def test_reboot_loop_with_an_unknown_key_stays_inside_the_budget(tmp_path):
+    settings = msgspec.structs.replace(FAST_ROUNDS, daily_bytes=20_000, round_seconds=None)
+    with run_separate_nodes(create_config(tmp_path, settings=settings, node_count=1)) as cluster:
+        unit, observer = manufacture_unit(cluster, tmp_path / "ap"), FailureCounter()
+        for _ in range(50):
+            with pytest.raises(PowerLoss):
+                sparsefed.open_agent(unit, observer, lambda _: RebootingHost()).__enter__()
+    minimum_attempt_bytes = 1_500
+    assert 5 <= observer.failure_count <= 20_000 / minimum_attempt_bytes
+
+
+def test_units_that_enrolled_after_the_backup_continue_after_a_restore(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        listed, later = (RenewingAgent(manufacture_unit(cluster, tmp_path / n)) for n in "ab")
+        cluster.provision_unit(listed.directory)
+        cluster.run_cli("backup", "--output", tmp_path / "backup")
+        cluster.enroll([("shifts the numbers", "Oslo", 128)])
+        cluster.provision_unit(later.directory)
+        listed.train_once()
+        later.train_once()
+
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+        listed.train_once()
+        cluster.provision_unit(later.directory)
+        with pytest.raises(EnrollmentChanged):
+            later.train_once()
+        RenewingAgent(later.directory).train_once()
+
+        assert send_check_in(load_credential(listed.directory)) == 401
+
+
+def test_contradicting_factory_keys_are_refused_and_never_shown(tmp_path):
+    path = tmp_path / "inventory.csv"
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        path.write_text(f"device_id,site,tier,factory_key\na,Oslo,128,{KEY_A}\n")
+        cluster.read_output("provision", "--inventory", path)
+        for rows, expected in [
+            (f"a,Oslo,128,{KEY_B}", "'a' has another factory key"),
+            (f"b,Oslo,128,{KEY_A}", "belongs to device 'a'"),
+            (f"b,Oslo,128,{KEY_B}\nc,Oslo,128,{KEY_B}", "is also that of 'b'"),
+            (f"b,Oslo,128,{KEY_B}\nb,Oslo,128,{KEY_A}", "differs from that in an earlier line"),
+            ("b,Oslo,128,1.23E+31", "line 2: the factory_key of 'b' must have 16 to 256"),
+        ]:
+            path.write_text(f"device_id,site,tier,factory_key\n{rows}\n")
+            error = cluster.read_error("provision", "--inventory", path)
+            assert expected in error
+            assert KEY_A not in error
+            assert KEY_B not in error
+        assert cluster.client.get_status().device_count == 1
+        assert "must not go into" in cluster.read_error("provision", "--image-directory", tmp_path)
