@@ -99,3 +99,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: More than 30% of the devices have missed their check-in.
+
+  - name: sparsefed-credentials
+    rules:
+      # The second term covers a gateway whose first sample already has the rejection.
+      - alert: SparsefedSecretReused
+        expr: |
+          sum by (job) (
+            increase(sparsefed_rejected_credentials_total{reason="reused_secret"}[6h]) > 0
+            or sparsefed_rejected_credentials_total{reason="reused_secret"}
+              unless sparsefed_rejected_credentials_total offset 6h
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An exchanged device secret was used again, so somebody has a copy of it.
+
+      - alert: SparsefedCredentialsRejected
+        expr: sum by (job, reason) (increase(sparsefed_rejected_credentials_total[1h])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10 requests in an hour were rejected: {{ $labels.reason }}."

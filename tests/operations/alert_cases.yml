@@ -22,6 +22,8 @@ tests:
       - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 85x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 15x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="train"}', values: 0+99x480}
+      - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="reused_secret"}', values: 0x480}
+      - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="invalid_token"}', values: 0x450 2x29}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="http_503"}', values: 0+1x480}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 8h, exp_samples: []}
@@ -43,6 +45,8 @@ tests:
       - {series: 'sparsefed_devices{job="sparsefed", state="quarantined"}', values: 9x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 50x480}
       - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 50x480}
+      - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="reused_secret"}', values: _x460 1x20}
+      - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="invalid_token"}', values: 0+1x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="http_503"}', values: 0+1x480}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -59,3 +63,5 @@ tests:
           - {labels: '{alertname="SparsefedModelWorseThanRegression"}', value: 1}
           - {labels: '{alertname="SparsefedDevicesQuarantined"}', value: 1}
           - {labels: '{alertname="SparsefedDevicesSilent"}', value: 1}
+          - {labels: '{alertname="SparsefedSecretReused"}', value: 1}
+          - {labels: '{alertname="SparsefedCredentialsRejected"}', value: 1}
