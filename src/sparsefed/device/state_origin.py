@@ -24,13 +24,17 @@ class _OriginRecord:
     anchor_change_nanoseconds: int
 
 
+def has_started(enrollment_directory: Path) -> bool:
+    # Without the marker file, every start could be mistaken for the first.
+    is_writable = os.access(enrollment_directory, os.W_OK)
+    return (enrollment_directory / _STARTED_FILE_NAME).exists() or not is_writable
+
+
 def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
     """Delete the meter unless this is the first start, or the files are those of the last one."""
     enrollment_directory = storage.directory.parent
     anchor_path = storage.directory / _ANCHOR_FILE_NAME
-    started_path = enrollment_directory / _STARTED_FILE_NAME
-    # Without the marker file, every start could be mistaken for the first.
-    is_first_start = not started_path.exists() and os.access(enrollment_directory, os.W_OK)
+    is_first_start = not has_started(enrollment_directory)
     origin = load_record(storage, _ORIGIN_FILE_NAME, _OriginRecord, observer)
     if origin is None or not anchor_path.exists() or origin != _read_origin(anchor_path):
         is_copy = origin is not None or not is_first_start
@@ -41,7 +45,7 @@ def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
         storage.append(_ANCHOR_FILE_NAME, b"")  # Makes the change time of the rename durable.
         write_state(storage, _ORIGIN_FILE_NAME, _read_origin(anchor_path))
     if is_first_start:
-        write_atomically(started_path, [])
+        write_atomically(enrollment_directory / _STARTED_FILE_NAME, [])
 
 
 def _read_origin(anchor_path: Path) -> _OriginRecord:
