@@ -2,14 +2,15 @@
 
 import random
 import socket
+from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 
 LOOPBACK_HOST = "127.0.0.1"
 # The device and operator ports, the peer ports, and the peer ports behind a partition proxy.
 BLOCK_SIZE = 2 + 2 * len(PeerService)
-# Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
 FIRST_PORTS = range(10_000, 32_000, BLOCK_SIZE)
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 _reservations: list[socket.socket] = []
 
@@ -27,7 +28,10 @@ def create_node_config(name: str, host: str, first_port: int) -> NodeConfig:
 
 def reserve_port_block() -> int:
     """Return the first of `BLOCK_SIZE` free ports, reserved until this process exits."""
-    for first_port in random.SystemRandom().sample(FIRST_PORTS, len(FIRST_PORTS)):
+    low, high = map(int, _EPHEMERAL_RANGE_PATH.read_bytes().split())
+    first_ports = random.SystemRandom().sample(FIRST_PORTS, len(FIRST_PORTS))
+    # Ephemeral ports come last, because an outgoing connection can take a stopped node's port.
+    for first_port in sorted(first_ports, key=lambda port: low - BLOCK_SIZE < port <= high):
         # The name in the abstract namespace excludes other launchers while the node is stopped.
         reservation = socket.socket(socket.AF_UNIX)
         try:
