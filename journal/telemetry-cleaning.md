@@ -56,6 +56,13 @@ cover it. Error relative to persistence, without a model, refitted every 2 hours
 Frozen for a whole test period, the last one cost 0.26 points of gain on `cesnet`. So it is a separate
 `Guard.short_term`, which only an agent that refits uses.
 
+Without a model the guard first read the last 384 rows, which could be one idle weekend. Frozen, its gain
+was then -2.5, -0.1 and -2.1% on three splits of `cesnet`'s training period; with all rows it is 0.2 to
+0.3%. A half-life of 2,000 rows instead of 720 gained up to 0.1 points, and was mostly better with a
+bad model too. `wifi`'s figures in the table became 0.918 and 0.972. Standard errors over blocks of 12
+rows gained about 0.05 more, but lost up to 1.9 with a bad model, and were rejected. A model whose
+corrections are reversed still makes the frozen mix 0.6 to 3.8% worse than the regression.
+
 A history that is wholly zeros or a counter is lost, and the device is a new one: in the next days its
 regression was 4 to 17% worse than with the real history.
 
@@ -71,3 +78,18 @@ regression was 4 to 17% worse than with the real history.
   for it saved nothing, because its inputs are as large as a fit. A refit and a suspended calibration at
   that moment added 2 MB or more, so both wait. A fixed `mmap` threshold lowered the peak from 63.3 to
   61.4 MB.
+
+## Recovery of a whole agent
+
+`python -m tools.telemetry_faults`, with centrally trained weights: the two days from one day after a
+spike, a day of kbit/s, a counter, zeros or wrong dates, or a lasting change of unit.
+
+| Set (devices) | Pooled error / clean agent's | / persistence's | Surge flags (clean) |
+|---|---|---|---|
+| generator (6) | 0.997 to 1.028 | at most 0.76 | 67 to 75 (75) |
+| `cesnet` (10) | 0.993 to 1.002 | at most 0.73 | 56 to 72 (63) |
+| `abilene` (6) | 1.000 to 1.010 | at most 0.90 | 8 to 10 (9), but 1 after a lasting factor of 8 |
+| `wifi` (16) | 0.978 to 1.020 | at most 0.98 | 87 to 100 (88), but 17 after a lasting factor of 1,000 |
+
+Single devices vary more: up to 1.12 on the generator and 1.25 on `wifi`, and 71 for one `wifi` device
+after a lasting division by 1,000. On `wifi` a history in Gbit/s looks idle, so it is not converted.

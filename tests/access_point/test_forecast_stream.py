@@ -28,7 +28,6 @@ class Feed:
     def __init__(self, initial_weights=VERSION_0):
         telemetry = generate_telemetry(0, 1, 1, day_count=14).select_columns(CONFIG.columns)
         self.telemetry = dataclasses.replace(telemetry, values=np.nan_to_num(telemetry.values))
-        self.surge_count = 0
         self.model = model = LocalModel(MANIFEST, 1, MemoryStorage(), Observer(), initial_weights)
         self.stream = ForecastStream(CONFIG, model, Forecaster(MANIFEST, self.read), self.read)
 
@@ -51,16 +50,15 @@ class Feed:
         self.poll(start)
         step = CONFIG.horizon_steps
         forecasts = [f for count in range(start + step, stop, step) for f in self.poll(count)]
-        self.surge_count += sum(forecast.surge for forecast in forecasts)
         target, rows = self.telemetry.values[:, 0], start + np.arange(len(forecasts))
         values = [[forecast.forecast for forecast in forecasts], target[rows]]
         return np.sqrt(np.square(np.log1p(values) - np.log1p(target[rows + step])).mean(axis=1))
 
 
 @pytest.fixture(scope="module")
-def clean_result():
+def clean_error():
     feed = Feed(initial_weights=None)
-    return feed.measure_errors(*RECOVERY_ROWS)[0], feed.surge_count
+    return feed.measure_errors(*RECOVERY_ROWS)[0]
 
 
 def test_each_observed_row_is_forecast_once_from_the_first_rows_on():
@@ -122,13 +120,26 @@ def test_nearly_idle_link_that_gets_busy_is_no_worse_than_persistence():
         ("gigabits", 0),
     ],
 )
-def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_result):
+def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_error):
     feed = Feed(initial_weights=None)
     inject_fault(feed.telemetry.values, name, slice(start, 2_688))
     error, persistence_error = feed.measure_errors(*RECOVERY_ROWS)
-    clean_error, _ = clean_result
     assert error < min(persistence_error, 1.1 * clean_error)
-    assert feed.surge_count == pytest.approx(clean_result[1], rel=0.25, abs=2)
+
+
+@pytest.mark.parametrize("index", [1, 4])
+def test_surge_count_of_a_week_recovers_within_a_day_of_a_fault(index):
+    def count_surges(name):
+        feed = Feed(initial_weights=None)
+        feed.telemetry = generate_telemetry(0, index, index, day_count=25)
+        if name:
+            inject_fault(feed.telemetry.values, name, slice(2_400, 2_688))
+        feed.poll(2_976)
+        return sum(f.surge for count in range(3_039, 4_993, 63) for f in feed.poll(count))
+
+    counts = [count_surges(name) for name in ("spike", "bits", "counter", "zeros")]
+    assert counts == pytest.approx([count_surges(None)] * 4, rel=0.25)
+    assert min(counts) > 0
 
 
 def test_negative_target_raises_no_surge_flag():
