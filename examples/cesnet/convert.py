@@ -2,10 +2,13 @@
 
 import argparse
 import csv
+import math
+from collections.abc import Collection
 from datetime import datetime
 from pathlib import Path
 
 INTERVAL_SECONDS = 600
+ROWS_PER_WEEK = 7 * 86_400 // INTERVAL_SECONDS
 COLUMNS = ("timestamp", "megabytes", "packet_count", "flow_count", "destination_count")
 
 
@@ -14,13 +17,19 @@ def read_rows(path: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
-def read_timestamps(path: Path) -> dict[str, int]:
+def read_timestamps(path: Path, row_count: int) -> dict[str, int]:
     """Map each `id_time` to Unix seconds, rounded to one grid: the collector's phase shifts."""
-    times = {row["id_time"]: datetime.fromisoformat(row["time"]) for row in read_rows(path)}
+    rows = read_rows(path)[:row_count]
+    times = {row["id_time"]: datetime.fromisoformat(row["time"]) for row in rows}
     return {
         interval_id: round(time.timestamp() / INTERVAL_SECONDS) * INTERVAL_SECONDS
         for interval_id, time in times.items()
     }
+
+
+def measure_activity(source: Path, interval_ids: Collection[str]) -> float:
+    rows = (row for row in read_rows(source) if row["id_time"] in interval_ids)
+    return sum(math.log1p(float(row["n_bytes"]) / 1e6) for row in rows)
 
 
 def convert_address(source: Path, destination: Path, timestamps: dict[str, int]) -> None:
@@ -47,13 +56,20 @@ def main() -> None:
         default=Path(__file__).parent / "telemetry",
         help="default: %(default)s, which scenario.toml reads",
     )
+    parser.add_argument("--device-count", type=int, default=100, help="default: %(default)s")
+    parser.add_argument("--week-count", type=int, default=8, help="default: %(default)s")
     arguments = parser.parse_args()
+    if min(arguments.device_count, arguments.week_count) < 1:
+        parser.error("--device-count and --week-count must be at least 1")
 
     times_path = arguments.data_directory / "times_10_minutes.csv"
     sources = sorted(arguments.data_directory.glob("agg_10_minutes/*.csv"))
     if not times_path.is_file() or not sources:
         parser.error(f"{arguments.data_directory} lacks {times_path.name} or agg_10_minutes/*.csv")
-    timestamps = read_timestamps(times_path)
+    timestamps = read_timestamps(times_path, arguments.week_count * ROWS_PER_WEEK)
+    training_ids = set([*timestamps][: len(timestamps) * 3 // 4])
+    sources.sort(key=lambda source: -measure_activity(source, training_ids))
+    del sources[arguments.device_count :]
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     for source in sources:
         convert_address(source, arguments.output_directory / source.name, timestamps)
