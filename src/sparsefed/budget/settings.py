@@ -12,6 +12,23 @@ from sparsefed.units import SECONDS_PER_DAY
 MAXIMUM_DAILY_BYTES = 2**40
 
 
+class Mode(msgspec.Struct, frozen=True):
+    """What a baseline omits. It is outside `Recipe`, so that no override can lift the budget."""
+
+    has_budget: bool = True
+    is_federated: bool = True
+
+
+_MODES: dict[Preset, Mode] = {
+    "local": Mode(is_federated=False),
+    "uncompressed": Mode(has_budget=False),
+}
+
+
+def get_mode(preset: Preset) -> Mode:
+    return _MODES.get(preset, Mode())
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Training settings. `None` leaves a value to the planner."""
 
