@@ -40,13 +40,13 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """The largest Euclidean norm of an update, in the weights' own unit."""
 
     server_optimizer: ServerOptimizer = ServerOptimizer.RMS
-    server_rate: Positive = 0.6
+    server_rate: Positive = 0.9
     rate_decay_versions: Positive = 200.0
     """The version at which the server rate has halved."""
     rate_floor: Share = 0.1
     """The share of the server rate that remains, so that the model follows drift."""
     second_moment_decay: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.98
-    damping: Positive = 0.6
+    damping: Positive = 0.9
     """Added to each root mean square, as a multiple of the shell's mean."""
     weight_decay: Share | None = None
     """The share of its distance from version 0 that a weight loses in a full-rate version.
@@ -57,7 +57,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """With fewer updates, the mean is noisier and the server rate is lower."""
 
     downlink: Downlink = Downlink.LATTICE
-    downlink_shares: tuple[Share, Share, Share] = (0.2, 0.015, 0.008)
+    downlink_shares: tuple[Share, Share, Share] = (0.21, 0.008, 0.004)
     """The share of the daily budget for each shell's deltas."""
     initial_move_boost: Annotated[float, msgspec.Meta(ge=0, le=100)] = 5.0
     """The first versions may exceed the move limit by this multiple, which fades over hours."""
@@ -92,13 +92,13 @@ PRESETS: dict[Preset, Recipe] = {
         downlink=Downlink.TERNARY,
         shortest_round_seconds=400.0,
     ),
-    "naive": Recipe(server_rate=150.0, downlink=Downlink.EXACT),
+    "naive": Recipe(server_rate=230.0, downlink=Downlink.EXACT),
     "narrowest": Recipe(maximum_shell_count=1),
     "local": Recipe(),
     "uncompressed": Recipe(
         compression=Compression.EXACT,
         uplink_density=1.0,
-        server_rate=150.0,
+        server_rate=230.0,
         downlink=Downlink.EXACT,
     ),
 }

@@ -22,7 +22,7 @@ KERNEL_SIZES = (2, 2, 2)
 """Each layer's stride equals its kernel size, so the window has their product of rows."""
 
 # Initial standard deviations, times the square root of the fan-in.
-INPUT_GAIN = 0.4
+INPUT_GAIN = 0.55
 HIDDEN_GAIN = 1.2
 # Constant factors. They give the few weights that matter most the largest gradients, so that
 # top-k selects them first. Each outer shell's heads are multiplied by OUTER_GAIN once more.
@@ -31,8 +31,8 @@ HEAD_MULTIPLIER = 2.0
 OUTER_GAIN = 0.5
 # Lattice steps, relative to each tensor's scale. Coarse steps carry the most per downlink byte.
 INPUT_STEP = 1.4
-HIDDEN_STEP = 0.8
-HEAD_STEP = 0.3
+HIDDEN_STEP = 0.55
+HEAD_STEP = 0.55
 
 FINE_LATTICE_FACTOR = 256
 """A downlink that publishes real values needs a lattice with this many points per default step."""
