@@ -33,9 +33,12 @@ class FreshnessMonitor:
         self._is_growing = False
         self._timeout_seconds = _MINIMUM_TIMEOUT_SECONDS
         self._boot_time: float | None = None
+        self._latest_boot_time = -math.inf
 
     def record_coordinator_time(self, unix_time: float) -> None:
         self._boot_time = unix_time - self._host.get_uptime()
+        # A step back of the nodes' clocks must not put the whole fleet's rows into the future.
+        self._latest_boot_time = max(self._latest_boot_time, self._boot_time)
 
     def record_telemetry(self, telemetry: Telemetry) -> None:
         times = telemetry.timestamps[~np.isnan(telemetry.values[:, 0])]
@@ -58,7 +61,8 @@ class FreshnessMonitor:
         now = self._host.get_wall_time() if self._boot_time is None else self._boot_time + uptime
         tolerance = _CLOCK_TOLERANCE_SECONDS + self._timeout_seconds
         # The device's own clock may be unset, so it proves only that a row is old.
-        is_ahead = self._boot_time is not None and target_time > now + tolerance
+        latest_time = self._latest_boot_time + uptime + tolerance
+        is_ahead = self._boot_time is not None and target_time > latest_time
         if is_ahead or target_time < _EARLIEST_TIME:
             return FreshnessFault(DeviceFault.WRONG_DATES, message)
         if target_time < now - tolerance:
