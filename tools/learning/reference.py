@@ -1,65 +1,115 @@
-"""Trains the central reference for a scenario, and writes its quality and the target as JSON.
+"""Trains the anchors of a scenario, and writes their quality and the target gain as JSON.
 
     python -m tools.learning.reference SCENARIO > reference.json
 
-The model is evaluated on the same devices and test rows as `sparsefed simulate` uses.
+They are evaluated on the same devices and test rows as `sparsefed simulate` uses.
 """
 
 import argparse
 import json
-from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.series import create_training_set
+from sparsefed.forecasting.factory import create_forecaster
+from sparsefed.forecasting.forecaster import fit_history
+from sparsefed.forecasting.series import TrainingSet, create_series
+from sparsefed.simulation.evaluation.device_evaluation import DeviceEvaluation
 from sparsefed.simulation.evaluation.quality import (
-    QualityRecorder,
+    QualitySums,
     select_evaluated_devices,
     summarize_quality,
 )
 from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
-from tools.learning.central import train_centrally
-from tools.learning.dataset import select_recent_rows
+from tools.learning import central
+from tools.learning.trees import TreeModel
+
+TARGET_SHARE = 0.8
+CENTRAL_MODELS = ("central_lightgbm", "central_network")
+TRAINING_DEVICE_COUNT = 512
+EPOCH_COUNT = 5  # With 20, the network overfits 100 devices.
+MAXIMUM_STEP_COUNT = 60_000
 
 
-def compute_reference(setup: RunSetup, step_count: int) -> dict:
-    scenario, test_start_time = setup.scenario, setup.telemetry.test_start_time
-    fleet, config = Fleet(scenario), ForecasterConfig.from_manifest(setup.manifest)
+class Anchors:
+    """The central models, trained on the evaluated devices and a sample of the others."""
 
-    def load_device(index):
-        return setup.telemetry.load_device(index, fleet.get_profile(index).site_index)
+    def __init__(self, setup: RunSetup, training_device_count: int) -> None:
+        self._setup, self._fleet = setup, Fleet(setup.scenario)
+        self._config = ForecasterConfig.from_manifest(setup.manifest)
+        others = np.random.default_rng(0).permutation(setup.scenario.fleet.device_count).tolist()
+        indices = [*dict.fromkeys([*select_evaluated_devices(setup.scenario), *others])]
+        training_sets = [*filter(None, map(self._fit_device, indices[:training_device_count]))]
+        row_count = sum(len(data.rows) for data in training_sets)
+        step_count = min(EPOCH_COUNT * row_count // central.BATCH_SIZE, MAXIMUM_STEP_COUNT)
+        self._network = central.train_centrally(setup.manifest, training_sets, step_count), 1
+        self._trees = TreeModel(training_sets)
 
-    def load_training_set(index):
-        history = select_recent_rows(load_device(index).select_rows_until(test_start_time))
-        return create_training_set(history.select_columns(config.columns), config.horizon_steps)
+    def measure_quality(self) -> dict:
+        """Return each anchor's quality, with the keys of a baseline in `report.json`."""
+        scenario, source, sums = self._setup.scenario, self._setup.telemetry, QualitySums()
+        for index in select_evaluated_devices(scenario):
+            profile, (telemetry, history) = self._fleet.get_profile(index), self._load_device(index)
+            identity = source.device_ids[index], profile.site, profile.tier
+            device = DeviceEvaluation(scenario, source.test_start_time, *identity, telemetry)
+            for name, values in self._predict_rows(telemetry, history, device.origin_rows).items():
+                sums.by_baseline.setdefault(name, []).append(device.measure_errors(values))
+        return summarize_quality([sums])["baselines"]
 
-    training_sets = list(map(load_training_set, range(scenario.fleet.device_count)))
-    weights = train_centrally(setup.manifest, training_sets, step_count)
-    recorder = QualityRecorder(scenario, test_start_time)
-    for index in select_evaluated_devices(scenario):
-        profile, telemetry = fleet.get_profile(index), load_device(index)
-        forecaster = Forecaster(
-            setup.manifest, partial(telemetry.select_rows_until, test_start_time)
-        )
-        recorder.add_device(str(index), profile.site, profile.tier, telemetry)
-        recorder.record_final(0.0, str(index), partial(forecaster.predict, weights, 1, telemetry))
-    summary = summarize_quality([recorder.sums])
-    (central,), ridge = summary["quality"], summary["baselines"]["ridge"]
-    targets = {
-        tier: (errors["log_rmse"] + ridge["tiers"][tier]["log_rmse"]) / 2
-        for tier, errors in central["tiers"].items()
+    def _predict_rows(self, telemetry, history, rows: np.ndarray) -> dict[str, np.ndarray]:
+        config, forecaster = self._config, create_forecaster(self._setup.manifest, lambda: history)
+        forecasts = {
+            name: forecaster.fit_guard(model).mix_candidates(
+                forecaster.predict_candidates(model, telemetry, rows)
+            )
+            for name, model in (("alone", None), ("central_network", self._network))
+        }
+        data = fit_history(config, history)
+        if data is None or len(rows) == 0:
+            names = "central_lightgbm", "device_lightgbm"
+            return forecasts | dict.fromkeys(names, forecasts["alone"])
+        inputs = telemetry.select_columns(config.columns)
+        series = create_series(config.design, inputs, data.statistics, config.horizon_steps)
+        return forecasts | {
+            "central_lightgbm": self._trees.compute_forecasts(series, rows),
+            "device_lightgbm": TreeModel([data]).compute_forecasts(series, rows),
+        }
+
+    def _load_device(self, index: int) -> tuple:
+        """Return all rows of a device, and those before the test period."""
+        source = self._setup.telemetry
+        telemetry = source.load_device(index, self._fleet.get_profile(index).site_index)
+        return telemetry, telemetry.select_rows_until(source.test_start_time)
+
+    def _fit_device(self, index: int) -> TrainingSet | None:
+        return fit_history(self._config, self._load_device(index)[1])
+
+
+def compute_target(anchors: dict) -> dict:
+    """Return `TARGET_SHARE` of the better central gain, pooled and for each tier."""
+
+    def compute_gain(groups: list[dict]) -> dict:
+        return {"gain": TARGET_SHARE * max(group["gain"] for group in groups)}
+
+    models = [anchors[name] for name in CENTRAL_MODELS]
+    tiers = {
+        tier: compute_gain([model["tiers"][tier] for model in models])
+        for tier in models[0]["tiers"]
     }
-    return {"central": central, "ridge": ridge, "targets": targets}
+    return compute_gain(models) | {"tiers": tiers}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
-    parser.add_argument("--step-count", type=int, default=60_000)
+    parser.add_argument("--training-device-count", type=int, default=TRAINING_DEVICE_COUNT)
     arguments = parser.parse_args()
-    print(json.dumps(compute_reference(prepare_run(arguments.scenario), arguments.step_count)))
+    setup = prepare_run(arguments.scenario)
+    anchors = Anchors(setup, arguments.training_device_count).measure_quality()
+    reference = {"seed": setup.scenario.seed, "target": compute_target(anchors), "anchors": anchors}
+    print(json.dumps(reference, indent=2))
 
 
 if __name__ == "__main__":

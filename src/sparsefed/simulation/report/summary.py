@@ -21,6 +21,8 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
         f"{updates['applied']:,} updates applied, {updates['refused']:,} refused, "
         f"{updates['duplicate_requests']:,} repeated requests"
     )
+    if not rounds["committed"]:
+        console.print("Warning:  no round committed, so the fleet trained no shared model")
     console.print(
         f"Budget:   at most {budget['maximum_wire_bytes']:,} of {budget['daily_bytes']:,} wire "
         f"bytes per device-day, {budget['mean_wire_bytes']:,.0f} on average"
