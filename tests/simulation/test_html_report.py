@@ -2,8 +2,11 @@ from functools import partial
 
 import pytest
 
+from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.simulation.evaluation.baselines import predict_persistence
+from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
+from sparsefed.simulation.report import plots
 from sparsefed.simulation.report.html_report import MAXIMUM_LIST_LENGTH, write_html_report
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
@@ -16,10 +19,13 @@ def create_report(test_start_day=3, **overrides):
     recorder = QualityRecorder(Scenario(), START_TIME + test_start_day * 86_400)
     for index, tier in enumerate([128, 256, 512]):
         telemetry = generate_telemetry(1, index, 0, day_count=4)
-        predict = partial(predict_persistence, telemetry.values[:, 0])
-        recorder.add_device(str(index), MARKUP, tier, telemetry, predict)
-        recorder.record_quality(0.0, str(index), predict)
-        recorder.record_final(2.0, str(index), predict)
+        predictor = DevicePredictor(
+            partial(predict_persistence, telemetry.values[:, 0]),
+            lambda rows: Surges.from_prior(len(rows)),
+        )
+        recorder.add_device(str(index), MARKUP, tier, telemetry, predictor)
+        recorder.record_quality(0.0, str(index), predictor)
+        recorder.record_final(2.0, str(index), predictor)
     return {
         "seed": 1,
         "days": 2.0,
@@ -32,6 +38,7 @@ def create_report(test_start_day=3, **overrides):
             "maximum_charged_bytes": 60_000,
             "mean_wire_bytes": 50_000.0,
             "overhead_share": 0.4,
+            "over_budget_refusals": 37,
         },
         "mass": {"unreconciled_device_count": 0, "lost_with_disk_device_count": 0},
         "rounds": {
@@ -49,7 +56,8 @@ def create_report(test_start_day=3, **overrides):
                 "at_day": 0.5,
                 "target": "any",
                 "phase": None,
-                "fired": False,
+                "fired": True,
+                "fired_day": 0.625,
                 "recovery_seconds": None,
             }
         ],
@@ -60,7 +68,10 @@ def create_report(test_start_day=3, **overrides):
             "quarantined_faulty_count": 0,
             "quarantined_healthy_count": 0,
         },
-        "participation": {"by_bandwidth": [{"maximum_kbit_per_second": 900, "updates_per_day": 8}]},
+        "participation": {
+            "silent_device_count": 21,
+            "by_bandwidth": [{"maximum_kbit_per_second": 900, "updates_per_day": 8}],
+        },
         "version_lag": [{"day": day, "median_lag": day, "p90_lag": 3 * day} for day in (0, 1, 2)],
         "audit_gaps": [],
         "violations": [],
@@ -115,3 +126,34 @@ def test_incomplete_audit_is_not_shown_as_passed(open_report):
     page = open_report(create_report(audit_gaps=["shard 2 has no final record"]))
     assert "Passed" not in page.inner_text("body")
     assert page.inner_text("#audit-gaps") == "shard 2 has no final record"
+
+
+def test_page_leads_with_the_gain_and_shows_the_agent_without_a_version(open_report):
+    report = create_report()
+    report["quality"][-1]["gain"], report["baselines"]["alone"]["gain"] = 0.09, 0.055
+    lines = open_report(report).locator(".tile").first.inner_text().splitlines()
+    assert lines == ["Gain over the regression", "9.0%", "5.5% without a version"]
+
+
+def test_page_shows_when_a_fault_fired_and_refusals_and_silent_devices(open_report):
+    page = open_report(create_report())
+    assert "0.625" in page.inner_text("#faults")
+    assert page.inner_text("tr:has-text('Refusals over budget') td") == "37"
+    assert page.inner_text("tr:has-text('Without any update') td") == "21"
+    assert page.get_by_role("alert").count() == 0
+
+
+def test_run_without_a_version_has_a_warning_and_is_not_shown_as_passed(open_report):
+    report = create_report()
+    report["rounds"]["committed"] = 0
+    page = open_report(report)
+    assert "trained no shared model" in page.get_by_role("alert").inner_text()
+    assert "Passed" not in page.inner_text("body")
+
+
+def test_plots_of_a_single_evaluation_have_markers():
+    report = create_report()
+    del report["quality"][0], report["version_lag"][1:]
+    # Each line has one marker in the axes and one in the legend.
+    assert plots.plot_tier_curves(report).count('<use xlink:href="#m') == 2 * 3
+    assert plots.plot_version_lag(report["version_lag"]).count('<use xlink:href="#m') == 2 * 2

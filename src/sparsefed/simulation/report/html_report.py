@@ -13,6 +13,7 @@ from sparsefed.simulation.report import plots as report_plots
 MAXIMUM_LIST_LENGTH = 100
 
 _UNKNOWN = "\N{EN DASH}"
+_MINUS = "\N{MINUS SIGN}"
 
 
 def write_html_report(report: Mapping[str, Any], path: Path) -> None:
@@ -24,7 +25,7 @@ def write_html_report(report: Mapping[str, Any], path: Path) -> None:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters |= {"number": _format_number, "change": _format_change}
+    environment.filters["number"] = _format_number
     page = environment.get_template("report.html.jinja").render(
         report=report,
         final=report["quality"][-1] if report["quality"] else None,
@@ -38,10 +39,10 @@ def write_html_report(report: Mapping[str, Any], path: Path) -> None:
 def _create_plots(report: Mapping[str, Any]) -> dict[str, str]:
     """Return each plot as a data URL."""
     documents = {
-        "error": report_plots.plot_learning_curve(report, "log_rmse"),
-        "onset_error": report_plots.plot_learning_curve(report, "onset_log_rmse"),
+        "gain": report_plots.plot_gain_curve(report),
+        "onset_error": report_plots.plot_onset_errors(report),
         "tiers": report_plots.plot_tier_curves(report),
-        "surges": report_plots.plot_surge_recall(report["surges"]),
+        "surges": report_plots.plot_surge_recall(report),
         "version_lag": report_plots.plot_version_lag(report["version_lag"]),
         "participation": report_plots.plot_participation(report["participation"]["by_bandwidth"]),
     }
@@ -52,10 +53,4 @@ def _create_plots(report: Mapping[str, Any]) -> dict[str, str]:
 
 
 def _format_number(value: float | None, specification: str = ",") -> str:
-    return _UNKNOWN if value is None else format(value, specification)
-
-
-def _format_change(value: float | None, reference: float | None) -> str:
-    if value is None or not reference:
-        return _UNKNOWN
-    return f"{value / reference - 1:+.1%}".replace("-", "\N{MINUS SIGN}")
+    return _UNKNOWN if value is None else format(value, specification).replace("-", _MINUS)

@@ -8,8 +8,11 @@ import numpy as np
 from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.ticker import PercentFormatter
 
 BASELINE_LABELS = {
+    "alone": "Without a version",
+    "regression": "Regression",
     "ridge": "Per-device ridge",
     "persistence": "Persistence",
     "seasonal_naive": "Same time yesterday",
@@ -19,43 +22,42 @@ _TEXT_COLOR = "#475569"
 _MODEL_COLOR = "#2563eb"
 _BASELINE_COLOR = "#94a3b8"
 _TIER_COLORS = ("#0d9488", "#d97706", "#7c3aed")
-_BASELINE_LINE_STYLES = {"ridge": "--", "persistence": ":"}
+_BASELINE_LINE_STYLES = {"alone": ":", "regression": "--"}
+_GAIN_LABEL = "Gain over the regression"
 
 
-def plot_learning_curve(report: Mapping[str, Any], metric: str) -> str:
-    """Plot the fleet's `metric` by budget-day, with the two closest baselines."""
-    axes = _create_axes("Budget-days", "RMSE of log1p(target)")
-    points = report["quality"]
-    values = _to_array([point[metric] for point in points])
-    axes.plot([point["day"] for point in points], values, ".-", color=_MODEL_COLOR, label="Fleet")
-    for name, line_style in _BASELINE_LINE_STYLES.items():
-        if (value := report["baselines"][name][metric]) is not None:
-            axes.axhline(
-                value, color=_TEXT_COLOR, linestyle=line_style, label=BASELINE_LABELS[name]
-            )
-    _add_legend(axes)
+def plot_gain_curve(report: Mapping[str, Any]) -> str:
+    axes = _draw_learning_curve(report, "gain", _GAIN_LABEL)
+    axes.yaxis.set_major_formatter(PercentFormatter(1))
     return _render_svg(axes)
+
+
+def plot_onset_errors(report: Mapping[str, Any]) -> str:
+    return _render_svg(_draw_learning_curve(report, "onset_log_rmse", "RMSE of log1p(target)"))
 
 
 def plot_tier_curves(report: Mapping[str, Any]) -> str:
-    """Plot each tier's error relative to ridge on the same devices, so that tiers compare."""
-    axes = _create_axes("Budget-days", "Error relative to ridge (%)")
-    ridge_tiers = report["baselines"]["ridge"]["tiers"]
-    for (tier, ridge), color in zip(ridge_tiers.items(), _TIER_COLORS, strict=False):
-        points = [point for point in report["quality"] if tier in point["tiers"]]
-        errors = _to_array([point["tiers"][tier]["log_rmse"] for point in points])
-        changes = 100 * (errors / (ridge["log_rmse"] or np.nan) - 1)
-        axes.plot([point["day"] for point in points], changes, color=color, label=f"{tier} MB")
-    axes.axhline(0, color=_TEXT_COLOR, linestyle="--", label="Ridge")
+    """Plot each tier's gain, and that of the same devices without a version."""
+    axes = _create_axes("Budget-days", _GAIN_LABEL)
+    alone_tiers = report["baselines"].get("alone", {}).get("tiers", {})
+    for tier, color in zip(report["quality"][-1]["tiers"], _TIER_COLORS, strict=False):
+        points = [
+            p["tiers"][tier] | {"day": p["day"]} for p in report["quality"] if tier in p["tiers"]
+        ]
+        _draw_line(axes, points, "gain", color, f"{tier} MB")
+        if (gain := alone_tiers.get(tier, {}).get("gain")) is not None:
+            axes.axhline(gain, color=color, linestyle=_BASELINE_LINE_STYLES["alone"])
+    axes.yaxis.set_major_formatter(PercentFormatter(1))
     _add_legend(axes)
     return _render_svg(axes)
 
 
-def plot_surge_recall(surges: Mapping[str, Any]) -> str:
-    """Plot the share of onsets that each method flags at the same false-alarm rate."""
-    axes = _create_axes("Onsets flagged ahead of time (%)", "")
-    names = [name for name in BASELINE_LABELS if name in surges["baselines"]]
-    methods = [surges, *(surges["baselines"][name] for name in names)]
+def plot_surge_recall(report: Mapping[str, Any]) -> str:
+    """Plot the share of onsets that each method flags."""
+    axes, surges = _create_axes("Onsets flagged ahead of time (%)", ""), report["surges"]
+    baselines = surges["baselines"] | {"alone": report["surges_alone"]}
+    names = [name for name in BASELINE_LABELS if name in baselines and name in report["baselines"]]
+    methods = [surges, *(baselines[name] for name in names)]
     bars = axes.barh(
         ["Surge flag", *(BASELINE_LABELS[name] for name in names)],
         [100 * (method["onset_recall"] or 0) for method in methods],
@@ -73,10 +75,8 @@ def plot_surge_recall(surges: Mapping[str, Any]) -> str:
 def plot_version_lag(points: Sequence[Mapping[str, Any]]) -> str:
     """Plot how many versions the devices are behind the newest one."""
     axes = _create_axes("Budget-days", "Versions behind")
-    days = [point["day"] for point in points]
-    axes.plot(days, [point["median_lag"] for point in points], color=_MODEL_COLOR, label="Median")
-    upper_lags = [point["p90_lag"] for point in points]
-    axes.plot(days, upper_lags, color=_BASELINE_COLOR, label="90th percentile")
+    _draw_line(axes, points, "median_lag", _MODEL_COLOR, "Median")
+    _draw_line(axes, points, "p90_lag", _BASELINE_COLOR, "90th percentile")
     axes.set_ylim(bottom=0)
     _add_legend(axes)
     return _render_svg(axes)
@@ -95,9 +95,23 @@ def plot_participation(groups: Sequence[Mapping[str, float]]) -> str:
     return _render_svg(axes)
 
 
-def _to_array(values: Sequence[float | None]) -> np.typing.NDArray[np.float64]:
-    """Convert `None` to NaN, which leaves a gap in a line."""
-    return np.array(values, dtype=np.float64)
+def _draw_learning_curve(report: Mapping[str, Any], metric: str, y_label: str) -> Axes:
+    axes = _create_axes("Budget-days", y_label)
+    _draw_line(axes, report["quality"], metric, _MODEL_COLOR, "Fleet")
+    for name, style in _BASELINE_LINE_STYLES.items():
+        if (value := report["baselines"].get(name, {}).get(metric)) is not None:
+            axes.axhline(value, color=_TEXT_COLOR, linestyle=style, label=BASELINE_LABELS[name])
+    _add_legend(axes)
+    return axes
+
+
+def _draw_line(
+    axes: Axes, points: Sequence[Mapping[str, Any]], key: str, color: str, label: str
+) -> None:
+    """`None` leaves a gap. Markers show a short run, whose single point forms no line."""
+    values = np.array([point[key] for point in points], dtype=np.float64)
+    days = [point["day"] for point in points]
+    axes.plot(days, values, ".-", color=color, label=label, clip_on=False)
 
 
 def _create_axes(x_label: str, y_label: str) -> Axes:

@@ -13,6 +13,7 @@ from sparsefed.audit.collector import HistoryRecorder, collect_cluster_state, co
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
+from sparsefed.budget.settings import get_mode
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.device.transport import StatusError, create_ssl_context
 from sparsefed.protocol.credentials import Credential
@@ -121,7 +122,8 @@ class Shard:
             self._task_loop,
             self._wait_for_cluster,
         )
-        device_type = LocalDevice if self._setup.settings.preset == "local" else FederatedDevice
+        mode = get_mode(self._setup.settings.preset)
+        device_type = FederatedDevice if mode.is_federated else LocalDevice
         devices = zip(assignment.profiles, assignment.credentials, strict=True)
         return [device_type(context, profile, credential) for profile, credential in devices]
 
@@ -217,7 +219,7 @@ def _describe_run(assignment: ShardAssignment) -> RunDescription:
     setup = assignment.setup
     return RunDescription(
         setup.manifest.shell_bounds,
-        None if setup.settings.preset == "uncompressed" else setup.daily_bytes,
+        setup.daily_bytes if get_mode(setup.settings.preset).has_budget else None,
         setup.settings.quorum,
         assignment.shard_index,
         assignment.shard_count,
