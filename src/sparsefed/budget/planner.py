@@ -16,7 +16,12 @@ from sparsefed.budget.costs import (
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
-from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings, get_default_daily_bytes
+from sparsefed.budget.settings import (
+    MAXIMUM_DAILY_BYTES,
+    Settings,
+    get_default_daily_bytes,
+    get_mode,
+)
 from sparsefed.compression.update import bound_update_bytes
 from sparsefed.errors import InputError
 from sparsefed.model.fixed_point import SCALE
@@ -107,7 +112,7 @@ class _Planner:
         self._settings = settings
         self.recipe: Recipe = settings.get_recipe()
         self.daily_bytes = settings.daily_bytes or get_default_daily_bytes(manifest.parameter_count)
-        if settings.preset == "uncompressed":
+        if not get_mode(settings.preset).has_budget:
             self.daily_bytes = MAXIMUM_DAILY_BYTES
         self.device_counts = {tier: device_counts.get(tier, 0) for tier in TIERS}
         self.shell_counts = {
