@@ -1,6 +1,7 @@
 """The built-in trainer and predictor: a shared network that corrects a local linear forecast."""
 
 import weakref
+import zlib
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
@@ -44,6 +45,7 @@ class Forecaster:
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
         self._last_fit: tuple[weakref.ref[Telemetry], LocalStatistics] | None = None
+        self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
@@ -151,12 +153,27 @@ class Forecaster:
         return self._measure_ratio((weights, shell_count), baseline_index=1)
 
     def _measure_ratio(self, model: ModelSlice, baseline_index: int) -> float | None:
+        norms = self._measure_error_norms(model)
+        if norms is None or not norms[baseline_index]:
+            return None
+        return float(norms[-1] / norms[baseline_index])
+
+    def _measure_error_norms(self, model: ModelSlice) -> Floats | None:
+        """Cache the result, so that the two ratios of a check-in need one fit."""
+        telemetry, checksum, last = (
+            self._get_telemetry(),
+            zlib.crc32(model[0].data),
+            self._last_norms,
+        )
+        if last and last[0]() is telemetry and last[1] == checksum:
+            return last[2]
         data = self._create_training_set()
         if data is None:
             return None
         samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
-        norms = np.linalg.norm(self._measure_errors(model, data, samples), axis=1)
-        return float(norms[-1] / norms[baseline_index]) if norms[baseline_index] else None
+        norms: Floats = np.linalg.norm(self._measure_errors(model, data, samples), axis=1)
+        self._last_norms = weakref.ref(telemetry), checksum, norms
+        return norms
 
     def _measure_errors(self, model: ModelSlice | None, data: TrainingSet, samples: Rows) -> Floats:
         network = self._create_network(*model) if model else None

@@ -1,6 +1,8 @@
 """A device's logistic regression of surge onsets, which corrects the shared network's logit."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 
@@ -19,7 +21,7 @@ _CALIBRATION_GAIN = 3.0
 _MAXIMUM_ITERATION_COUNT = 12
 _MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
 _LOGIT_TOLERANCE = 0.5
-_BATCH_SIZE = 1024
+_BATCH_SIZE = 512  # Bounds the memory of temporary arrays.
 
 
 @dataclass(frozen=True)
@@ -51,44 +53,41 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     """Fit the ridge-penalized log loss on the recent rows, with damped Newton steps."""
     rows = examples.recent_rows
     folds = _assign_folds(examples, rows)
-    rows = rows[np.argsort(folds, kind="stable")]
-    bounds = np.cumsum(np.bincount(folds, minlength=_FOLD_COUNT))[:-1]
-    labels = examples.is_onset[rows]
-    inputs, logits = _gather_design(network, examples, rows)
-    means = inputs.mean(axis=1, keepdims=True)
+    # One array for each fold keeps the temporary arrays small.
+    fold_rows = [rows[folds == fold] for fold in range(_FOLD_COUNT)]
+    designs = [_gather_design(network, examples, part) for part in fold_rows]
+    means = np.sum([inputs.sum(axis=1, keepdims=True) for inputs, _ in designs], axis=0) / len(rows)
     means[-1] = 0
-    inputs -= means
+    for inputs, _ in designs:
+        inputs -= means
     penalty = CORRECTION_PENALTY if network else LOCAL_PENALTY
-    coefficients = np.zeros(len(inputs), np.float32)
+    coefficients = np.zeros(len(means), np.float32)
 
-    def compute_derivatives(samples: slice) -> Floats:
-        """Return the log loss's Hessian, with its gradient as one more column."""
-        design, probabilities = inputs[:, samples], apply_sigmoid(logits[samples])
-        weighted = design * np.sqrt(probabilities * (1 - probabilities))
-        return np.column_stack([weighted @ weighted.T, design @ (probabilities - labels[samples])])
+    def generate_derivatives() -> Iterator[Floats]:
+        """Yield the Hessian of each fold's log loss, with the gradient as one more column."""
+        for (inputs, offsets), part in zip(designs, fold_rows, strict=True):
+            probabilities = apply_sigmoid(coefficients @ inputs + offsets)
+            weighted = inputs * np.sqrt(probabilities * (1 - probabilities))
+            gradient = inputs @ (probabilities - examples.is_onset[part])
+            yield np.column_stack([weighted @ weighted.T, gradient])
 
     def solve_step(derivatives: Floats) -> Floats:
-        hessian = derivatives[:, :-1] + penalty * np.eye(len(inputs), dtype=np.float32)
+        hessian = derivatives[:, :-1] + penalty * np.eye(len(means), dtype=np.float32)
         step = np.linalg.solve(hessian, -derivatives[:, -1] - penalty * coefficients)
         return step.astype(np.float32)
 
     for _ in range(_MAXIMUM_ITERATION_COUNT):
-        step = solve_step(compute_derivatives(slice(None)))
-        changes = step @ inputs
-        largest_change = float(np.abs(changes).max())
-        damping = _MAXIMUM_LOGIT_STEP / max(largest_change, _MAXIMUM_LOGIT_STEP)
-        coefficients += damping * step
-        logits += damping * changes
+        step = solve_step(reduce(np.add, generate_derivatives()))
+        largest_change = max(float(np.abs(step @ inputs).max(initial=0)) for inputs, _ in designs)
+        coefficients += step * (_MAXIMUM_LOGIT_STEP / max(largest_change, _MAXIMUM_LOGIT_STEP))
         if largest_change < _LOGIT_TOLERANCE:
             break
     # One Newton step from the fit to all rows approximates the fit without a fold.
-    total = compute_derivatives(slice(None))
-    fold_slices = map(slice, [0, *bounds], [*bounds, len(rows)])
-    steps = np.array([solve_step(total - compute_derivatives(fold)) for fold in fold_slices])
+    total = reduce(np.add, generate_derivatives())
+    steps = np.array([solve_step(total - derivatives) for derivatives in generate_derivatives()])
+    has_onsets = bool(examples.is_onset[rows].any())
     alarm_share = network.compute_alarm_share(examples) if network else 1.0
-    return SurgeClassifier(
-        examples.margin, means, coefficients + steps, bool(labels.any()), alarm_share
-    )
+    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets, alarm_share)
 
 
 def _gather_design(

@@ -6,6 +6,7 @@ unit variance. The shared weights depend on all of them.
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import reduce
 
 import numpy as np
 
@@ -78,6 +79,7 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
         [
             np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2,
             *_generate_load_inputs(loads, limits),
+            *_generate_precursor_inputs(series),
             *_generate_exceedance_rates(loads, limits, series),
             *_generate_onset_rates(loads, past_onsets, series),
         ]
@@ -90,7 +92,8 @@ def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]
     """Yield the load, its recent values relative to the onset threshold, and its volatility."""
     yield np.log(thresholds) - 1
     yield np.log(loads + 0.003) / 3 + 0.5
-    yield (loads == 0).astype(np.float32)
+    for row_count in (1, 6, 144):
+        yield 2 * compute_rolling_means((loads == 0).astype(np.float32), row_count)
     yield 4 * loads / thresholds - 1
     yield (4 * loads + 2) / thresholds - 2  # The fall from the recent maximum.
     yield 4 * compute_changes(loads, 1) / thresholds
@@ -102,18 +105,30 @@ def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]
         yield _compress_ratios(np.sqrt(compute_rolling_means(squared_changes, row_count)))
 
 
+def _generate_precursor_inputs(series: Series) -> Iterator[Floats]:
+    """Yield the relative rise of each other column, such as clients that join before a meeting."""
+    for column in series.telemetry.values.T[1:]:
+        values = np.abs(fill_forward(column))
+        values /= compute_rolling_means(values, EXAMPLE_ROW_COUNT) + 1e-30
+        earlier = [values - compute_changes(values, lag) for lag in range(1, 9)]
+        for level in (reduce(np.minimum, earlier[:5]), reduce(np.maximum, earlier[2:])):
+            yield np.arcsinh(4 * (values - level) / (level + 0.5))
+
+
 def _generate_exceedance_rates(
     loads: Floats, thresholds: Floats, series: Series
 ) -> Iterator[Floats]:
     """Yield how often the present threshold was exceeded: lately, at this time and this minute."""
+    is_observed = np.isfinite(series.telemetry.values[:, 0])
+    loads = loads * is_observed
 
     def compute_rates(lags: Iterable[int]) -> Floats:
-        counts, first_rows = np.zeros((2, len(loads)), np.uint8)
+        counts, totals = np.zeros((2, len(loads)), np.uint8)
         for lag in lags:
             if 0 <= lag < len(loads):
                 counts[lag:] += (loads[: len(loads) - lag] > thresholds[lag:]).view(np.uint8)
-                first_rows[lag] += 1
-        rates: Floats = np.divide(counts, np.cumsum(first_rows, dtype=np.float32) + 1)
+                totals[lag:] += is_observed[: len(loads) - lag].view(np.uint8)
+        rates: Floats = np.divide(counts, totals + 1, dtype=np.float32)
         return rates
 
     for lags in (range(RECENT_ROW_COUNT, 12), range(12, 48, 2), range(48, 288, 7)):
@@ -129,11 +144,14 @@ def _generate_onset_rates(loads: Floats, onsets: Floats, series: Series) -> Iter
     """Yield the rate of onsets and the mean rise: lately, and at this phase of each period."""
     day, horizon = series.rows_per_day, series.horizon_steps
     rises = np.maximum(compute_changes(np.log(loads + 0.5), horizon), 0) / 3
-    events = np.array([onsets, rises, np.ones_like(onsets)])
-    overall_rates = compute_rolling_means(events[:2], EXAMPLE_ROW_COUNT)
+    is_observed = np.isfinite(series.telemetry.values[:, 0])
+    events = np.array([onsets, rises, np.ones_like(onsets)]) * is_observed
+    means = compute_rolling_means(events, EXAMPLE_ROW_COUNT)
+    overall_rates = means[:2] / (means[2] + 1e-4)
     yield _compress_rates(overall_rates, 0.01)
     for row_count in (12, 72, 432):
-        yield _compress_rates(compute_rolling_means(onsets, row_count), 0.01)
+        recent_rates, observed_shares = compute_rolling_means(events[::2], row_count)
+        yield _compress_rates(recent_rates + (1 - observed_shares) * overall_rates[0], 0.01)
     hour = max(day / HOURS_PER_DAY, 1)
     for period, period_count, radius in (
         (hour, 6, 0),

@@ -1,7 +1,7 @@
 """The surge flag: a threshold on the classifier's logit that holds a false alarm rate.
 
 A row's threshold is a quantile of the earlier logits without an onset. Traffic changes faster than
-that quantile, so the threshold also follows the excess of false alarms over their budget. The
+that distribution, so the quantile also follows the excess of false alarms over their budget. The
 excess is recomputed from past rows, and therefore survives a restart.
 """
 
@@ -18,15 +18,16 @@ from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork
 
 DEFAULT_FALSE_ALARMS_PER_DAY = 2.0
 MAXIMUM_FALSE_ALARMS_PER_DAY = 100.0
-FEEDBACK_GAIN = 0.25
-"""The threshold's rise, in logits, for an excess of one day's budget."""
-MAXIMUM_CREDIT_DAYS = 4.0
+FEEDBACK_GAIN = 0.35
+"""The fall of the logarithm of the flagged share, for an excess of one day's budget."""
+EXCESS_HALF_LIFE_DAYS = 5.0
 
 _REPLAY_ROW_COUNT = 2016
-_QUANTILE_INTERVAL_ROW_COUNT = 24
+_SORT_INTERVAL_ROW_COUNT = 24
+_MAXIMUM_RATE_FACTOR = 4.0  # Limits the alarms after a long quiet period.
 _TAIL_SCALE = 0.6
 """The rise of the threshold that divides the false alarms by about e."""
-_MINIMUM_LOGIT = -6.0
+_MINIMUM_LOGIT = -7.0
 _MINIMUM_LOGIT_WITHOUT_ONSETS = -1.0
 
 
@@ -81,23 +82,29 @@ def _replay_flags(
     """Return the flags of consecutive rows. Those before the index `start` are not set."""
     horizon, row_budget = examples.series.horizon_steps, daily_budget / examples.series.rows_per_day
     gain = FEEDBACK_GAIN / (daily_budget + 0.5)  # One alarm says little about a small budget.
-    minimum_excess = -MAXIMUM_CREDIT_DAYS * daily_budget
-    flags, excess, quantile = np.zeros(len(logits), np.bool_), 0.0, 0.0
-    for index, logit in enumerate(logits[start:].tolist(), start):
-        known_count = max(index - horizon + 1, 0)
-        if known_count and is_quiet[known_count - 1]:
-            excess = max(excess + bool(flags[known_count - 1]) - row_budget, minimum_excess)
-        if (index - start) % _QUANTILE_INTERVAL_ROW_COUNT == 0:
-            known = slice(max(known_count - EXAMPLE_ROW_COUNT, 0), known_count)
-            quantile = _estimate_upper_quantile(logits[known][is_quiet[known]], row_budget)
-        flags[index] = logit > max(quantile + gain * excess, minimum_logit)
+    decay = 0.5 ** (1 / (EXCESS_HALF_LIFE_DAYS * examples.series.rows_per_day))
+    tail_shares = _estimate_tail_shares(logits, is_quiet, start, horizon)
+    tail_shares[logits[start:] < minimum_logit] = np.inf
+    flags, log_factor = np.zeros(len(logits), np.bool_), 0.0
+    for index, tail_share in enumerate(tail_shares.tolist(), start):
+        if index >= horizon and is_quiet[index - horizon]:
+            excess = bool(flags[index - horizon]) - row_budget
+            log_factor = min(decay * log_factor - gain * excess, math.log(_MAXIMUM_RATE_FACTOR))
+        flags[index] = tail_share < row_budget * math.exp(log_factor)
     return flags
 
 
-def _estimate_upper_quantile(logits: Floats, tail_share: float) -> float:
-    """Return the value that `tail_share` of new logits exceed, also beyond the largest one."""
-    if len(logits) == 0:
-        return 0.0
-    expected_rank = max(tail_share * (len(logits) + 1), 1e-9)
-    rank = min(math.ceil(expected_rank), len(logits))
-    return float(np.partition(logits, -rank)[-rank]) + _TAIL_SCALE * math.log(rank / expected_rank)
+def _estimate_tail_shares(logits: Floats, is_quiet: Mask, start: int, horizon: int) -> Floats:
+    """Return the share of the known quiet rows that exceed each logit from the index `start`."""
+    shares = np.full(len(logits), np.inf, np.float32)
+    for index in range(start, len(logits), _SORT_INTERVAL_ROW_COUNT):
+        known_count = max(index - horizon + 1, 0)
+        known = slice(max(known_count - EXAMPLE_ROW_COUNT, 0), known_count)
+        past = np.sort(logits[known][is_quiet[known]])
+        if len(past):
+            block = slice(index, index + _SORT_INTERVAL_ROW_COUNT)
+            ranks = np.interp(logits[block], past, np.arange(len(past), 0, -1))
+            # A budget below one of the past rows needs the tail beyond their maximum.
+            ranks *= np.exp(np.minimum(past[-1] - logits[block], 0) / _TAIL_SCALE)
+            shares[block] = ranks / (len(past) + 1)
+    return shares[start:]

@@ -15,21 +15,24 @@ from sparsefed.model.manifest import TensorSpec
 
 PRIOR_LOGIT = -4.5
 """The logit of an onset before anything is known: about 1% of rows."""
-MINIMUM_ALARM_SHARE = 0.05
+MINIMUM_ALARM_SHARE = 0.02
 MAXIMUM_ALARM_SHARE = 16.0
 SURGE_UNIT_COUNT = 12
 SURGE_INPUT_NOISE = 0.3
-SURGE_STEP = 0.03
+SURGE_STEP = 0.1
 """The kernel's lattice step, after `_WEIGHT_GAIN`."""
-SURGE_RATE_FACTOR = 1.0
+SURGE_RATE_FACTOR = 0.5
 """On the forecast's learning rate. It sets the kernel's share of an update's top-k entries."""
-ONSET_RATE_FACTOR = 0.03
+ONSET_RATE_FACTOR = 0.02
 
 _KERNEL_NAME = "surge.kernel"
 _ONSET_RATE_NAME = "surge.onset_rate"
 _WEIGHT_GAIN = 4.0
 _ONSET_RATE_GAIN = 20.0
-_ONSET_RATE_STEP = 0.1
+_ONSET_RATE_STEP = 0.12
+_ALARM_SHARE_EXPONENT = 1.5
+_DECAY_COMPENSATION = 0.07
+"""Offsets the server's weight decay, which would leave the mean alarm share up to 13% from 1."""
 _LOGIT_LIMIT = 10.0
 _SAMPLE_COUNTS = (192, 64)  # Of rows without and with an onset.
 
@@ -82,9 +85,11 @@ class SurgeNetwork:
         An alarm detects more where onsets are frequent, so the share follows the onset rate.
         """
         is_onset = examples.is_onset[examples.recent_rows]
+        if not is_onset.any():
+            return MINIMUM_ALARM_SHARE
         exponent = np.nan_to_num(self.onset_rate[0]).clip(-1, 1) * _ONSET_RATE_GAIN + PRIOR_LOGIT
-        expected_count = len(is_onset) * math.exp(exponent)
-        ratio = (int(np.count_nonzero(is_onset)) + 1) / (expected_count + 1)
+        ratio = (int(is_onset.sum()) + 1) / (len(is_onset) * math.exp(exponent) + 1)
+        ratio = math.pow(ratio, _ALARM_SHARE_EXPONENT)
         share = MAXIMUM_ALARM_SHARE * ratio / (MAXIMUM_ALARM_SHARE - 1 + ratio)
         return max(share, MINIMUM_ALARM_SHARE)
 
@@ -107,7 +112,8 @@ class SurgeNetwork:
         self.kernel[:] -= learning_rate * SURGE_RATE_FACTOR * gradient
         # A larger step would overshoot.
         step = min(learning_rate * ONSET_RATE_FACTOR, 0.1 / _ONSET_RATE_GAIN)
-        self.onset_rate[:] += step * (self.compute_alarm_share(examples) - 1)
+        compensation = _DECAY_COMPENSATION * _ONSET_RATE_GAIN * self.onset_rate
+        self.onset_rate[:] += step * (self.compute_alarm_share(examples) - 1 + compensation)
 
     def _create_head(self) -> Floats:
         """Return the constant output weights: half of the units raise the logit."""

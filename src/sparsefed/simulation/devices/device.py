@@ -99,12 +99,17 @@ class SimulatedDevice(ABC):
         weights = self._get_trained_weights() if uses_model else None
         model = None if weights is None else (weights, self.get_held_model()[1])
         manifest, row_count = self._context.setup.manifest, self._count_readable_rows(time)
-        guard = self._create_forecaster(lambda: time).fit_guard(model)
+        fitted_history = self._read_telemetry(time)
+        fitted_forecaster = create_forecaster(manifest, lambda: fitted_history)
+        guard = fitted_forecaster.fit_guard(model)
         section = self._context.setup.scenario.telemetry
 
         def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
             for mask, history, view in self._views.generate_views(row_count, origin_rows):
-                yield mask, create_forecaster(manifest, partial(dataclasses.replace, history)), view
+                forecaster = fitted_forecaster
+                if not np.array_equal(history.values, fitted_history.values, equal_nan=True):
+                    forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
+                yield mask, forecaster, view
 
         def predict(origin_rows: Rows) -> Floats:
             forecasts = np.empty(len(origin_rows), np.float32)
