@@ -5,18 +5,20 @@ import operator
 import os
 import re
 import signal
-from contextlib import contextmanager
+from contextlib import aclosing, contextmanager
 
 import pytest
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
+from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 from tests.support.corruption import flip_bits, truncate_etcd_log
 from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
-from tests.support.polling import wait_until
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 VALUE = b"acknowledged"
 
@@ -191,7 +193,7 @@ async def test_flip_in_data_that_only_a_start_reads_is_found(members, entry, pat
             flip_bits(path, match.start())
 
     wait_until(lambda: b"etcd_data_corrupt" in node.log_path.read_bytes()[log_size:])
-    wait_until(lambda: b"etcd_rejoin" in node.log_path.read_bytes()[log_size:])
+    wait_until(lambda: b"etcd_data_unusable" in node.log_path.read_bytes()[log_size:])
 
 
 async def test_member_that_skips_its_log_is_repaired(cluster, members, entry):
@@ -209,3 +211,36 @@ async def test_member_that_skips_its_log_is_repaired(cluster, members, entry):
     [result] = await retry_until_available(lambda: members[1].store.read([entry.key]))
     assert result.value == b"new"
     await wait_for_repair(cluster, members, await members[0].read_record(entry.key))
+
+
+async def test_one_peer_refutes_a_revision_above_the_length_of_the_log(cluster, members, entry):
+    node, record = members[1].node, await members[1].read_record(entry.key)
+    node.drain()
+    path = node.data_directory / "etcd/member/snap/db"
+    last_record_key = max(re.findall(rb"(?s)\0{6}.._\0{8}\n", path.read_bytes()))
+    for match in re.finditer(re.escape(last_record_key), path.read_bytes()):
+        flip_bits(path, match.start() + 2)
+
+    with pause_process(members[2].node, "etcd"):
+        node.start()
+        wait_until(lambda: re.search(r"its revision is \d{13}", node.log_path.read_text()))
+
+    await wait_for_repair(cluster, members, record)
+
+
+async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, members, entry):
+    peer, member, _ = members
+    addresses = [peer.endpoint.address, member.endpoint.address]
+    node = Node(cluster.config, "node0", cluster.config.directory / "unused")
+    with pause_process(member.node, "member"):
+        await member.corrupt_field(entry.key, "mod_revision")
+        await peer.store.transact({}, {"test/later": b""})
+        peer.prefer_endpoint()
+        assert await peer.store.transact({entry.key: entry.revision}, {entry.key: b"new"})
+
+        async with aclosing(node.create_etcd_client(addresses)) as client:
+            scrub = scrub_member(client, member.endpoint.address, has_crashed=True)
+            with pytest.raises(CorruptMemberError, match="missing or old"):
+                await asyncio.wait_for(scrub, TIMEOUT_SECONDS)
+
+    await wait_for_repair(cluster, members, await peer.read_record(entry.key))

@@ -8,6 +8,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from enum import Enum, auto
 from typing import Any, NoReturn
 
 from aetcd.rpc import rpc_pb2
@@ -31,6 +32,12 @@ _CATCH_UP_POLL_SECONDS = 0.02
 Copy = tuple[bytes, int] | None
 
 
+class _Role(Enum):
+    LEARNER = auto()
+    VOTER = auto()
+    CRASHED_VOTER = auto()
+
+
 class CorruptMemberError(Exception):
     """The member's database is wrong, and another member's is right."""
 
@@ -40,12 +47,16 @@ async def verify_learner(client: EtcdClient, address: str) -> None:
 
     Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
     """
-    await _verify_member(client, address, is_learner=True)
+    await _verify_member(client, address, _Role.LEARNER)
 
 
-async def scrub_member(client: EtcdClient, address: str) -> NoReturn:
-    """Check the member at `address` periodically, until CorruptMemberError is raised."""
-    await repeat_check(lambda: _verify_member(client, address, is_learner=False))
+async def scrub_member(client: EtcdClient, address: str, has_crashed: bool = False) -> NoReturn:
+    """Check the member at `address` periodically, until CorruptMemberError is raised.
+
+    `has_crashed` means that etcd has exited with an error on the same database.
+    """
+    role = _Role.CRASHED_VOTER if has_crashed else _Role.VOTER
+    await repeat_check(lambda: _verify_member(client, address, role))
 
 
 async def replace_leader(client: EtcdClient) -> None:
@@ -68,9 +79,9 @@ async def _fetch_status(endpoint: Endpoint) -> Any:
     return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
 
 
-async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> int:
+async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
     """Return the number of keys."""
-    peer_count = 2 if is_learner else 1
+    peer_count = 2 if role is _Role.LEARNER else 1
     endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
     if (member := endpoints.pop(address, None)) is None:
         raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
@@ -87,14 +98,14 @@ async def _verify_member(client: EtcdClient, address: str, is_learner: bool) -> 
         page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
         peers = pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
         if any(other.kvs != page.kvs for other in pages.values()):
-            disputed_keys += await _judge_differences(client, [page, *pages.values()], is_learner)
+            disputed_keys += await _judge_differences(client, [page, *pages.values()], role)
         key_count += len(page.kvs)
         if not page.more:
             break
         start = page.kvs[-1].key + b"\0"
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
-    if not is_learner:
+    if role is not _Role.LEARNER:
         with suppress(MetadataUnavailableError):
             compact_revision = await _compare_histories(member, peers, request.revision)
             if compact_revision > 0:
@@ -148,13 +159,13 @@ async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision:
     if own_revision != revision:
         probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
         latest_revision = max(probe.header.revision for probe in probes.values())
-        if len(probes) > 1 and not revision <= own_revision <= latest_revision:
+        is_outvoted = len(probes) > 1 and not revision <= own_revision <= latest_revision
+        # Each revision takes a log entry, so one peer is enough to refute a much higher one.
+        if is_outvoted or own_revision > (await _fetch_status(next(iter(probes)))).raftIndex:
             raise CorruptMemberError(f"its revision is {own_revision}, not {latest_revision}")
 
 
-async def _judge_differences(
-    client: EtcdClient, pages: Sequence[Any], is_learner: bool
-) -> list[bytes]:
+async def _judge_differences(client: EtcdClient, pages: Sequence[Any], role: _Role) -> list[bytes]:
     """Raise CorruptMemberError if `pages[0]` is wrong. Return the keys that have no majority."""
     members = [{item.key: (item.value, item.mod_revision) for item in page.kvs} for page in pages]
     # A missing or an extra key shifts the end of a page.
@@ -168,9 +179,11 @@ async def _judge_differences(
         if copies[0] not in plausible:
             if plausible:
                 raise CorruptMemberError(f"checksum mismatch at {key!r}")
-        elif all(key <= last_key for last_key in last_keys) and _is_tied(
-            key, plausible, is_learner
-        ):
+        elif all(key <= last_key for last_key in last_keys) and _is_tied(key, plausible, role):
+            own_revision, *peer_revisions = (copy[1] if copy else 0 for copy in plausible)
+            # A crash alone is no proof, but preferring the newer copy cannot lose a write.
+            if role is _Role.CRASHED_VOTER and own_revision < max(peer_revisions, default=0):
+                raise CorruptMemberError(f"{key!r} is missing or old after a crash")
             await _rewrite_equal_values(client, key, copies)
             disputed_keys.append(key)
     return disputed_keys
@@ -186,7 +199,7 @@ def _select_plausible(key: bytes, copies: Sequence[Copy]) -> list[Copy]:
     ]
 
 
-def _is_tied(key: bytes, copies: Sequence[Copy], is_learner: bool) -> bool:
+def _is_tied(key: bytes, copies: Sequence[Copy], role: _Role) -> bool:
     """Return whether the peers leave `copies[0]` undecided. Raise if they outvote it."""
     own_copy, *peer_copies = copies
     votes = Counter(peer_copies)
@@ -195,7 +208,7 @@ def _is_tied(key: bytes, copies: Sequence[Copy], is_learner: bool) -> bool:
     if opposing_count > supporting_count + 1:
         raise CorruptMemberError(f"{key!r} differs from the copy of {opposing_count} other members")
     # A learner's data is a copy of the leader's, so it is no independent evidence.
-    return opposing_count >= supporting_count + (not is_learner)
+    return opposing_count >= supporting_count + (role is not _Role.LEARNER)
 
 
 async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Sequence[Copy]) -> None:
@@ -206,4 +219,6 @@ async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Sequence
         request = rpc_pb2.TxnRequest()
         request.compare.add(key=key, target=rpc_pb2.Compare.VALUE, value=value)
         request.success.add(request_put=rpc_pb2.PutRequest(key=key, value=value))
-        await client.write("Txn", request)
+        revision = (await client.write("Txn", request)).header.revision
+        # The wrong record would otherwise stay in the history of a leader and of its copy.
+        await client.write("Compact", rpc_pb2.CompactionRequest(revision=revision, physical=True))
