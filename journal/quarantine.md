@@ -95,3 +95,29 @@ It counts devices instead of averaging ratios, because an idle device's ratio ca
 is tiny. The report reuses the steps of 5%, so a device counts as worse from 2.5%. Retention holds the
 window's start at the last good version. A separate snapshot would take less disk, but downloads,
 exports, rollbacks and backups would each need a second way to find a version.
+
+## A faulty majority
+
+With 90% flips, the first rules quarantined all 10 healthy devices as `opposed`. An update must now
+repeat more than the fleet's median does to count as opposed, and none was quarantined. In the first of
+these runs the alert fired at version 176, about 25 after the fault began, and named version 93.
+
+## Results in `simulate`
+
+About 100 devices, 162,500 parameters, evaluated every 2 hours. `tools/faulty_fleet.py` runs all cases.
+
+| Traffic, seed, days | Fault, start day | Faulty quarantined | Healthy quarantined | Lowest gain | Final error against no faults |
+|---|---|---|---|---|---|
+| `wifi`, `cesnet`, `abilene`, 3, 2 | None | | 0 of 311, never | | |
+| `wifi`, 3, 2 | 20% flip, 0 | 20 of 20 | 0 | 7.6% | -0.6% |
+| `wifi`, 3, 2 | 20% constant, 1 | 19 of 20 | 0 | 7.9% | -0.6% |
+| `wifi`, 3, 2 | 35% flip, 1 | 34 of 35 | 0 | 4.9% | -0.5% |
+| `cesnet`, 3, 2 | 35% flip, 0 | 35 of 35 | 0 | -1.7% | 1.4% |
+| Generated, 4, 2 | 20% flip, 0 | 20 of 20 | 0 | -2.0% (0.4%) | 1.3% |
+| Generated, 4, 0.5 | 35% flip, 0 | 35 of 35 | 0 | (-0.2%) | |
+| `abilene`, 4, 0.75 | 35% flip, 0 | 39 of 39 | 0 | -0.5% | |
+| `cesnet`, 4, 0.75 | 35% flip, 0.25 | 34 of 35 | 0 | -2.1% (-1.9%) | |
+
+The lowest gain comes before the quarantine, so the device's guard decides it. Figures in parentheses
+are from a later revision of that guard. Raising its `EVIDENCE_RATE` from 1.5 to 2.5 changed the last
+row to -1.6%.
