@@ -37,8 +37,11 @@ class StopCause(StrEnum):
 class MemberMonitor:
     """Watches one run of etcd, and keeps the node's unready reason current."""
 
-    def __init__(self, node: Node, client: EtcdClient, exchange: ReportExchange) -> None:
+    def __init__(
+        self, node: Node, client: EtcdClient, exchange: ReportExchange, has_crashed: bool
+    ) -> None:
         self.has_voted = False
+        self._has_crashed = has_crashed
         self._node = node
         self._client = client
         self._exchange = exchange
@@ -52,7 +55,9 @@ class MemberMonitor:
         """Return when the member must stop."""
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
-                scrub = tasks.create_task(scrub_member(self._client, self._address))
+                scrub = tasks.create_task(
+                    scrub_member(self._client, self._address, self._has_crashed)
+                )
                 log_scrub = tasks.create_task(scrub_log(self._node))
                 cause = await self._poll_member()
                 scrub.cancel()

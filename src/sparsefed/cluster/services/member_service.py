@@ -251,7 +251,7 @@ class MemberService:
         self._exchange.stop_records.pop_record(node.name)
         self._exchange.report.is_etcd_running = True
         create_run_marker(node)
-        monitor = MemberMonitor(node, self._client, self._exchange)
+        monitor = MemberMonitor(node, self._client, self._exchange, self._failed_start_count > 0)
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
         ) as process:
