@@ -18,14 +18,19 @@ _Matrix = NDArray[np.float64]
 LOCAL_CANDIDATE_COUNT = 2
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
-SHORT_TERM_EVIDENCE_MARGIN = 3.0
-PRIOR_MODEL_SHARE = 0.8
-PRIOR_STRENGTH = 3.0
+SHORT_TERM_EVIDENCE_MARGIN = 4.0
+PRIOR_MODEL_SHARES = (0.5, 0.85)
+"""For a history whose error is in a few bursts, and for one whose error is in many rows."""
+PRIOR_ROW_COUNT = 30.0
+"""The effective number of such rows that gives the midpoint of `PRIOR_MODEL_SHARES`."""
+MODEL_EVIDENCE_RATE = 0.8
+"""The prior share's logarithm falls by this per standard error that the model loses by."""
+PRIOR_STRENGTH = 10.0
 """The relative squared error that is worth a squared distance of 1 from the prior shares."""
 EVIDENCE_RATE = 1.5
 """The strength's logarithm falls by this for each standard error by which the prior loses."""
-NORMALIZATION_EXPONENT = 0.25
-_NEIGHBOR_ROW_COUNT = 33
+NOISE_FLOOR = 3.0
+"""In mean squared errors of the whole history, so that idle rows are no evidence."""
 _ERROR_LIMIT = 1e4  # In standard deviations of the target. It keeps the equations well conditioned.
 
 
@@ -51,43 +56,65 @@ class Guard:
         return sources[min(last_index, candidate_count - 1, LOCAL_CANDIDATE_COUNT)]
 
 
-def fit_guard(errors: Floats, ages: NDArray[np.intp]) -> Guard:
+def fit_guard(
+    errors: Floats, ages: NDArray[np.intp], history_errors: Floats | None = None
+) -> Guard:
     """Return the best convex mix for `errors[candidate, row]`, whose `ages` are in rows.
 
     Bursty traffic gives few informative rows, so the shares shrink toward a prior. It fades once
-    persistence or the regression is significantly better.
+    persistence or the regression is significantly better. `history_errors` has those two
+    candidates' errors on all rows, if `errors` has only some.
     """
+    history_errors = errors[:LOCAL_CANDIDATE_COUNT] if history_errors is None else history_errors
+    if not history_errors[0].any():  # The target has never changed.
+        return Guard()
     values = np.clip(errors, -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
-    squares = np.square(values[:LOCAL_CANDIDATE_COUNT]).mean(axis=0) + 1e-12
-    # Without this, one busy period would decide the shares long after it has ended.
-    levels = np.convolve(squares, np.ones(min(_NEIGHBOR_ROW_COUNT, len(squares))), "same")
-    (shares, evidence), (short_term_shares, short_term_evidence) = (
-        _fit_shares(values, np.exp2(-ages / half_life) / levels**NORMALIZATION_EXPONENT)
-        for half_life in (HALF_LIFE_ROW_COUNT, SHORT_HALF_LIFE_ROW_COUNT)
+    squares = np.square(history_errors, dtype=np.float64).mean(axis=0)
+    effective_row_count = squares.sum() ** 2 / (squares @ squares)
+    confidence = effective_row_count / (effective_row_count + PRIOR_ROW_COUNT)
+    model_share = float(np.interp(confidence, (0, 1), PRIOR_MODEL_SHARES))
+    shares, evidence = _fit_shares(
+        values, np.exp2(-ages / HALF_LIFE_ROW_COUNT), model_share, NOISE_FLOOR * squares.mean()
+    )
+    short_term_shares, short_term_evidence = _fit_shares(
+        values, np.exp2(-ages / SHORT_HALF_LIFE_ROW_COUNT), model_share, noise_floor=0.0
     )
     has_changed = short_term_evidence > evidence + SHORT_TERM_EVIDENCE_MARGIN
     return Guard(shares, Guard(short_term_shares) if has_changed else None)
 
 
-def _fit_shares(values: _Matrix, weights: _Matrix) -> tuple[tuple[float, ...], float]:
-    """Return the shares, and by how many standard errors the prior loses to a local candidate."""
+def _fit_shares(
+    values: _Matrix, weights: _Matrix, model_share: float, noise_floor: float
+) -> tuple[tuple[float, ...], float]:
+    """Return the shares, and the evidence against their prior in standard errors."""
+
+    def measure_evidence(errors: _Matrix, other_errors: _Matrix, floor: float) -> float:
+        """Return by how many standard errors `errors` exceed `other_errors`, or 0."""
+        excesses = np.square(errors) - np.square(other_errors)
+        variance = np.square(weights) @ (np.square(excesses) + floor**2)
+        return max(float(weights @ excesses / (np.sqrt(variance) + 1e-30)), 0.0)
+
+    persistence, regression = values[:LOCAL_CANDIDATE_COUNT]
+    model_share *= np.exp(-MODEL_EVIDENCE_RATE * measure_evidence(values[-1], regression, 0.0))
+    prior = np.zeros(len(values))
+    prior[LOCAL_CANDIDATE_COUNT - 1] = 1 - model_share
+    prior[-1] += model_share
+    evidences = np.full(
+        len(values),
+        max(
+            measure_evidence(prior @ values, local, noise_floor)
+            for local in (persistence, regression)
+        ),
+    )
+    # A bad model is no evidence for persistence.
+    evidences[0] = measure_evidence(regression, persistence, noise_floor)
+    strengths = PRIOR_STRENGTH * np.exp(-EVIDENCE_RATE * evidences)
     gram = (values * weights) @ values.T
     gram /= gram[1, 1] + 1e-9 * gram.trace() + 1e-30
-    prior = _create_prior(len(gram))
-    excesses = weights * (np.square(prior @ values) - np.square(values[:LOCAL_CANDIDATE_COUNT]))
-    evidence = (excesses.sum(axis=1) / (np.linalg.norm(excesses, axis=1) + 1e-30)).max(initial=0)
-    strength = PRIOR_STRENGTH * np.exp(-EVIDENCE_RATE * evidence)
     # Distances between cumulative shares make adjacent candidates the closest substitutes.
     distances = np.cumsum(np.eye(len(gram)) - prior, axis=1)
-    shares = _minimize_on_simplex(gram + strength * distances @ distances.T)
-    return tuple(shares.tolist()), float(evidence)
-
-
-def _create_prior(candidate_count: int) -> _Matrix:
-    prior = np.zeros(candidate_count)
-    prior[LOCAL_CANDIDATE_COUNT - 1] = 1 - PRIOR_MODEL_SHARE
-    prior[-1] += PRIOR_MODEL_SHARE
-    return prior
+    shares = _minimize_on_simplex(gram + (strengths * distances) @ distances.T)
+    return tuple(shares.tolist()), float(evidences.max())
 
 
 def _minimize_on_simplex(gram: _Matrix) -> _Matrix:
