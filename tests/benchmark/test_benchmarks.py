@@ -102,3 +102,15 @@ def test_any_shard_can_drive_the_device_that_staged_version_1():
         loads = [stack.enter_context(LoadGenerator(LoadOptions(1))) for _ in range(3)]
         shards = stack.enter_context(ThreadPoolExecutor(3)).map(run_shard, range(3))
         assert [result["verified"] for results in shards for result in results] == [True] * 9
+
+
+def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
+    options = "--device-count 120 --node-count 1 --duration-seconds 9 --contacts-per-second 15"
+    result = run_benchmark(capsys, f"fleet {options}")
+    assert result["verified"]
+    assert result["version_count"] >= 1
+    assert result["downlink_bytes"] > 0
+    assert result["node_peak_pss_bytes"] > 0
+    cpu_seconds = result["coordinator_cores"] * result["measured_seconds"]
+    expected = pytest.approx(cpu_seconds / result["update_count"], rel=0.01)
+    assert result["cpu_seconds_per_update"] == expected

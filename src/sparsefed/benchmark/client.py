@@ -17,6 +17,7 @@ from sparsefed.protocol.messages import (
     Action,
     Assignment,
     CheckIn,
+    Part,
     PartialDownload,
     Reply,
     ShellProgress,
@@ -27,6 +28,7 @@ from sparsefed.protocol.messages import (
 
 _CONTACT_TIMEOUT_SECONDS = 600
 _FIRST_BACKOFF_SECONDS = 0.05
+_AGENT_FIRST_BACKOFF_SECONDS = 1.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
 
 
@@ -54,6 +56,9 @@ class ContactResult:
     downlink_bytes: int = 0
     retry_count: int = 0
     download_digest: int = 0
+    parts: tuple[Part, ...] = ()
+    """Of the last download, which has `download_digest`."""
+    base_version: int = 0
 
 
 @dataclass(frozen=True)
@@ -62,6 +67,8 @@ class Endpoints:
     tls_context: ssl.SSLContext
     timeout_seconds: float
     """How long a node may be silent before the device tries the next one."""
+    has_agent_options: bool = False
+    """Whether sockets have the agent's segment and buffer sizes, and retries its backoff."""
 
 
 class Contact:
@@ -72,7 +79,12 @@ class Contact:
         device: DeviceState,
         endpoints: Endpoints,
         get_payload: Callable[[Assignment], bytes],
+        training_seconds: float = 0.0,
+        reconnects: bool = False,
     ) -> None:
+        """With `reconnects`, the first connection is lost during the training."""
+        self._training_seconds = training_seconds
+        self._reconnects = reconnects
         self._device = device
         self._endpoints = endpoints
         self._get_payload = get_payload
@@ -87,8 +99,8 @@ class Contact:
         async with asyncio.timeout(_CONTACT_TIMEOUT_SECONDS):
             for attempt in itertools.count(random.randrange(len(addresses))):
                 try:
-                    await self._exchange(addresses[attempt % len(addresses)])
-                    break
+                    if await self._exchange(addresses[attempt % len(addresses)]):
+                        break
                 except StatusError as error:
                     if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
                         raise ConnectionError(str(error)) from None
@@ -102,16 +114,25 @@ class Contact:
         """Wait, for at least `retry_after_seconds` once every node has been tried."""
         pass_count = self._result.retry_count // len(self._endpoints.addresses)
         self._result.retry_count += 1
-        delay = min(_FIRST_BACKOFF_SECONDS * 2**pass_count, _MAXIMUM_BACKOFF_SECONDS)
+        is_agent = self._endpoints.has_agent_options
+        first_seconds = _AGENT_FIRST_BACKOFF_SECONDS if is_agent else _FIRST_BACKOFF_SECONDS
+        delay = min(first_seconds * 2**pass_count, _MAXIMUM_BACKOFF_SECONDS)
         await asyncio.sleep(max(random.uniform(0, delay), retry_after_seconds if pass_count else 0))
 
-    async def _exchange(self, address: str) -> None:
-        context, timeout_seconds = self._endpoints.tls_context, self._endpoints.timeout_seconds
-        with closing(await open_connection(address, context, timeout_seconds)) as connection:
+    async def _exchange(self, address: str) -> bool:
+        """Return False if the contact continues on another connection."""
+        endpoints = self._endpoints
+        connection = await open_connection(
+            address, endpoints.tls_context, endpoints.timeout_seconds, endpoints.has_agent_options
+        )
+        with closing(connection):
             reply = await self._check_in(connection)
             while reply.verdict is None and reply.action != Action.WAIT:
                 if reply.assignment is not None:
+                    await asyncio.sleep(self._training_seconds)
                     self._create_update(reply.head_version, reply.assignment)
+                    if self._reconnects:
+                        return False
                 if self._pending is None:
                     reply = await self._check_in(connection)
                 else:
@@ -119,6 +140,8 @@ class Contact:
             if reply.verdict == Verdict.ACKNOWLEDGED and self._pending is not None:
                 self._result.acknowledged_shell_count = self._pending.shell_count
                 self._result.acknowledgement_seconds = time.monotonic() - self._upload_time
+                self._result.base_version = self._pending.base_version
+        return True
 
     def _create_update(self, base_version: int, assignment: Assignment) -> None:
         payload = self._payload = self._get_payload(assignment)
@@ -166,6 +189,7 @@ class Contact:
         reply = framing.decode_reply(response.message)
         if reply.parts:
             self._result.download_digest = response.download_digest
+            self._result.parts = reply.parts
         device.day, device.charged_bytes = reply.day, reply.charged_bytes
         device.next_check_in = reply.next_check_in
         return reply

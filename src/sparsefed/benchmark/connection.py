@@ -4,8 +4,11 @@ A general HTTP client takes several times the CPU of the gateway that it is to m
 """
 
 import asyncio
+import socket
 import ssl
+import struct
 import time
+from contextlib import ExitStack
 from http import HTTPStatus
 from typing import NamedTuple, cast
 
@@ -17,6 +20,13 @@ from sparsefed.protocol import framing
 
 # The connections of a process share it, because each consumes its content at once.
 _RECEIVE_BUFFER = memoryview(bytearray(1 << 18))
+_AGENT_SOCKET_OPTIONS: list[tuple[int, int, int | bytes]] = [
+    (socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1_460),
+    (socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0),
+    (socket.SOL_SOCKET, socket.SO_RCVBUF, 32_768),
+    (socket.SOL_SOCKET, socket.SO_SNDBUF, 32_768),
+    (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)),
+]
 
 
 class Response(NamedTuple):
@@ -105,11 +115,23 @@ class Connection(asyncio.BufferedProtocol):
 
 
 async def open_connection(
-    address: str, tls_context: ssl.SSLContext, timeout_seconds: float
+    address: str, tls_context: ssl.SSLContext, timeout_seconds: float, has_agent_options: bool
 ) -> Connection:
     host, _, port = address.rpartition(":")
+    host, loop = host.strip("[]"), asyncio.get_running_loop()
+    connection = Connection(timeout_seconds)
     async with asyncio.timeout(timeout_seconds):
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: Connection(timeout_seconds), host.strip("[]"), int(port), ssl=tls_context
+        if not has_agent_options:
+            await loop.create_connection(lambda: connection, host, int(port), ssl=tls_context)
+            return connection
+        with ExitStack() as stack:
+            raw_socket = stack.enter_context(socket.socket())
+            raw_socket.setblocking(False)
+            for option in _AGENT_SOCKET_OPTIONS:
+                raw_socket.setsockopt(*option)
+            await loop.sock_connect(raw_socket, (host, int(port)))
+            stack.pop_all()
+        await loop.create_connection(
+            lambda: connection, sock=raw_socket, ssl=tls_context, server_hostname=host
         )
     return connection

@@ -1,10 +1,11 @@
-"""A generated fleet on a cluster whose schedule clock the benchmark advances.
+"""A generated fleet, and the operator's side of its cluster.
 
-The cluster has a simulated clock, so a round's deadline comes as soon as its last contact ends.
-Everything that is measured runs in real time.
+On a simulated clock, which the benchmark advances, a round's deadline comes as soon as its last
+contact ends. Everything that is measured runs in real time.
 """
 
 import itertools
+import math
 import tempfile
 import threading
 import time
@@ -12,13 +13,16 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import DeviceState
+from sparsefed.benchmark.client import ContactResult, DeviceState
 from sparsefed.benchmark.load import LoadGenerator, Workload
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -27,14 +31,15 @@ from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
 _START_TIME = 20_000 * SECONDS_PER_DAY
-_DEVICES_PER_SITE = 44
+# Site sizes grow from 1 to about 90 devices, and 40,000 devices have 900 sites.
+_SITE_GROWTH = 20
 _VERSION_POLL_SECONDS = 0.05
 _HEARTBEAT_SECONDS = 5.0
 
 
 @contextmanager
 def start_cluster(
-    node_count: int, parameter_count: int, gateway_count: int | None
+    node_count: int, parameter_count: int, gateway_count: int | None, is_simulated: bool = True
 ) -> Iterator[LocalCluster]:
     """Run a cluster for the forecaster in a temporary directory."""
     manifest = create_manifest(ForecasterConfig(parameter_count))
@@ -45,7 +50,7 @@ def start_cluster(
             node_count,
             manifest,
             Settings(daily_bytes=get_default_daily_bytes(parameter_count)),
-            simulated_start_time=_START_TIME,
+            simulated_start_time=_START_TIME if is_simulated else None,
             gateway_count=gateway_count,
         ) as cluster,
     ):
@@ -54,6 +59,10 @@ def start_cluster(
 
 def get_device_id(index: int) -> str:
     return f"benchmark-{index}"
+
+
+def _get_site(index: int) -> str:
+    return f"site-{math.isqrt(_SITE_GROWTH * index)}"
 
 
 class Fleet:
@@ -70,8 +79,7 @@ class Fleet:
     def enroll_devices(self, count: int) -> None:
         indices = range(len(self.devices), len(self.devices) + count)
         rows = [
-            (get_device_id(index), f"site-{index // _DEVICES_PER_SITE}", TIERS[index % len(TIERS)])
-            for index in indices
+            (get_device_id(index), _get_site(index), TIERS[index % len(TIERS)]) for index in indices
         ]
         self.devices += [
             DeviceState(
@@ -147,15 +155,41 @@ class Fleet:
         """Return whether exactly the updates `specs` went into `version`."""
         bounds = self.manifest.shell_bounds
         total = load.compute_reference_sum(specs, bounds[-1])
+        return self.verify_sum(version, total, [bounds.index(spec.size) for spec in specs])
+
+    def verify_sum(self, version: int, total: NDArray[np.int64], shell_counts: list[int]) -> bool:
+        """Return whether updates with `shell_counts` and the sum `total` went into `version`."""
+        bounds = self.manifest.shell_bounds
         digests = [
             xxhash.xxh3_128_digest(total[start:stop].data)
             for start, stop in itertools.pairwise(bounds)
         ]
-        counts = [sum(spec.size >= stop for spec in specs) for stop in bounds[1:]]
+        counts = [sum(count > shell for count in shell_counts) for shell in range(len(digests))]
         return any(
             (record.version, record.sum_digests, record.update_counts) == (version, digests, counts)
             for record in self.client.list_versions(version)
         )
+
+    def verify_download(self, result: ContactResult) -> bool:
+        """Return whether the contact received the differences that its reply named."""
+        digest = xxhash.xxh3_64()
+        for part in result.parts:
+            shell = slice(*self.manifest.shell_bounds[part.shell : part.shell + 2])
+            difference = self.client.download_lattice(part.to_version)[shell].astype(np.int32)
+            difference -= self.client.download_lattice(part.from_version)[shell]
+            digest.update(encode_dense(difference)[part.offset : part.offset + part.length])
+        return not result.parts or digest.intdigest() == result.download_digest
+
+    def wait_until_open(self) -> None:
+        while self.client.get_status().is_sealed:
+            time.sleep(_VERSION_POLL_SECONDS)
+
+    def publish_staged_updates(self) -> int:
+        """On the real clock, end the round at any update count. Return the open version."""
+        self.client.update_settings(quorum=1, cohort_size=None, round_seconds=1)
+        while (status := self.client.get_status()).staged_update_count or status.is_sealed:
+            time.sleep(_VERSION_POLL_SECONDS)
+        return status.version
 
     def update_devices(self, states: Iterable[DeviceState]) -> None:
         """Adopt the states that the load generator's processes have returned."""

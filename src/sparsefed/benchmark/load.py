@@ -2,25 +2,32 @@
 
 import asyncio
 import functools
+import itertools
 import math
 import resource
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from operator import methodcaller
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 import uvloop
 from numpy.typing import NDArray
 
 from sparsefed.benchmark.client import Contact, ContactResult, DeviceState, Endpoints
+from sparsefed.benchmark.trained_updates import train_payloads
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.budget.plan import Plan
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.messages import Assignment
+
+_TRAINED_DEVICE_COUNT = 4
+
+Payloads = dict[int, list[bytes]]
+"""By shell count."""
 
 
 @dataclass(frozen=True)
@@ -49,9 +56,24 @@ class Workload:
             device_number, self.base_version, size, shell.nonzero_count, shell.norm_bound
         )
 
-    def create_endpoints(self, timeout_seconds: float) -> Endpoints:
+    def create_endpoints(
+        self, timeout_seconds: float, has_agent_options: bool = False
+    ) -> Endpoints:
         tls_context = create_ssl_context(self.authority_certificate)
-        return Endpoints(self.addresses, tls_context, timeout_seconds)
+        return Endpoints(self.addresses, tls_context, timeout_seconds, has_agent_options)
+
+
+class Arrival(NamedTuple):
+    device: DeviceState
+    time: float
+    """On the monotonic clock."""
+    training_seconds: float = 0.0
+    reconnects: bool = False
+
+
+def select_payload(payloads: Payloads, index: int, shell_count: int) -> bytes:
+    """`index` is the sum of the device's number and the update's sequence."""
+    return payloads[shell_count][index % len(payloads[shell_count])]
 
 
 class LoadGenerator:
@@ -83,6 +105,27 @@ class LoadGenerator:
         responses = self._pool.call_workers(dict.fromkeys(workers, methodcaller("run_contacts")))
         return [result for worker in workers for result in responses[worker]]
 
+    def train_payloads(self, manifest: Manifest, plan: Plan) -> Payloads:
+        """Train the updates that `run_arrivals` uploads."""
+        payloads: Payloads = {}
+        for shell_count in range(1, manifest.shell_count + 1):
+            series = self._pool.distribute_requests(
+                methodcaller("train_payloads", manifest, plan, shell_count, device_index)
+                for device_index in range(_TRAINED_DEVICE_COUNT)
+            )
+            payloads[shell_count] = list(itertools.chain.from_iterable(series))
+        request = methodcaller("set_payloads", payloads)
+        self._pool.call_workers(dict.fromkeys(range(self._process_count), request))
+        return payloads
+
+    def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
+        """Start each contact at its time, like an agent, and return when all have ended."""
+        count = self._process_count
+        responses = self._pool.call_workers(
+            {i: methodcaller("run_arrivals", workload, arrivals[i::count]) for i in range(count)}
+        )
+        return list(itertools.chain.from_iterable(responses.values()))
+
     def compute_reference_sum(self, specs: Sequence[UpdateSpec], size: int) -> NDArray[np.int64]:
         # Each process returns a dense sum, which only enough values of its own repay.
         value_count = sum(spec.nonzero_count for spec in specs)
@@ -98,17 +141,41 @@ class _Worker:
     """The state of one worker process. A request is a call of one of its methods."""
 
     compute_reference_sum = staticmethod(compute_reference_sum)
+    train_payloads = staticmethod(train_payloads)
 
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
         self._contacts: list[Contact] = []
+        self._payloads: Payloads = {}
 
     def handle_request(self, request: Callable[[Self], object]) -> object:
-        return request(self)
-
-    def prepare_contacts(self, workload: Workload, devices: Sequence[DeviceState]) -> None:
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+        return request(self)
+
+    def set_payloads(self, payloads: Payloads) -> None:
+        self._payloads = payloads
+
+    def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
+        endpoints = workload.create_endpoints(self._options.timeout_seconds, has_agent_options=True)
+
+        async def run_contact(arrival: Arrival) -> ContactResult:
+            device, arrival_time, training_seconds, reconnects = arrival
+
+            def get_payload(assignment: Assignment) -> bytes:
+                index = device.number + device.sequence + 1
+                return select_payload(self._payloads, index, assignment.shell_count)
+
+            await asyncio.sleep(arrival_time - time.monotonic())
+            contact = Contact(device, endpoints, get_payload, training_seconds, reconnects)
+            return await contact.run(arrival_time)
+
+        async def run_all_contacts() -> list[ContactResult]:
+            return await asyncio.gather(*map(run_contact, arrivals))
+
+        return uvloop.run(run_all_contacts())
+
+    def prepare_contacts(self, workload: Workload, devices: Sequence[DeviceState]) -> None:
         endpoints = workload.create_endpoints(self._options.timeout_seconds)
 
         @functools.cache

@@ -191,10 +191,7 @@ class RoundBenchmark:
     def _summarize_usage(self) -> dict[str, Any]:
         if self._monitor is None:
             return {"coordinator_cpu_seconds": None, "node_peak_rss_bytes": None}
-        cpu_seconds = {
-            role: round(seconds - self._start_cpu_seconds.get(role, 0.0), 2)
-            for role, seconds in self._monitor.sample_processes().items()
-        }
+        cpu_seconds = self._monitor.measure_cpu_seconds(self._start_cpu_seconds)
         return {
             "coordinator_cpu_seconds": sum(cpu_seconds.values()),
             "cpu_seconds_by_role": cpu_seconds,

@@ -1,4 +1,4 @@
-"""`sparsefed bench`: measure a round, a long series of versions, or a device."""
+"""`sparsefed bench`: measure a round, a fleet, a long series of versions, or a device."""
 
 import argparse
 import json
@@ -12,6 +12,7 @@ from typing import Any
 from sparsefed.benchmark import device
 from sparsefed.benchmark.fleet import Fleet, start_cluster
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
+from sparsefed.benchmark.paced_fleet import FleetBenchmark, FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import Fault, RoundBenchmark, RoundOptions
 from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
@@ -19,12 +20,14 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
 
 _MAXIMUM_DEFAULT_PROCESS_COUNT = 12
+_AGENT_TIMEOUT_SECONDS = 30.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     subparsers = parser.add_subparsers(dest="benchmark", required=True)
     for name, summary, add_options, run_benchmark in (
         ("round", "full rounds of generated updates", _add_round_arguments, _run_round),
+        ("fleet", "a fleet on the real clock", _add_fleet_arguments, _run_fleet),
         ("soak", "many versions with device churn", _add_soak_arguments, _run_soak),
         ("device", "one real agent's contact", device.add_arguments, device.run_command),
     ):
@@ -71,13 +74,23 @@ def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
     _add_count(parser, "--node-count", 3, "nodes")
     _add_count(parser, "--gateway-count", None, "gateway processes per node (default: by cores)")
     _add_count(parser, "--process-count", process_count, "load generator processes")
-    _add_count(parser, "--concurrency", LoadOptions.concurrency, "contacts in progress at a time")
     parser.add_argument("--json", action="store_true", help="print one JSON object per result")
+
+
+def _add_closed_loop_arguments(parser: argparse.ArgumentParser) -> None:
+    _add_common_arguments(parser)
+    _add_count(parser, "--concurrency", LoadOptions.concurrency, "contacts in progress at a time")
+
+
+def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
+    _add_common_arguments(parser)
+    _add_number(parser, "--duration-seconds", 1440, "measure the whole rounds that fit this time")
+    _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
 
 
 def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
     _add_count(parser, "--update-count", 5_000, "updates per round")
-    _add_common_arguments(parser)
+    _add_closed_loop_arguments(parser)
     _add_count(parser, "--round-count", 1, "rounds, each with its own result")
     _add_number(parser, "--arrival-rate", None, "open-loop contacts per second and shard")
     _add_number(
@@ -98,7 +111,7 @@ def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
 
 def _add_soak_arguments(parser: argparse.ArgumentParser) -> None:
     _add_count(parser, "--version-count", 2_000, "versions to publish")
-    _add_common_arguments(parser)
+    _add_closed_loop_arguments(parser)
     _add_count(parser, "--report-interval", 64, "versions per result")
     _add_count(parser, "--cohort-size", None, "devices per round (default: the planner's choice)")
     _add_number(parser, "--round-seconds", None, "a round's length (default: the planner's choice)")
@@ -146,6 +159,17 @@ def _create_round_options(arguments: argparse.Namespace) -> RoundOptions:
     )
 
 
+def _run_fleet(arguments: argparse.Namespace) -> int:
+    options = FleetOptions(
+        arguments.device_count, arguments.duration_seconds, arguments.contacts_per_second
+    )
+    load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
+    sizes = arguments.node_count, arguments.parameter_count, arguments.gateway_count
+    with start_cluster(*sizes, is_simulated=False) as cluster, LoadGenerator(load_options) as load:
+        benchmark = FleetBenchmark(Fleet(cluster.config), load, options, ResourceMonitor(cluster))
+        return _print_results([benchmark.run_rounds()], arguments.json)
+
+
 def _run_soak(arguments: argparse.Namespace) -> int:
     options = SoakOptions(
         arguments.device_count,
@@ -169,7 +193,7 @@ def _print_results(results: Iterable[dict[str, Any]], as_json: bool) -> int:
     is_verified = True
     for result in results:
         is_verified &= result["verified"]
-        rounded = {k: round(v, 4) if isinstance(v, float) else v for k, v in result.items()}
+        rounded = {k: round(v, 5) if isinstance(v, float) else v for k, v in result.items()}
         lines = [f"{key:32} {value}\n" for key, value in rounded.items()]
         print(json.dumps(rounded) if as_json else "".join(lines), flush=True)
     return 0 if is_verified else 1
