@@ -45,7 +45,8 @@ class TestSet:
         samples = select_guard_samples(data, has_model=network is not None)
         rows = data.rows[samples]
         errors = compute_candidates(network, data.series, rows) - data.targets[samples]
-        return fit_guard(errors, data.rows[-1] - rows).mix_candidates(candidates)
+        local_errors = compute_candidates(None, data.series, data.rows) - data.targets
+        return fit_guard(errors, data.rows[-1] - rows, local_errors).mix_candidates(candidates)
 
     def compute_surges(self, network, false_alarms_per_day=DEFAULT_FALSE_ALARMS_PER_DAY) -> tuple:
         """Return the probability, the flag and the label of each test row."""

@@ -128,9 +128,10 @@ class Forecaster:
             return
         has_model = get_model() is not None
         samples = select_guard_samples(data, has_model)[-row_count:]
+        ages = data.rows[-1] - data.rows[samples]
+        local_errors = compute_candidates(None, data.series, data.rows) - data.targets
         if not has_model:
-            local_errors = self._measure_errors(None, data, samples)
-            yield fit_guard(local_errors, data.rows[-1] - data.rows[samples])
+            yield fit_guard(local_errors[:, samples], ages, local_errors)
             return
         errors = []
         for start in range(0, len(samples), BATCH_SIZE):
@@ -138,8 +139,9 @@ class Forecaster:
             errors.append(self._measure_errors(get_model(), data, batch))
             yield None
         candidate_count = min(map(len, errors))  # The width can change between steps.
-        ages = data.rows[-1] - data.rows[samples]
-        yield fit_guard(np.hstack([batch[:candidate_count] for batch in errors]), ages)
+        yield fit_guard(
+            np.hstack([batch[:candidate_count] for batch in errors]), ages, local_errors
+        )
 
     def fit_guard(self, model: ModelSlice | None, row_count: int = HISTORY_ROW_COUNT) -> Guard:
         return next(filter(None, self.generate_guard_steps(lambda: model, row_count)))
