@@ -60,8 +60,8 @@ Without a model the guard first read the last 384 rows, which could be one idle 
 was then -2.5, -0.1 and -2.1% on three splits of `cesnet`'s training period; with all rows it is 0.2 to
 0.3%. A half-life of 2,000 rows instead of 720 gained up to 0.1 points, and was mostly better with a
 bad model too. `wifi`'s figures in the table became 0.918 and 0.972. Standard errors over blocks of 12
-rows gained about 0.05 more, but lost up to 1.9 with a bad model, and were rejected. A model whose
-corrections are reversed still makes the frozen mix 0.6 to 3.8% worse than the regression.
+rows gained about 0.05 more, but lost up to 1.9 with a bad model, and were rejected.
+`guard-prior.md` has the later changes.
 
 A history that is wholly zeros or a counter is lost, and the device is a new one: in the next days its
 regression was 4 to 17% worse than with the real history.

@@ -18,7 +18,7 @@ _Matrix = NDArray[np.float64]
 LOCAL_CANDIDATE_COUNT = 2
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
-SHORT_TERM_EVIDENCE_MARGIN = 4.0
+SHORT_TERM_EVIDENCE_MARGIN = 3.3
 PRIOR_MODEL_SHARES = (0.5, 0.85)
 """For a history whose error is in a few bursts, and for one whose error is in many rows."""
 PRIOR_ROW_COUNT = 30.0
@@ -94,8 +94,11 @@ def _fit_shares(
         variance = np.square(weights) @ (np.square(excesses) + floor**2)
         return max(float(weights @ excesses / (np.sqrt(variance) + 1e-30)), 0.0)
 
+    gram = (values * weights) @ values.T
+    gram /= gram[1, 1] + 1e-9 * gram.trace() + 1e-30
     persistence, regression = values[:LOCAL_CANDIDATE_COUNT]
     model_share *= np.exp(-MODEL_EVIDENCE_RATE * measure_evidence(values[-1], regression, 0.0))
+    model_share /= max(gram[-1, -1], 1) ** 2  # A few huge errors are never significant.
     prior = np.zeros(len(values))
     prior[LOCAL_CANDIDATE_COUNT - 1] = 1 - model_share
     prior[-1] += model_share
@@ -109,8 +112,6 @@ def _fit_shares(
     # A bad model is no evidence for persistence.
     evidences[0] = measure_evidence(regression, persistence, noise_floor)
     strengths = PRIOR_STRENGTH * np.exp(-EVIDENCE_RATE * evidences)
-    gram = (values * weights) @ values.T
-    gram /= gram[1, 1] + 1e-9 * gram.trace() + 1e-30
     # Distances between cumulative shares make adjacent candidates the closest substitutes.
     distances = np.cumsum(np.eye(len(gram)) - prior, axis=1)
     shares = _minimize_on_simplex(gram + (strengths * distances) @ distances.T)
