@@ -100,7 +100,7 @@ async def members(cluster):
 
 @pytest.fixture
 async def entry(members, request):
-    key = f"test/{request.node.name}"
+    key = f"test/{request.node.name}/0"
     revision = await retry_until_available(lambda: members[0].store.transact({}, {key: VALUE}))
     return Entry(key, VALUE, revision)
 
@@ -156,9 +156,11 @@ async def test_comparison_that_holds_only_on_a_corrupt_member_is_no_commit(clust
     await wait_for_repair(cluster, members, record)
 
 
-@pytest.mark.parametrize("field", ["value", "mod_revision"])
+@pytest.mark.parametrize("field", ["key", "mod_revision"])
 async def test_copy_of_a_corrupt_leader_gets_no_vote(cluster, members, entry, field):
     leader, joiner, _ = members
+    # The flipped key will equal this one.
+    await leader.store.transact({}, {entry.key[:-1] + chr(ord(entry.key[-1]) ^ 1): VALUE})
     with pause_process(leader.node, "member"):
         record = await leader.corrupt_field(entry.key, field)
         joiner.node.wipe_disk()

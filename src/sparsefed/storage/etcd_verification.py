@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from enum import Enum, auto
+from itertools import pairwise
 from typing import Any, NoReturn
 
 from aetcd.rpc import rpc_pb2
@@ -107,6 +108,9 @@ async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if role is not _Role.LEARNER:
         with suppress(MetadataUnavailableError):
+            # This reads etcd's own tables too. A bad offset then stops this etcd, not every joiner.
+            await member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
+        with suppress(MetadataUnavailableError):
             compact_revision = await _compare_histories(member, peers, request.revision)
             if compact_revision > 0:
                 # That hash omits the records that the last compaction kept and that are now old.
@@ -167,6 +171,9 @@ async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision:
 
 async def _judge_differences(client: EtcdClient, pages: Sequence[Any], role: _Role) -> list[bytes]:
     """Raise CorruptMemberError if `pages[0]` is wrong. Return the keys that have no majority."""
+    for first, second in pairwise(pages[0].kvs):
+        if first.key >= second.key:  # A flipped key can equal another one.
+            raise CorruptMemberError(f"{second.key!r} is out of order")
     members = [{item.key: (item.value, item.mod_revision) for item in page.kvs} for page in pages]
     # A missing or an extra key shifts the end of a page.
     last_keys = [page.kvs[-1].key for page in pages if page.more]
