@@ -19,7 +19,7 @@ MINIMUM_ALARM_SHARE = 0.02
 MAXIMUM_ALARM_SHARE = 16.0
 SURGE_UNIT_COUNT = 12
 SURGE_INPUT_NOISE = 0.3
-SURGE_STEP = 0.1
+SURGE_STEP = 0.05
 """The kernel's lattice step, after `_WEIGHT_GAIN`."""
 SURGE_RATE_FACTOR = 0.5
 """On the forecast's learning rate. It sets the kernel's share of an update's top-k entries."""
@@ -29,7 +29,7 @@ _KERNEL_NAME = "surge.kernel"
 _ONSET_RATE_NAME = "surge.onset_rate"
 _WEIGHT_GAIN = 4.0
 _ONSET_RATE_GAIN = 20.0
-_ONSET_RATE_STEP = 0.12
+_ONSET_RATE_STEP = 0.08
 _ALARM_SHARE_EXPONENT = 1.5
 _DECAY_COMPENSATION = 0.07
 """Offsets the server's weight decay, which would leave the mean alarm share up to 13% from 1."""
