@@ -1,5 +1,6 @@
 """What a coordinator process gets from its node."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -20,3 +21,5 @@ class CoordinatorContext:
     cache_directory: Path
     """Shared by the node's processes. Its files can be recomputed and are not synced."""
     merge_peers: MergePeers | None = None
+    is_node_slow: Callable[[], bool] = bool
+    """True while this node is much slower than a quorum of the others, which then do its work."""
