@@ -21,6 +21,7 @@ class RequestClock:
     """A request's own claim about its time counts only inside a window of the simulated clock."""
 
     def __init__(self, headers: Mapping[bytes, bytes]) -> None:
+        self.has_simulated_time = _TIME_HEADER in headers
         try:
             self._window_seconds = float(headers.get(_TIME_HEADER, 0))
         except ValueError as error:
