@@ -62,6 +62,8 @@ The design above served no wrong metadata value. But `tools/bit_flips` found the
 | A flip in an old revision crashed every joiner. A damaged deletion record brought a key back after a restart | `HashKV` is compared; a joiner that fails twice has the leader replaced |
 | `HashKV` skips records that the last compaction kept and that are now superseded | A second hash, just after the compaction's revision |
 | With a flipped applied index a member skipped its log, never reached the compared revision, and so was never compared | A member that answers a linearizable read from behind both others is corrupt |
+| While the third voter rejoined, a key that was hidden on one of the other two left a tie for good: 5 of 990 flips | The loser is a member whose keys are out of order, whose revision exceeds the log's length, or which has crashed and has the older copy |
+| Two voters had damage that only a start reads: 2 of 990 flips. The likely causes are a bad offset in one of etcd's own tables, and a record out of order, which no compaction removes | `Hash` reads every table, and the node walks the file's trees |
 
 The wrong guess was that data which no request reads does not matter: a start reads all of it.
 

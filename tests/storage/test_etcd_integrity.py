@@ -6,11 +6,18 @@ import os
 import re
 import signal
 from contextlib import aclosing, contextmanager
+from itertools import pairwise
 
 import pytest
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.etcd.database_file import (
+    REVISION_BUCKET,
+    CorruptDatabaseError,
+    check_database_file,
+    list_spans,
+)
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
@@ -246,3 +253,23 @@ async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, memb
                 await asyncio.wait_for(scrub, TIMEOUT_SECONDS)
 
     await wait_for_repair(cluster, members, await peer.read_record(entry.key))
+
+
+def test_flipped_page_number_or_record_offset_is_found_in_the_file(members, tmp_path):
+    node, path = members[0].node, tmp_path / "member/snap/db"
+    node.snapshot_disk()
+    path.parent.mkdir(parents=True)
+    data = (node.log_path.parents[1] / "snapshots" / node.name / "etcd/member/snap/db").read_bytes()
+    path.write_bytes(data)
+    check_database_file(tmp_path)
+    page_start = next(
+        index.offsets.start
+        for index, record in pairwise(list_spans(data))
+        if record.bucket == REVISION_BUCKET and record.key
+    )
+
+    for distance in (0, 16, 20, 23):  # The page's number; its first record's flags and offset.
+        path.write_bytes(data)
+        flip_bits(path, page_start + distance)
+        with pytest.raises(CorruptDatabaseError):
+            check_database_file(tmp_path)

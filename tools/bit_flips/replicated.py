@@ -9,6 +9,7 @@ from unittest import mock
 import numpy as np
 from aetcd.rpc import rpc_pb2
 
+from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.errors import InputError
@@ -145,10 +146,17 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
         blobs = BlobDirectory(node.data_directory / "blobs")
         for pointer in pointers:
             blobs.read(pointer.key)
+        check_database_file(node.data_directory / "etcd")
         log = summarize_log(node.data_directory / "etcd")
         if log is None or log.position[1] < status.raftIndex:
             contents.clear()
-    except (MetadataUnavailableError, BlobUnavailableError, CorruptLogError, OSError):
+    except (
+        MetadataUnavailableError,
+        BlobUnavailableError,
+        CorruptLogError,
+        CorruptDatabaseError,
+        OSError,
+    ):
         contents.clear()
     if len(contents) != 1:
         await asyncio.sleep(POLL_SECONDS)

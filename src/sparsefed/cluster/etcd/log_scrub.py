@@ -1,4 +1,4 @@
-"""Checks a running member's log, which etcd itself reads only at its start.
+"""Checks a running member's log and database structure, which etcd reads only at its start.
 
 Otherwise damage could accumulate on several voters, and a power loss would find too few logs.
 """
@@ -7,6 +7,7 @@ import asyncio
 import time
 from typing import NoReturn
 
+from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_verification import CorruptMemberError
@@ -35,7 +36,8 @@ def _check_log(node: Node) -> tuple[str | None, float]:
         log = summarize_log(node.etcd_directory)
         if log and log.position[1] < commit_index:  # A damaged length looks like the log's end.
             problem = f"the log ends at entry {log.position[1]}, before a committed one"
-    except CorruptLogError as error:
+        check_database_file(node.etcd_directory)
+    except (CorruptLogError, CorruptDatabaseError) as error:
         problem = str(error)
     except OSError:
         pass  # etcd has just deleted an old file.

@@ -6,12 +6,13 @@ Most of a database's bytes are zeros or old copies, so the choice favors those t
 import os
 import struct
 from collections import defaultdict
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+
+from sparsefed.cluster.etcd.database_file import REVISION_BUCKET, CorruptDatabaseError, list_spans
 
 _ANY_BYTE_SHARE = 0.1
 # Of each kind of file: a directory's name, or else a file's. Other kinds have the weight 1.
@@ -19,12 +20,6 @@ _KIND_WEIGHTS = {"db": 14, "metadata.sqlite": 9, "metadata.sqlite-wal": 4, "wal"
 # etcd preallocates 64 MB of log.
 _MAXIMUM_READ_BYTES = 16 << 20
 
-_BOLT_PAGE_HEADER = struct.Struct("<8xHH4x")  # Flags, element count.
-_BOLT_META = struct.Struct("<24xI4xQ24xQ")  # Page size, root page, transaction.
-_BOLT_BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
-_BOLT_LEAF_ELEMENT = struct.Struct("<IIII")  # Is a bucket, key offset, key size, value size.
-_BOLT_BRANCH_FLAG = 1
-_ETCD_REVISION_BYTES = 17
 _SQLITE_PAGE_BYTES = 4096
 _SQLITE_LOG_HEADER_BYTES = 32
 _SQLITE_FRAME_HEADER = struct.Struct(">I4x8s8x")  # Page number, salt.
@@ -66,10 +61,8 @@ def _list_files(data_directory: Path) -> dict[str, list[Path]]:
 def _list_live_spans(path: Path, data: bytes) -> list[range]:
     """Return nothing for a file whose bytes are all equally important."""
     if path.name == "db":
-        # An earlier flip may be in a structure that etcd never reads.
-        with suppress(struct.error, OverflowError, IndexError, RecursionError):
-            spans = _locate_etcd_data(data).values()
-            return [span for span in spans if span and span.stop <= len(data)]
+        with suppress(CorruptDatabaseError):  # From an earlier flip.
+            return _list_etcd_spans(data)
     if path.suffix in (".sqlite", ".sqlite-wal"):
         pages = _locate_sqlite_pages(path.with_suffix(".sqlite")).values()
         offsets = [offset for page_path, offset in pages if page_path == path]
@@ -77,34 +70,16 @@ def _list_live_spans(path: Path, data: bytes) -> list[range]:
     return []
 
 
-def _locate_etcd_data(data: bytes) -> dict[bytes | int, range]:
-    """Return the newest record of each key in a bbolt file, and its other structures by offset."""
-    page_size = _BOLT_META.unpack_from(data)[0]
-    metas = [_BOLT_META.unpack_from(data, offset) for offset in (0, page_size)]
-    _, root_page, _ = max(metas, key=lambda meta: meta[2])
-    return dict(_walk_bolt_tree(data, page_size, root_page * page_size))
-
-
-def _walk_bolt_tree(data: bytes, page_size: int, start: int) -> Iterator[tuple[bytes | int, range]]:
-    flags, element_count = _BOLT_PAGE_HEADER.unpack_from(data, start)
-    first, element_size = start + _BOLT_PAGE_HEADER.size, _BOLT_LEAF_ELEMENT.size
-    elements = range(first, first + element_count * element_size, element_size)
-    yield start, range(start, elements.stop)
-    for element in elements:
-        if flags & _BOLT_BRANCH_FLAG:
-            distance, key_size, child_page = _BOLT_BRANCH_ELEMENT.unpack_from(data, element)
-            yield first, range(elements.stop, element + distance + key_size)
-            yield from _walk_bolt_tree(data, page_size, child_page * page_size)
-            continue
-        is_bucket, distance, key_size, value_size = _BOLT_LEAF_ELEMENT.unpack_from(data, element)
-        value_start = element + distance + key_size
-        span = range(element + distance, value_start + value_size)
-        if key_size == _ETCD_REVISION_BYTES:  # The value's first protobuf field is etcd's key.
-            yield data[value_start + 2 : value_start + 2 + data[value_start + 1]], span
+def _list_etcd_spans(data: bytes) -> list[range]:
+    """Return the newest record of each key, and all other structures in use."""
+    spans: dict[bytes | range, range] = {}
+    for offsets, bucket, key in list_spans(data):
+        if bucket == REVISION_BUCKET and key:
+            value = data[offsets.start + len(key) : offsets.stop]
+            spans[value[: 2 + int.from_bytes(value[1:2])]] = offsets  # Its first field is the key.
         else:
-            yield span.start, span
-        if is_bucket and (page := int.from_bytes(data[value_start : value_start + 8], "little")):
-            yield from _walk_bolt_tree(data, page_size, page * page_size)
+            spans[offsets] = offsets
+    return list(filter(None, spans.values()))
 
 
 def _locate_sqlite_pages(path: Path) -> dict[int, tuple[Path, int]]:
