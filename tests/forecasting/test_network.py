@@ -28,7 +28,7 @@ def create_inputs(shell_count):
 
 
 def create_network(weights, shell_count):
-    return Network(unflatten_slice(MANIFEST, weights, shell_count), shell_count)
+    return Network(unflatten_slice(MANIFEST, weights, shell_count), shell_count, CONFIG.multipliers)
 
 
 def compute_torch_output(tensors, shell_count, channels):
@@ -41,15 +41,18 @@ def compute_torch_output(tensors, shell_count, channels):
         blocks = []
         for shell in range(shell_count):
             kernel = tensors[architecture.get_kernel_name(layer, shell)]
-            kernel = kernel * architecture.compute_kernel_gain(layer, len(kernel))
+            kernel = kernel * architecture.compute_kernel_gain(
+                layer, len(kernel), CONFIG.multipliers
+            )
             block = functional.conv1d(hidden[:, : kernel.shape[1]], kernel, stride=kernel_size)
             if layer == 0:
                 context_kernel = tensors[architecture.get_context_name(shell)]
-                gain = architecture.compute_kernel_gain(layer, len(kernel))
+                gain = architecture.compute_kernel_gain(layer, len(kernel), CONFIG.multipliers)
                 block[:, :, -1] += gain * (context_kernel @ torch.tensor(CONTEXT)).T
             blocks.append(block.relu())
             head = tensors[architecture.get_head_name(layer, shell)]
-            output += blocks[-1][:, :, -1] @ head * architecture.compute_head_gain(shell, len(head))
+            gain = architecture.compute_head_gain(shell, len(head), CONFIG.multipliers)
+            output += blocks[-1][:, :, -1] @ head * gain
         hidden = torch.cat(blocks, dim=1)
     return output
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.network import Batch, Network, gather_windows
 from sparsefed.forecasting.training import augment_batch, compute_corrections
 from sparsefed.model.layout import unflatten_slice
@@ -21,7 +22,11 @@ def train_centrally(manifest, training_sets, step_count: int, shell_count: int =
     bounds = np.cumsum(frequencies, dtype=np.float64)
     weights = compute_weights(manifest, np.zeros(manifest.shell_bounds[shell_count], np.int8))
     stepped, first_moment, second_moment = (np.zeros_like(weights) for _ in range(3))
-    network = Network(unflatten_slice(manifest, stepped, shell_count), shell_count)
+    network = Network(
+        unflatten_slice(manifest, stepped, shell_count),
+        shell_count,
+        ForecasterConfig.from_manifest(manifest).multipliers,
+    )
     generator = np.random.default_rng(0)
     for step in range(step_count):
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])

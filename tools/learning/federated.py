@@ -17,6 +17,7 @@ from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.codec import add_payload, encode_dense, inspect_update
 from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
@@ -44,6 +45,7 @@ class Federation:
         self.generator = np.random.default_rng(seed)
         self.order = self.generator.permutation(len(dataset.training_sets))
         self.examples = [create_examples(data.series) for data in dataset.training_sets]
+        self.multipliers = ForecasterConfig.from_manifest(manifest).multipliers
         self.faulty_share = faulty_share
         self.slot = self.version = 0
         self.lattices = {0: self.state.lattice.copy()}
@@ -83,7 +85,9 @@ class Federation:
         return self.dataset.summarize_surges([test.compute_surges(n) for test, n in pairs])
 
     def create_network(self, tier: int, version: int) -> Network:
-        return Network(self._compute_tensors(tier, version), self._get_shell_count(tier))
+        return Network(
+            self._compute_tensors(tier, version), self._get_shell_count(tier), self.multipliers
+        )
 
     def create_surge_networks(self) -> list[SurgeNetwork | None]:
         """Return the surge network that the device of each test series holds."""
@@ -146,7 +150,7 @@ class Federation:
         share = min(0.8 * self.plan.round_seconds / seconds, 1)
         weights = published.copy()
         tensors = unflatten_slice(self.manifest, weights, shell_count)
-        network = Network(tensors, shell_count)
+        network = Network(tensors, shell_count, self.multipliers)
         step_count, seed = math.ceil(share * recipe.step_count), self.generator.integers(2**32)
         rate = recipe.learning_rate * self.dataset.config.design.rate_factor
         train_network(network, training_sets[index], step_count, rate, seed, lambda: True)

@@ -11,7 +11,7 @@ import json
 import numpy as np
 
 from sparsefed.budget.recipe import PRESETS
-from sparsefed.forecasting.architecture import create_manifest
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.training import train_network
 from sparsefed.model.layout import unflatten_slice
@@ -36,7 +36,11 @@ def main() -> None:
     for index, test in enumerate(dataset.test_sets):
         shell_count, total_count = index % manifest.shell_count + 1, 0
         weights = compute_weights(manifest, np.zeros(manifest.shell_bounds[shell_count], np.int8))
-        network = Network(unflatten_slice(manifest, weights, shell_count), shell_count)
+        network = Network(
+            unflatten_slice(manifest, weights, shell_count),
+            shell_count,
+            ForecasterConfig.from_manifest(manifest).multipliers,
+        )
         # SGD has no state, so the run for a higher step_count continues that for a lower one.
         for step_count, values in forecasts.items():
             count = SESSION_COUNT * step_count - total_count

@@ -34,6 +34,7 @@ from sparsefed.forecasting import (
 )
 from sparsefed.forecasting.surge import classifier, examples, flag, shared_network
 from sparsefed.model.layout import unflatten_slice
+from sparsefed.simulation.scenario.setup import create_recipe_manifest
 from tools.learning import dataset as dataset_module
 from tools.learning.central import train_centrally
 from tools.learning.dataset import Dataset
@@ -109,8 +110,7 @@ def run_trial(trial: dict) -> dict:
     series_count = min(options.series_count, options.device_count)
     dataset = Dataset(options.source, options.seed, series_count, options.split, options.unit)
     config = replace(dataset.config, parameter_count=options.parameter_count)
-    has_fine_lattice = settings.get_recipe().needs_fine_lattice
-    manifest = architecture.create_manifest(config, options.seed, has_fine_lattice)
+    manifest = create_recipe_manifest(config, options.seed, settings.get_recipe())
     result = {"alone": dataset.summarize([t.compute_forecasts(None) for t in dataset.test_sets])}
     if options.central_steps:
         result |= run_central_trial(dataset, manifest, options)
@@ -122,7 +122,9 @@ def run_trial(trial: dict) -> dict:
 def run_central_trial(dataset, manifest, options) -> dict:
     shell_count = options.central_shell_count
     weights = train_centrally(manifest, dataset.training_sets, options.central_steps, shell_count)
-    model = network.Network(unflatten_slice(manifest, weights, shell_count), shell_count)
+    model = network.Network(
+        unflatten_slice(manifest, weights, shell_count), shell_count, dataset.config.multipliers
+    )
     return {"central": dataset.summarize([t.compute_forecasts(model) for t in dataset.test_sets])}
 
 

@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from typing import NamedTuple
 
 from sparsefed.errors import InputError
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS, Design
@@ -24,10 +25,7 @@ KERNEL_SIZES = (2, 2, 2)
 # Initial standard deviations, times the square root of the fan-in.
 INPUT_GAIN = 0.55
 HIDDEN_GAIN = 1.2
-# Constant factors. They give the few weights that matter most the largest gradients, so that
-# top-k selects them first. Each outer shell's heads are multiplied by OUTER_GAIN once more.
-INPUT_MULTIPLIER = 2.5
-HEAD_MULTIPLIER = 2.0
+# Each outer shell's heads are multiplied by this once more.
 OUTER_GAIN = 0.5
 # Lattice steps, relative to each tensor's scale. Coarse steps carry the most per downlink byte.
 INPUT_STEP = 1.4
@@ -36,6 +34,18 @@ HEAD_STEP = 0.55
 
 FINE_LATTICE_FACTOR = 256
 """A downlink that publishes real values needs a lattice with this many points per default step."""
+
+
+class Multipliers(NamedTuple):
+    """Factors that give the most useful weights the largest gradients, which top-k selects."""
+
+    first_layer: float = 2.5
+    head: float = 2.0
+
+
+DEFAULT_MULTIPLIERS = Multipliers()
+SGD_MULTIPLIERS = Multipliers(7.5, 3.5)
+"""A server optimizer that does not normalize each weight's step learns faster with these."""
 
 
 @dataclass(frozen=True)
@@ -48,12 +58,14 @@ class ForecasterConfig:
     horizon_steps: int = 3
     forecaster_format: int = DEFAULT_FORMAT
     """Selects the inputs and the constant factors, without which weights have no meaning."""
+    multipliers: Multipliers = DEFAULT_MULTIPLIERS
 
     def __post_init__(self) -> None:
         # The telemetry reader knows a column only by its normalized name.
         feature_columns = tuple(map(normalize_name, self.feature_columns))
         object.__setattr__(self, "feature_columns", feature_columns)
         object.__setattr__(self, "target_column", normalize_name(self.target_column))
+        object.__setattr__(self, "multipliers", Multipliers(*self.multipliers))
         if not MINIMUM_PARAMETER_COUNT <= self.parameter_count <= MAXIMUM_PARAMETER_COUNT:
             raise InputError(
                 f"parameter_count must be between {MINIMUM_PARAMETER_COUNT:,} and "
@@ -104,8 +116,11 @@ def create_manifest(
         )
     remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
     layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
-    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor)
-    attributes = asdict(config) | {"feature_columns": [*config.feature_columns]}
+    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config.multipliers)
+    attributes = asdict(config) | {
+        "feature_columns": [*config.feature_columns],
+        "multipliers": [*config.multipliers],
+    }
     return Manifest(
         tensors=(*tensors, *surge_tensors),
         widths=WIDTHS,
@@ -130,18 +145,18 @@ def get_head_name(layer: int, shell: int) -> str:
     return f"layer{layer}.shell{shell}.head"
 
 
-def compute_kernel_gain(layer: int, output_count: int) -> float:
+def compute_kernel_gain(layer: int, output_count: int, multipliers: Multipliers) -> float:
     """Return the constant factor on a kernel.
 
     With `compute_head_gain`, it makes one learning rate suit every model size (the maximal update
     parametrization).
     """
-    return INPUT_MULTIPLIER * math.sqrt(output_count / 32) if layer == 0 else 1.0
+    return multipliers.first_layer * math.sqrt(output_count / 32) if layer == 0 else 1.0
 
 
-def compute_head_gain(shell: int, output_count: int) -> float:
+def compute_head_gain(shell: int, output_count: int, multipliers: Multipliers) -> float:
     """Return the constant factor on a head."""
-    return HEAD_MULTIPLIER * OUTER_GAIN**shell / math.sqrt(output_count)
+    return multipliers.head * OUTER_GAIN**shell / math.sqrt(output_count)
 
 
 def _list_kernel_shapes(
@@ -177,7 +192,11 @@ def _choose_layer_sizes(
 
 
 def _create_tensors(
-    channel_count: int, context_count: int, layer_sizes: Sequence[int], lattice_factor: int
+    channel_count: int,
+    context_count: int,
+    layer_sizes: Sequence[int],
+    lattice_factor: int,
+    multipliers: Multipliers,
 ) -> list[TensorSpec]:
     tensors = []
     for layer, shell, shape in _list_kernel_shapes(channel_count, layer_sizes):
@@ -187,7 +206,11 @@ def _create_tensors(
             if context_count:
                 shapes[get_context_name(shell)] = output_count, context_count
             fan_in += context_count
-            scale = INPUT_GAIN / math.sqrt(fan_in) / compute_kernel_gain(layer, output_count)
+            scale = (
+                INPUT_GAIN
+                / math.sqrt(fan_in)
+                / compute_kernel_gain(layer, output_count, multipliers)
+            )
             step = INPUT_STEP * scale
         else:
             scale = HIDDEN_GAIN / math.sqrt(fan_in)

@@ -182,7 +182,11 @@ class Forecaster:
         return compute_candidates(network, data.series, data.rows[samples]) - data.targets[samples]
 
     def _create_network(self, weights: Floats, shell_count: int) -> Network:
-        return Network(unflatten_slice(self._manifest, weights, shell_count), shell_count)
+        return Network(
+            unflatten_slice(self._manifest, weights, shell_count),
+            shell_count,
+            self._config.multipliers,
+        )
 
     def _create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
         return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None

@@ -15,6 +15,7 @@ import numpy as np
 
 from sparsefed.forecasting import architecture
 from sparsefed.forecasting.architecture import (
+    Multipliers,
     compute_head_gain,
     compute_kernel_gain,
     get_context_name,
@@ -65,10 +66,12 @@ def gather_windows(channels: Floats, origin_rows: Rows) -> Floats:
 class Network:
     """A view of one slice's tensors, which `apply_gradient` changes in place."""
 
-    def __init__(self, tensors: Mapping[str, Floats], shell_count: int) -> None:
+    def __init__(
+        self, tensors: Mapping[str, Floats], shell_count: int, multipliers: Multipliers
+    ) -> None:
         self._shell_count = shell_count
         self._layers = [
-            _create_blocks(tensors, layer, shell_count)
+            _create_blocks(tensors, layer, shell_count, multipliers)
             for layer in range(len(architecture.KERNEL_SIZES))
         ]
 
@@ -160,7 +163,9 @@ def _subtract_clipped(weights: Floats, change: Floats, tensor_share: float) -> N
     weights -= change
 
 
-def _create_blocks(tensors: Mapping[str, Floats], layer: int, shell_count: int) -> list[_Block]:
+def _create_blocks(
+    tensors: Mapping[str, Floats], layer: int, shell_count: int, multipliers: Multipliers
+) -> list[_Block]:
     blocks, start = [], 0
     for shell in range(shell_count):
         kernel = tensors[get_kernel_name(layer, shell)]
@@ -170,9 +175,9 @@ def _create_blocks(tensors: Mapping[str, Floats], layer: int, shell_count: int) 
                 shell=shell,
                 outputs=slice(start, start + output_count),
                 kernel=kernel.reshape(output_count, -1),
-                kernel_gain=compute_kernel_gain(layer, output_count),
+                kernel_gain=compute_kernel_gain(layer, output_count, multipliers),
                 head=tensors[get_head_name(layer, shell)],
-                head_gain=compute_head_gain(shell, output_count),
+                head_gain=compute_head_gain(shell, output_count, multipliers),
                 context_kernel=None if layer else tensors.get(get_context_name(shell)),
             )
         )

@@ -1,13 +1,14 @@
 """What a scenario implies for the cluster and for the timeline of the run."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import check_cohort_size, create_plan
-from sparsefed.budget.settings import Settings, get_default_daily_bytes
-from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.budget.recipe import Recipe, ServerOptimizer
+from sparsefed.budget.settings import Settings, get_default_daily_bytes, get_mode
+from sparsefed.forecasting.architecture import SGD_MULTIPLIERS, ForecasterConfig, create_manifest
 from sparsefed.model.manifest import Manifest
 from sparsefed.simulation.scenario.definition import Scenario, load_scenario
 from sparsefed.simulation.scenario.fleet import Fleet
@@ -77,11 +78,18 @@ def create_setup(scenario: Scenario) -> RunSetup:
         cohort_size=scenario.rounds.cohort_size,
         quorum=scenario.rounds.quorum,
         round_seconds=scenario.rounds.round_seconds,
-        paused=preset == "local",
+        paused=not get_mode(preset).is_federated,
         recipe=scenario.training.get_recipe(),
     )
-    manifest = create_manifest(config, scenario.seed, settings.get_recipe().needs_fine_lattice)
+    manifest = create_recipe_manifest(config, scenario.seed, settings.get_recipe())
     return RunSetup(scenario, telemetry, manifest, settings)
+
+
+def create_recipe_manifest(config: ForecasterConfig, seed: int, recipe: Recipe) -> Manifest:
+    """Return the forecaster's manifest, with the lattice and the multipliers that suit `recipe`."""
+    if recipe.server_optimizer == ServerOptimizer.SGD:
+        config = replace(config, multipliers=SGD_MULTIPLIERS)
+    return create_manifest(config, seed, recipe.needs_fine_lattice)
 
 
 def prepare_run(scenario_path: Path | None) -> RunSetup:
