@@ -9,6 +9,7 @@ from collections.abc import Callable
 import msgspec
 import structlog
 
+from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import DeviceRecord, ErrorReports
 from sparsefed.coordinator.state.view import ClusterView, read_view
@@ -81,6 +82,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The same for `BUDGET_BOUNDS`."""
     fault_counts: dict[str, int] = {}
     """Devices by the faults that they last reported."""
+    retired_secret_count: int = 0
+    """Devices that have not exchanged their secret since the last rotation."""
 
 
 class FleetMonitor:
@@ -115,7 +118,7 @@ class FleetMonitor:
         start_time = time.monotonic()
         try:
             view = await read_view(self._context)
-            aggregator = _FleetAggregator(view)
+            aggregator = _FleetAggregator(view, (await read_secrets(self._context)).generation)
             for first_number in range(
                 0, sum(view.control.device_counts.values()), DEVICE_PAGE_SIZE
             ):
@@ -130,7 +133,9 @@ class FleetMonitor:
 
 
 class _FleetAggregator:
-    def __init__(self, view: ClusterView) -> None:
+    def __init__(self, view: ClusterView, secret_generation: int) -> None:
+        self._secret_generation = secret_generation
+        self._retired_secret_count = 0
         self._view = view
         self._groups: defaultdict[tuple[str, int], GroupSummary] = defaultdict(GroupSummary)
         self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
@@ -146,6 +151,8 @@ class _FleetAggregator:
         group = self._groups[record.site, record.tier]
         state = get_device_state(record, view)
         group.states[state] += 1
+        if record.secret_generation < self._secret_generation and not record.revoked:
+            self._retired_secret_count += 1
         if contact is None or record.revoked:
             return
         used_bytes = max(get_bytes_today(record, view.clock.day))
@@ -181,4 +188,5 @@ class _FleetAggregator:
             lag_counts=self._lag_counts,
             budget_counts=self._budget_counts,
             fault_counts=dict(self._fault_counts),
+            retired_secret_count=self._retired_secret_count,
         )
