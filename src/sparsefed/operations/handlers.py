@@ -15,7 +15,8 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.records import CONTROL_KEY
 from sparsefed.coordinator.state.segments import read_segments
-from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
+from sparsefed.coordinator.state.version_archive import read_version_history
+from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.device_status import DeviceState, describe_device, get_device_state
@@ -181,7 +182,7 @@ class OperatorHandlers:
     async def list_versions(self, request: web.Request) -> web.Response:
         first_version = int(request.match_info["first_version"])
         head = (await read_view(self._context)).head
-        records = await read_versions(self._context.metadata, first_version, head.version)
+        records = await read_version_history(self._context, first_version, head.version)
         return create_json_response(records)
 
     async def get_lattice(self, request: web.Request) -> web.Response:

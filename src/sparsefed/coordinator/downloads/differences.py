@@ -13,7 +13,8 @@ from sparsefed.coordinator.downloads.file_cache import FileCache
 from sparsefed.coordinator.downloads.task_cache import TaskCache
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import VersionRecord
-from sparsefed.coordinator.state.versions import read_payloads, read_snapshots, read_versions
+from sparsefed.coordinator.state.version_archive import read_version_history
+from sparsefed.coordinator.state.versions import read_payloads, read_snapshots
 
 SNAPSHOT_INTERVAL = 64
 
@@ -126,7 +127,7 @@ class DifferenceStore:
     async def _read_records(self, first: int, last: int) -> list[VersionRecord]:
         versions = range(first, last + 1)
         if missing := [version for version in versions if version not in self._records]:
-            records = await read_versions(self._context.metadata, missing[0], last)
+            records = await read_version_history(self._context, missing[0], last)
             self._records.update((record.version, record) for record in records)
         return [self._records[version] for version in versions]
 

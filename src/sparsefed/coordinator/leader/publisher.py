@@ -22,6 +22,7 @@ from sparsefed.coordinator.state.records import (
     get_version_key,
 )
 from sparsefed.coordinator.state.segments import Segments, count_updates, read_segments
+from sparsefed.coordinator.state.version_archive import archive_versions
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.storage.blobs import BlobUnavailableError
@@ -76,7 +77,7 @@ class Publisher:
         if await self._publish(view, model, merge, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
-            await self._start_checkpoint(model)
+            await self._start_checkpoint(model, head.oldest_version)
 
     async def _publish(
         self,
@@ -121,20 +122,23 @@ class Publisher:
             self._model = await load_master(self._context, version, self._merge)
         return self._model
 
-    async def _start_checkpoint(self, model: MasterModel) -> None:
+    async def _start_checkpoint(self, model: MasterModel, oldest_version: int) -> None:
         is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
         if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
             data = await asyncio.to_thread(model.encode_checkpoint)
             self._checkpoint_task = asyncio.create_task(
-                self._save_checkpoint(model, model.version, data)
+                self._save_checkpoint(model, model.version, data, oldest_version)
             )
 
-    async def _save_checkpoint(self, model: MasterModel, version: int, data: bytes) -> None:
+    async def _save_checkpoint(
+        self, model: MasterModel, version: int, data: bytes, oldest_version: int
+    ) -> None:
         replay_bytes = model.replay_bytes
         try:
             if await retention.save_checkpoint(self._context, version, data):
                 model.checkpoint_version = version
                 model.replay_bytes -= replay_bytes
+                await archive_versions(self._context, oldest_version)
         except (BlobUnavailableError, MetadataUnavailableError) as error:
             _logger.warning("checkpoint_failed", version=version, error=str(error))
 

@@ -21,6 +21,7 @@ from sparsefed.coordinator.state.records import (
     encode_value,
     get_segment_prefix,
 )
+from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.versions import read_snapshots, read_versions, write_payloads
 from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobPointer
@@ -103,4 +104,5 @@ async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list
     records = await read_versions(metadata, watermarks[MOVES_KIND], head.version)
     pointers += [record.moves.blob for record in records]
     pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
+    pointers += [archive.blob for archive in await read_archives(metadata)]
     return await apply_holds(metadata, watermarks, head.version), pointers

@@ -31,6 +31,7 @@ DEVICE_ID_PREFIX = "device_id/"
 FACTORY_INDEX_PREFIX = "factory/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
+ARCHIVE_PREFIX = "archive/"
 SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 # These describe the nodes, not the training.
@@ -319,7 +320,7 @@ class ShellPayloads(Record, frozen=True):
 
 
 class VersionRecord(Record, frozen=True):
-    """A published version. The lists have one item per shell. It is never deleted."""
+    """A published version. The lists have one item per shell."""
 
     version: int
     time: float
@@ -335,6 +336,13 @@ class VersionRecord(Record, frozen=True):
     quorum: int
     """The quorum in force; 0 for a rollback and for a commit that an operator allowed below it."""
     rollback_target: int | None = None
+
+
+class VersionArchive(Record, frozen=True):
+    """One page of consecutive `VersionRecord`s that have left the metadata. It is never deleted."""
+
+    first_version: int
+    blob: BlobPointer
 
 
 class Snapshot(Record, frozen=True):
@@ -399,6 +407,10 @@ def get_segment_prefix(base_version: int) -> str:
 
 def get_version_key(version: int) -> str:
     return f"{VERSION_PREFIX}{version:010}"
+
+
+def get_archive_key(page_start: int) -> str:
+    return f"{ARCHIVE_PREFIX}{page_start:010}"
 
 
 def get_snapshot_key(version: int) -> str:

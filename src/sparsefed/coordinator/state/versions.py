@@ -16,8 +16,10 @@ from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobStore
 from sparsefed.storage.metadata import MetadataStore, scan_prefix
 
+VERSION_PAGE_SIZE = 1024
+"""The records of one range read, and of one archive. The stored archives depend on it."""
+
 _BLOB_FORMAT_VERSION = b"\x01"
-_PAGE_SIZE = 1000
 
 
 def is_version_retained(head: Head, version: int) -> bool:
@@ -34,14 +36,12 @@ def check_version_is_retained(head: Head, version: int) -> None:
 
 
 async def read_versions(metadata: MetadataStore, first: int, last: int) -> list[VersionRecord]:
-    """Return the existing records of the versions `first` to `last`, inclusive."""
+    """Return the records of the versions `first` to `last`, inclusive, that are not archived."""
     records = []
-    for start in range(first, last + 1, _PAGE_SIZE):
-        stop = min(start + _PAGE_SIZE, last + 1)
+    for start in range(max(first, 1), last + 1, VERSION_PAGE_SIZE):
+        stop = min(start + VERSION_PAGE_SIZE, last + 1)
         entries = await metadata.read_range(get_version_key(start), get_version_key(stop))
         records += [decode_value(VersionRecord, entry.value) for entry in entries]
-        if len(entries) < stop - max(start, 1):
-            break
     return records
 
 

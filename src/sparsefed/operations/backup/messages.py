@@ -41,7 +41,7 @@ BackupPart = BackupHeader | BlobBatch | EntryBatch
 
 
 class BackupContents(msgspec.Struct, frozen=True):
-    """The metadata at one head, without the records of devices and versions."""
+    """The metadata at one head, without the device records."""
 
     header: BackupHeader
     values: dict[str, bytes]

@@ -12,7 +12,7 @@ from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.records import get_device_key, get_version_key
+from sparsefed.coordinator.state.records import get_device_key
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
@@ -42,7 +42,7 @@ class BackupRoutes:
             web.put(backup_path, self._begin_backup),
             web.post(backup_path + "/blobs", self._read_blobs),
             web.get(backup_path + r"/contents/{number:\d{1,10}}", self._read_contents),
-            web.get(backup_path + r"/{kind:devices|versions}/{number:\d{1,10}}", self._read_page),
+            web.get(backup_path + r"/devices/{number:\d{1,10}}", self._read_page),
             web.delete(backup_path, self._end_backup),
             web.post(restore_path + "/begin", self._begin_restore),
             web.post(restore_path + "/{id}/blobs", self._write_blobs),
@@ -83,9 +83,8 @@ class BackupRoutes:
 
     async def _read_page(self, request: web.Request) -> web.StreamResponse:
         await self._renew_hold(request)
-        get_key = get_device_key if request.match_info["kind"] == "devices" else get_version_key
         first = int(request.match_info["number"])
-        start, end = get_key(first), get_key(first + messages.RECORD_PAGE_SIZE)
+        start, end = get_device_key(first), get_device_key(first + messages.RECORD_PAGE_SIZE)
         entries = await self._context.metadata.read_range(start, end)
         return await _send_response(request, {entry.key: entry.value for entry in entries})
 

@@ -10,6 +10,7 @@ from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.blob_holds import create_hold
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
@@ -44,11 +45,13 @@ async def read_contents(
     while True:
         view, fixed = await read_view_with(context, [records.CHECKPOINT_KEY, *HEADER_KEYS])
         entries = await _read_other_entries(context.metadata, view)
-        # A publication that moves the retention window deletes the oldest snapshot.
-        if (await read_view(context)).head.oldest_version == view.head.oldest_version:
+        entries = sorted([*entries, *filter(None, fixed)])
+        store = _SnapshotStore(entries)
+        # A publication that moves the retention window deletes the oldest snapshot, and a new
+        # archive deletes version records.
+        is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
+        if is_same_window and await read_archives(context.metadata) == await read_archives(store):
             break
-    entries = sorted([*entries, *filter(None, fixed)])
-    store = _SnapshotStore(entries, context.metadata)
     _, pointers = await list_live_blobs(store)
     version = records.decode_value(records.Checkpoint, fixed[0].value).version if fixed[0] else 0
     first_segment_key = records.get_segment_prefix(version)
@@ -71,13 +74,14 @@ async def _read_other_entries(metadata: MetadataStore, view: ClusterView) -> lis
     A segment that arrives meanwhile may be among them or not, because it brings its own receipts.
     """
     next_version = view.head.version + 1
-    prefixes = (records.DEVICE_PREFIX, records.DEVICE_ID_PREFIX, records.VERSION_PREFIX)
+    prefixes = (records.DEVICE_PREFIX, records.DEVICE_ID_PREFIX)
     skipped_ranges = [
         *map(get_key_range, (records.CHECKPOINT_KEY, *HEADER_KEYS, chr(sys.maxunicode))),
         *((prefix, get_prefix_end(prefix)) for prefix in prefixes),
         (records.get_quality_key(next_version), get_prefix_end(records.QUALITY_PREFIX)),
         (records.get_segment_prefix(next_version), get_prefix_end(records.SEGMENT_PREFIX)),
         (records.get_snapshot_key(next_version), get_prefix_end(records.SNAPSHOT_PREFIX)),
+        (records.get_version_key(next_version), get_prefix_end(records.VERSION_PREFIX)),
     ]
     entries: list[Entry] = []
     start = "\x01"
@@ -107,18 +111,15 @@ async def _read_receipts(
 
 
 class _SnapshotStore:
-    """A read-only `MetadataStore` of sorted `entries`, and of the version records in `store`."""
+    """A read-only `MetadataStore` of sorted `entries`."""
 
-    def __init__(self, entries: list[Entry], store: MetadataStore) -> None:
+    def __init__(self, entries: list[Entry]) -> None:
         self._entries = entries
-        self._store = store
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
         return [next(iter(await self.read_range(key, key + "\0")), None) for key in keys]
 
     async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
-        if start.startswith(records.VERSION_PREFIX):
-            return await self._store.read_range(start, end, limit)
         first, stop = (
             bisect.bisect_left(self._entries, key, key=attrgetter("key")) for key in (start, end)
         )
@@ -127,5 +128,8 @@ class _SnapshotStore:
     async def transact(self, *_: object, **__: object) -> None:
         raise TypeError("a snapshot is read-only")
 
+    async def report_changes(self, *_: object, **__: object) -> None:
+        """A snapshot never changes."""
+
     async def close(self) -> None:
-        """The caller owns `store`."""
+        """There is no connection."""

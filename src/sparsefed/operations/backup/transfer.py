@@ -18,7 +18,6 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     encode_value,
     get_device_id_key,
-    get_version_key,
 )
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
@@ -153,23 +152,9 @@ def _download_parts(
     yield contents.header
     batches = _split_batches(contents.pointers, lambda item: item.size, _BLOB_BATCH_SIZE)
     yield from post_in_parallel(client, f"{route}/blobs", batches, BlobBatch)
-    versions = _download_versions(client, route, decode_view(contents.header).head.version)
-    for values in (contents.values.items(), versions):
-        for batch in _split_batches(values, lambda item: len(item[1]), _ENTRY_BATCH_SIZE):
-            yield EntryBatch(dict(batch))
-
-
-def _download_versions(
-    client: OperatorClient, route: str, last_version: int
-) -> Iterator[tuple[str, bytes]]:
-    page: dict[str, bytes] = {}
-    for version in range(1, last_version + 1):
-        if (key := get_version_key(version)) not in page:
-            path = f"{route}/versions/{version}"
-            page = client.request_binary("GET", path, None, dict[str, bytes])
-        if key not in page:
-            raise InputError(f"the cluster has no record of version {version}")
-        yield key, page[key]
+    values = contents.values.items()
+    for batch in _split_batches(values, lambda item: len(item[1]), _ENTRY_BATCH_SIZE):
+        yield EntryBatch(dict(batch))
 
 
 def _split_batches(

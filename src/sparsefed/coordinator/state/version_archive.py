@@ -1,0 +1,92 @@
+"""Moves the records of expired versions from the metadata store into blobs, and reads them back.
+
+The audit needs every version's digests, and a device that returns needs its version's checksums.
+An archive's blob is the format version (one byte) and a zlib stream of a MessagePack array of the
+stored values.
+"""
+
+import asyncio
+import zlib
+
+import msgspec
+
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import (
+    ARCHIVE_PREFIX,
+    QUALITY_PREFIX,
+    VERSION_PREFIX,
+    VersionArchive,
+    VersionRecord,
+    decode_value,
+    encode_value,
+    get_archive_key,
+    get_quality_key,
+    get_version_key,
+)
+from sparsefed.coordinator.state.versions import VERSION_PAGE_SIZE, read_versions
+from sparsefed.storage.metadata import MetadataStore, scan_prefix
+
+_BLOB_KIND = "archive"
+_BLOB_FORMAT_VERSION = b"\x01"
+
+
+async def archive_versions(context: CoordinatorContext, oldest_version: int) -> None:
+    """Archive each whole page of versions below `oldest_version`, and expire their quality records.
+
+    A conflict ends the work, and the next call continues it.
+    """
+    metadata = context.metadata
+    end_key = get_version_key(_get_page_start(oldest_version))
+    while entries := await metadata.read_range(VERSION_PREFIX, end_key, VERSION_PAGE_SIZE):
+        first_version = decode_value(VersionRecord, entries[0].value).version
+        page_start = _get_page_start(first_version)
+        stop_key = get_version_key(page_start + VERSION_PAGE_SIZE)
+        values = msgspec.msgpack.encode([entry.value for entry in entries if entry.key < stop_key])
+        data = _BLOB_FORMAT_VERSION + await asyncio.to_thread(zlib.compress, values)
+        blob = await context.blobs.write(_BLOB_KIND, page_start, data)
+        key = get_archive_key(page_start)
+        if not await metadata.transact(
+            {key: 0} | blob.get_comparisons(),
+            {key: encode_value(VersionArchive(first_version, blob))},
+            # The quality history reaches one page further back than the retention window.
+            [(VERSION_PREFIX, stop_key), (QUALITY_PREFIX, get_quality_key(page_start))],
+        ):
+            return
+
+
+async def read_archives(metadata: MetadataStore) -> list[VersionArchive]:
+    entries = scan_prefix(metadata, ARCHIVE_PREFIX)
+    return [decode_value(VersionArchive, entry.value) async for entry in entries]
+
+
+async def read_version_history(
+    context: CoordinatorContext, first: int, last: int
+) -> list[VersionRecord]:
+    """Return the records of the published versions `first` to `last`, archived ones included."""
+    records: list[VersionRecord] = []
+    for page_start in range(_get_page_start(first), last + 1, VERSION_PAGE_SIZE):
+        if versions := range(
+            max(first, page_start, 1), min(last + 1, page_start + VERSION_PAGE_SIZE)
+        ):
+            # A page moves in one transaction, so reading in this order cannot miss it.
+            page = await read_versions(context.metadata, versions[0], versions[-1])
+            records += page or await _read_archived_page(context, versions)
+    return records
+
+
+async def _read_archived_page(context: CoordinatorContext, versions: range) -> list[VersionRecord]:
+    [entry] = await context.metadata.read([get_archive_key(_get_page_start(versions.start))])
+    if entry is None:
+        return []
+    archive = decode_value(VersionArchive, entry.value)
+    data = await context.blobs.read(archive.blob)
+    if data[:1] != _BLOB_FORMAT_VERSION:
+        raise ValueError(f"blob {archive.blob.key} has the unsupported format {data[:1].hex()}")
+    values = msgspec.msgpack.decode(zlib.decompress(data[1:]), type=list[bytes])
+    return [
+        decode_value(VersionRecord, values[version - archive.first_version]) for version in versions
+    ]
+
+
+def _get_page_start(version: int) -> int:
+    return version - version % VERSION_PAGE_SIZE

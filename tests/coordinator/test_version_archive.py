@@ -1,0 +1,75 @@
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.leader.retention import list_live_blobs
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.version_archive import archive_versions, read_version_history
+from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.operations.backup import snapshot
+from sparsefed.storage.blobs import is_garbage
+from sparsefed.storage.metadata import scan_prefix
+
+HEAD_VERSION = 3200
+OLDEST_VERSION = 2176
+
+
+@pytest.fixture
+async def history(harness):
+    """Copies of one real version's record, up to `HEAD_VERSION`."""
+    await harness.run_round()
+    metadata = harness.context.metadata
+    [first] = await read_versions(metadata, 1, 1)
+    history = [replace(first, version=v, checksums=[v] * 3) for v in range(1, HEAD_VERSION + 1)]
+    for start in range(0, HEAD_VERSION, 1000):
+        puts = {}
+        for record in history[start : start + 1000]:
+            quality = records.VersionQuality(record.version, {})
+            puts[records.get_version_key(record.version)] = records.encode_value(record)
+            puts[records.get_quality_key(record.version)] = records.encode_value(quality)
+        await metadata.transact({}, puts)
+    head = records.Head(HEAD_VERSION, oldest_version=OLDEST_VERSION)
+    await metadata.transact({}, {records.HEAD_KEY: records.encode_value(head)})
+    return history
+
+
+async def list_keys(harness, prefix):
+    return [entry.key async for entry in scan_prefix(harness.context.metadata, prefix)]
+
+
+async def test_archived_records_leave_the_metadata_and_stay_readable(harness, history):
+    context = harness.context
+    await asyncio.gather(*(archive_versions(context, OLDEST_VERSION) for _ in range(2)))
+
+    version_keys = await list_keys(harness, records.VERSION_PREFIX)
+    assert version_keys == list(map(records.get_version_key, range(2048, HEAD_VERSION + 1)))
+    assert (await list_keys(harness, records.QUALITY_PREFIX))[0] == records.get_quality_key(1024)
+    assert await read_version_history(context, 0, HEAD_VERSION) == history
+    for first, last in [(1, 1), (1023, 1024), (2000, 2100), (3000, 5000), (9, 8)]:
+        assert await read_version_history(context, first, last) == history[first - 1 : last]
+    assert await DifferenceStore(context).read_checksum(0, 77) == 77
+    watermarks, pointers = await list_live_blobs(context.metadata)
+    archive_keys = [pointer.key for pointer in pointers if pointer.key.startswith("archive/")]
+    assert [is_garbage(key, watermarks) for key in archive_keys] == [False, False]
+
+
+async def test_backup_misses_no_record_that_is_archived_between_its_reads(
+    harness, history, monkeypatch
+):
+    context, read_range = harness.context, harness.context.metadata.read_range
+
+    async def read_and_archive(*arguments):
+        monkeypatch.undo()
+        entries = await read_range(*arguments)
+        await archive_versions(context, OLDEST_VERSION)
+        return entries
+
+    monkeypatch.setattr(context.metadata, "read_range", read_and_archive)
+    contents = await snapshot.read_contents(context, "backup", HEAD_VERSION, b"")
+
+    expected_keys = {records.get_archive_key(0), records.get_archive_key(1024)}
+    expected_keys |= set(map(records.get_version_key, range(2048, HEAD_VERSION + 1)))
+    assert expected_keys <= contents.values.keys()
+    assert sum(pointer.key.startswith("archive/") for pointer in contents.pointers) == 2
