@@ -18,7 +18,7 @@ _Matrix = NDArray[np.float64]
 LOCAL_CANDIDATE_COUNT = 2
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
-SHORT_TERM_EVIDENCE_MARGIN = 3.3
+SHORT_TERM_EVIDENCE_MARGIN = 3.0
 PRIOR_MODEL_SHARES = (0.5, 0.85)
 """For a history whose error is in a few bursts, and for one whose error is in many rows."""
 PRIOR_ROW_COUNT = 30.0
