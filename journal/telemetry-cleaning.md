@@ -93,3 +93,6 @@ spike, a day of kbit/s, a counter, zeros or wrong dates, or a lasting change of 
 
 Single devices vary more: up to 1.12 on the generator and 1.25 on `wifi`, and 71 for one `wifi` device
 after a lasting division by 1,000. On `wifi` a history in Gbit/s looks idle, so it is not converted.
+
+A repeat of the spike, the counter and the lasting division with the guard of `guard-prior.md` gave at
+most 1.042 (`wifi`) and 0.974. `abilene` then had 7 flags instead of 12 after the counter.
