@@ -2,15 +2,16 @@
 
     python -m tools.learning.cold_start SOURCE
 
-The fleet trains without sockets on one half of the devices, the other half is new, and then the
-halves swap. At each block of the test period, a new device loses all but `--history-hours` of its
-rows. Its statistics, its guard and both regressions are fitted to those, and frozen for the block.
+Each fold of the devices is new to a fleet of the others, which trains without sockets. At each test
+row, a new device has only the last `--history-hours` of its rows. Its statistics, its guard and
+both regressions are fitted to those.
 """
 
 import argparse
 import copy
 import json
-from collections.abc import Iterator
+import multiprocessing
+from functools import partial
 
 import numpy as np
 
@@ -27,42 +28,37 @@ from sparsefed.units import SECONDS_PER_HOUR
 from tools.learning.dataset import Dataset, TestSet
 from tools.learning.federated import Federation
 
-BLOCK_HOURS = 3
-BLOCK_COUNT = 32  # Per device.
 BASELINES = ("persistence", "reference_regression", "regression", "alone")
 
 
-def generate_new_devices(
-    dataset: Dataset, manifest: Manifest, days: float, seed: int
-) -> Iterator[tuple[TestSet, ModelSlice]]:
-    """Yield each device's rows, with a slice from a fleet that did not train on them."""
-    for new_sets in (dataset.test_sets[::2], dataset.test_sets[1::2]):
-        excluded, fleet = {id(test.training_set) for test in new_sets}, copy.copy(dataset)
-        fleet.training_sets = [data for data in dataset.training_sets if id(data) not in excluded]
-        federation = Federation(fleet, manifest, Settings(), len(fleet.training_sets), seed)
-        federation.run_until(days)
-        weights = compute_weights(manifest, federation.state.lattice)
-        for index, test in enumerate(new_sets):
-            shell_count = index % manifest.shell_count + 1
-            model = weights[: manifest.shell_bounds[shell_count]], shell_count
-            yield test, model
-
-
-def measure_device(
-    manifest: Manifest, test: TestSet, model: ModelSlice, history_hours: float
+def train_other_devices(
+    dataset: Dataset, manifest: Manifest, new_sets: list[TestSet], days: float, seed: int
 ) -> np.ndarray:
-    """Return the sums of `measure_block` over a sample of the device's test period."""
-    config, telemetry = ForecasterConfig.from_manifest(manifest), test.series.telemetry
-    history_row_count, block_row_count = (
-        round(hours * SECONDS_PER_HOUR / telemetry.interval_seconds)
-        for hours in (history_hours, BLOCK_HOURS)
-    )
-    first_row = max(test.rows.min(initial=telemetry.row_count), history_row_count)
-    sums = np.zeros(1 + len(BASELINES))
-    for row in sample_rows(np.arange(first_row, telemetry.row_count, block_row_count), BLOCK_COUNT):
-        stop = row - 1 + block_row_count + config.horizon_steps
-        block = select_inputs(config, telemetry, row - history_row_count, stop)
-        sums += measure_block(manifest, model, block, history_row_count)
+    """Return the weights that a fleet without the devices of `new_sets` publishes after `days`."""
+    excluded, fleet = {id(test.training_set) for test in new_sets}, copy.copy(dataset)
+    fleet.training_sets = [data for data in dataset.training_sets if id(data) not in excluded]
+    federation = Federation(fleet, manifest, Settings(), len(fleet.training_sets), seed)
+    federation.run_until(days)
+    return compute_weights(manifest, federation.state.lattice)
+
+
+def measure_fold(options: argparse.Namespace, fold: int) -> np.ndarray:
+    """Return the sums of `measure_block` over the new devices, for each history length."""
+    dataset = Dataset(options.source, options.seed, options.device_count, options.split)
+    manifest = create_manifest(dataset.config, options.seed)
+    new_sets = dataset.test_sets[fold :: options.fold_count]
+    weights = train_other_devices(dataset, manifest, new_sets, options.days, options.seed)
+    sums = np.zeros((len(options.history_hours), 1 + len(BASELINES)))
+    for index, test in enumerate(new_sets):
+        shell_count, telemetry = index % manifest.shell_count + 1, test.series.telemetry
+        model = weights[: manifest.shell_bounds[shell_count]], shell_count
+        origin_rows = sample_rows(test.rows[:: options.frozen_row_count], options.fit_count, index)
+        for totals, hours in zip(sums, options.history_hours, strict=True):
+            row_count = round(hours * SECONDS_PER_HOUR / telemetry.interval_seconds)
+            for row in origin_rows[origin_rows >= row_count]:
+                stop = row + options.frozen_row_count + dataset.config.horizon_steps
+                block = select_inputs(dataset.config, telemetry, row + 1 - row_count, stop)
+                totals += measure_block(manifest, model, block, row_count)
     return sums
 
 
@@ -106,13 +102,14 @@ def main() -> None:
     parser.add_argument("--device-count", type=int, default=128)
     parser.add_argument("--split", type=float, default=1.0, help="0.75 for tuning")
     parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-    dataset = Dataset(arguments.source, arguments.seed, arguments.device_count, arguments.split)
-    manifest = create_manifest(dataset.config, arguments.seed)
-    devices = [*generate_new_devices(dataset, manifest, arguments.days, arguments.seed)]
-    for hours in arguments.history_hours:
-        sums = sum(measure_device(manifest, test, model, hours) for test, model in devices)
-        print(json.dumps({"history_hours": hours, "gain_over": summarize_gains(sums)}), flush=True)
+    parser.add_argument("--fold-count", type=int, default=5)
+    parser.add_argument("--fit-count", type=int, default=600, help="sampled rows per device")
+    parser.add_argument("--frozen-row-count", type=int, default=1, help="forecasts from each fit")
+    options = parser.parse_args()
+    with multiprocessing.Pool(options.fold_count) as pool:
+        sums = sum(pool.map(partial(measure_fold, options), range(options.fold_count)))
+    for hours, totals in zip(options.history_hours, sums, strict=True):
+        print(json.dumps({"history_hours": hours, "gain_over": summarize_gains(totals)}))
 
 
 if __name__ == "__main__":
