@@ -37,15 +37,16 @@ _PRIOR_HOUR_COUNT = 20  # Shrinks what is estimated for each minute of the hour.
 _PRECURSOR_LIMIT = 8.0
 _MINIMUM_CHANGE_DEVIATION = 0.05
 _MINIMUM_VOLATILITY = 1e-3
+_RECENT_ROW_COUNT = 36
 
 
 @dataclass(frozen=True)
 class Variability:
-    """How much a device's columns change, over its whole history."""
+    """How much a device's columns change, over its whole history or before each row."""
 
     change_deviations: Floats
-    """Of each column's change from row to row, with the shape `[column, 1]`."""
-    volatility: float
+    """Of each column's change from row to row, with the shape `[column, 1 or row]`."""
+    volatility: float | Floats
     """The root mean square of the target's change over the horizon."""
     largest_change: float
 
@@ -59,6 +60,16 @@ def fit_variability(features: Features, horizon_steps: int) -> Variability:
     )
 
 
+def compute_recent_variability(features: Features, horizon_steps: int) -> Variability:
+    def compute_deviations(values: Floats, lag: int) -> Floats:
+        squares = compute_rolling_means(np.square(compute_changes(values, lag)), _RECENT_ROW_COUNT)
+        return np.sqrt(np.maximum(squares, _MINIMUM_VOLATILITY**2))
+
+    columns = features.columns
+    volatilities = compute_deviations(columns[0], horizon_steps)
+    return Variability(compute_deviations(columns, 1), volatilities, math.inf)
+
+
 @dataclass(frozen=True)
 class Signals:
     """One device's features, and the series that several groups derive from them."""
@@ -68,6 +79,12 @@ class Signals:
     variability: Variability
     horizon_steps: int
     rows_per_day: float
+    is_cold: bool = False
+    """Whether to use only what a device knows after a few hours."""
+
+    def mask_long_term(self, values: Floats) -> Floats:
+        """Return `values`, which need days of history, or zeros in a cold start."""
+        return np.zeros_like(values) if self.is_cold else values
 
     @property
     def target(self) -> Floats:
@@ -101,13 +118,16 @@ class Signals:
         hour = self.rows_per_hour
         anomalies = target - compute_rolling_means(target, 2 * hour)
         hourly_changes = compute_changes(compute_rolling_means(target, hour), hour)
-        return [
-            *(compute_order_statistics(target, count) - target for count in (6, 24)),
+        periodic = [
             *(
                 2 * compute_periodic_means(anomalies, hour, count, lead)
                 for count, lead in ((6, horizon), (24, horizon), (24, 0))
             ),
             2 * compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour),
+        ]
+        return [
+            *(compute_order_statistics(target, count) - target for count in (6, 24)),
+            *map(self.mask_long_term, periodic),
         ]
 
     @cached_property
@@ -130,17 +150,17 @@ class Signals:
             overall_slopes = covariances / (variances + _PRIOR_HOUR_COUNT)
             covariances, variances = compute_phase_sums(moments, hour, horizon)
             slopes = (covariances - overall_slopes * variances) / (variances + _PRIOR_HOUR_COUNT)
-            effects: Floats = 3 * slopes * precursors
-            return effects
+            return self.mask_long_term(3 * slopes * precursors)
 
         rises = [
             normalize_distances(columns - compute_rolling_minima(columns, row_count))
             for row_count in (6, 24)
         ]
         hour_counts = np.arange(len(changes), dtype=np.float32) / hour + _PRIOR_HOUR_COUNT
+        usual_changes = np.divide(5 * compute_phase_sums(changes, hour, horizon), hour_counts)
         return [
-            5 * compute_phase_sums(changes, hour, horizon) / hour_counts,
-            self.variability.volatility / 2 * rises[0][1:],
+            self.mask_long_term(usual_changes),
+            np.multiply(self.variability.volatility / 2, rises[0][1:]),
             compute_effects(normalize_distances(columns - compute_rolling_means(columns, 6))),
             *(compute_effects(values - compute_rolling_means(values, 288)) for values in rises),
         ]
