@@ -1,15 +1,125 @@
-# The surge flag's threshold
+# The surge flag
 
 ## Problem
+
+The first flag was a threshold on the forecast (last section). On 100 real access points it found
+11.5% of onsets at 1.6 false alarms a day, where a logistic regression on the device finds 18.5% at
+2. It had no rate to set, and flagged every row of a negative target. A surge head on the forecast's
+network cost 1.1 points of gain, so the classifier got tensors of its own.
+
+Unless stated, a figure is the onset recall in %, on a split inside the training period, from one
+seed. *Ranked* means one threshold for the fleet, chosen on those rows at 2 false alarms a day.
+Differences of about 1 point are noise.
+
+## The classifier
+
+Ranked, with central training:
+
+| | wifi | cesnet | abilene | generator |
+|---|---|---|---|---|
+| A logistic regression per device | 15.3 | 10.5 | 39.3 | 51.4 |
+| A shared linear model | 17.0 | 10.4 | 39.5 | 55.0 |
+| A shared layer of 12 units | 15.9 | 10.9 | 41.4 | 58.5 |
+
+Each change alone, as the mean of two splits and of rates from 1.5 to 3:
+
+| | wifi | cesnet | abilene | generator |
+|---|---|---|---|---|
+| 12 units, input noise 0.3 | 17.1 | 11.7 | 43.6 | 57.0 |
+| **With the local regression on top** | 16.8 | 12.0 | 44.1 | 57.0 |
+| Linear | 17.0 | 11.1 | 39.0 | 54.1 |
+| 24 units | 17.2 | 11.7 | 43.8 | 57.4 |
+| Noise 0.15 | 15.1 | 11.8 | 42.7 | 57.5 |
+| Noise 0.6 | 18.5 | 11.4 | 41.8 | 55.9 |
+| Without the forecast's distance inputs (adopted) | 17.0 | 11.6 | 44.5 | 56.6 |
+| Without its condition inputs | 15.9 | 11.5 | 42.4 | 55.1 |
+| Without the window of 4 rows | 17.8 | 11.9 | 43.2 | 54.4 |
+
+No single group of onset inputs is worth more than 1.1 points. The relative rise of the other columns
+added 0.8 on the generator, and the share of idle rows 1.4 on abilene. Soft labels gained 1.3 on wifi
+and lost 4.3 on abilene. The local regression adds little to a good shared layer. It stays because a
+device without a version needs it, and because it discards a bad shared layer.
+
+The surge kernel competes with the forecast for an update's top-k entries. On the generator after one
+day, a local rate of 4 times the forecast's cost 0.6 to 0.9 points more gain than 1 time, for at most
+0.2 more recall; 0.15 times lost about 2 points of recall. We chose 0.5. After 2 days the gain on
+wifi was 8.4, 8.6 and 8.5 on three seeds, against 8.4, 8.4 and 8.1 without training the surge tensors.
+
+## The threshold
+
+`python -m experiments.surge_rules SOURCE` applies each rule to one federated model. On abilene after
+one day, with the first form of the feedback:
+
+| Rule | Recall | False alarms a day |
+|---|---|---|
+| A threshold on the forecast | 23.1 | 0.23 |
+| The classifier, with a fixed quantile | 33.1 | 3.24 |
+| A moving quantile | 31.4 | 1.67 |
+| A moving quantile and feedback | 27.8 | 1.36 |
+| A moving quantile and alarm shares | 39.7 | 1.95 |
+| Both | 35.0 | 1.56 |
+| Ranked | 39.7 | 2 |
+
+- **An equal budget for every device wastes alarms** where nothing happens, which costs about 10
+  points on abilene. A device cannot know its share alone, so one shared weight learns the fleet's
+  onset rate: its gradient is the device's share minus 1. The exponents 1, 1.3 and 1.7 on the onset
+  rate gave 36.7, 37.6 and 38.7 on abilene, and changed the others by at most 0.5. Shares from the
+  classifier's own quantile were no better with feedback, and would drift with every version.
+- **The server's weight decay biased that weight:** the mean share was 0.87 on abilene. Its local
+  step now has an opposite term.
+- **A quantile of past rows does not hold the rate.** The wifi history has four days with a third of
+  the later onsets. A fixed quantile then raised 6 false alarms a day instead of 2, and a moving one
+  3.3 to 3.8. Feedback on the excess brings that to 2.5 to 2.6.
+- **Feedback costs recall,** because it silences a device during a burst of onsets: on cesnet, 11.2 at
+  2.15 false alarms became 8.4 at 1.64. A device cannot tell its own burst from a change in the whole
+  fleet. Dead zones, feedback on the logit, and counting near misses all moved along the same
+  trade-off. The rate is the operator's setting, so we kept the feedback, at the lowest gain that
+  brought wifi to about 25% above it.
+
+## The upper forecast
+
+A constant offset, frozen at the split, covered 84.1% and 86.8% on wifi, and up to 92.2% on cesnet.
+Scaling it with the recent mean change gave 87.3% and 88.2% on wifi, and a 14% lower pinball loss on
+the generator, but a 5% higher one on wifi. It is now also fitted to the newest 288 errors, instead
+of a sample of two weeks, and the report refits it as often as a device does.
+
+## Test periods
+
+`sparsefed simulate --write-forecasts`, real training, 162,500 parameters, one seed; 4 days on the
+real sets, and 1 day with 100 generated devices. These runs had a server rate of 0.6 and lattice
+steps of 0.1 and 0.12 for the surge tensors. Brackets hold the false alarms per device and day.
+
+| | wifi | cesnet | abilene | generator |
+|---|---|---|---|---|
+| The flag's recall, % | 18.5 (2.22) | 8.4 (1.57) | 36.8 (2.03) | 52.9 (1.80) |
+| Without any version | 11.5 (1.83) | 7.6 (1.78) | 26.1 (1.41) | 49.0 (1.92) |
+| One threshold on `surge_probability`, at 2 | 20.5 | 12.3 | 38.7 | not measured |
+| Release 0.1.0's flag | 11.5 (1.6) | 6.7 (1.3) | 23.8 (0.3) | 55.7 (2.65) |
+| Coverage of `upper_forecast`, % | 93.8 | 92.4 | 89.8 | 89.9 |
+
+The targets were 21, 11 and 42, and a coverage of 88 to 92%. On mostly idle devices the forecast
+itself, a mean, covers more than 90% of the rows. With `upper_forecast` at or above it and 90% on all
+other devices, the lowest pooled coverage is about 93.9% on wifi and 92.2% on cesnet. A nominal
+quantile of 0.89 gave 93.5, 91.9, 88.8 and 88.4%. We rejected it: it fits the test periods, and makes
+the value wrong for busy devices.
+
+After seeing these figures, we tried standardized inputs and the distance inputs in the local
+regression. On the splits, that gained 1.2 on abilene and lost 1.4 on wifi. The mean of a local and a
+federated logit lost 2.9 on wifi.
+
+## The first design: a threshold on the forecast
+
+### Problem
 
 The firmware needs a yes or no before a surge starts. The model minimizes squared error on the log
 scale, so at an onset, which it can only see with some probability, it forecasts too little. A flag
 needs a threshold on the score `forecast - log1p(onset threshold)`, and that threshold must come
 from the device's own rows (P6).
 
-## Options
+### Options
 
-`python experiments/surge_rules.py [SCENARIO]` applies each rule to one centrally trained model of
+`python experiments/surge_rules.py [SCENARIO]`, at commit cd73d42,
+applies each rule to one centrally trained model of
 the narrowest width. The last column is the recall of a single threshold for the whole fleet, chosen
 on the test period at the same false-alarm count: what the local rule gains or loses by itself.
 
@@ -35,7 +145,7 @@ CESNET, 10 addresses, 3.4 onset rows per device and day:
 | Most detections minus 0.2 per false alarm | 3.2 | 0.234 | 0.106 |
 | **The same, at most 4 false alarms a day** | 1.8 | 0.165 | 0.091 |
 
-## What failed
+### What failed
 
 - **"Flag when the upper forecast crosses the onset threshold"** is the obvious rule, and looks good
   on the generator. On real traffic it raises 15 false alarms a day for the recall that the chosen
@@ -48,12 +158,10 @@ CESNET, 10 addresses, 3.4 onset rows per device and day:
   flag's 0.17 (the first run on a cluster). The report now gives each baseline the best of three
   rules.
 
-## Choice
+### Choice
 
 Net detections with a limit: at or above the fleet-wide threshold on both kinds of traffic, silent
 on quiet devices, and bounded for the firmware. Costs of 0.1, 0.2, 0.33 and 0.5 were tried; they
 move along about the same curve, and 0.2 gives about 2 false alarms a day on both. That choice saw the
 CESNET test period, so the CESNET figure is not from held-out data; the generator's figures in
 `docs/performance.md` are from other seeds.
-
-Not tried: a second output of the network for the onset probability. It would cost downlink bytes.
