@@ -20,7 +20,9 @@ from sparsefed.storage.metadata import (
     scan_prefix,
 )
 from sparsefed.storage.sqlite_store import SqliteStore
+from sparsefed.storage.watches import watch_keys
 from tests.support.etcd import connect_etcd, create_local_cluster
+from tests.support.polling import TIMEOUT_SECONDS
 
 TEST_RANGE = ("test/", "test1")
 
@@ -173,3 +175,17 @@ async def test_stale_answer_of_an_etcd_member_is_never_returned(cluster, monkeyp
         )
         with pytest.raises(MetadataUnavailableError, match="was already seen"):
             await store.read_range("stale/", "stale0")
+
+
+async def test_watch_reports_writes_and_deletions_of_another_connection(stores):
+    async with watch_keys(stores[0], ["test/key"], ["test/prefix/"]) as watch:
+        assert await watch.wait_for_change(TIMEOUT_SECONDS)
+        for puts, delete_ranges in [
+            ({"test/key": b"1"}, []),
+            ({"test/prefix/a": b"1"}, []),
+            ({}, [get_key_range("test/key")]),
+        ]:
+            while await watch.wait_for_change(1.0):
+                pass
+            await stores[1].transact({}, puts, delete_ranges)
+            assert await watch.wait_for_change(TIMEOUT_SECONDS)

@@ -13,6 +13,7 @@ import xxhash
 from sparsefed.storage.metadata import (
     ALL_KEYS,
     SCAN_PAGE_SIZE,
+    ChangeHandler,
     CorruptMetadataError,
     Entry,
     KeyRange,
@@ -89,6 +90,11 @@ class ChecksummedStore:
                 {key: add_checksum(key.encode(), content) for key, content in puts.items()},
                 [(max(start, _FIRST_PUBLIC_KEY), end) for start, end in delete_ranges],
             )
+
+    async def report_changes(
+        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+    ) -> None:
+        await self._backend.report_changes(key_ranges, on_change)
 
     async def close(self) -> None:
         await self._backend.close()

@@ -12,7 +12,9 @@ from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.checksummed_store import ChecksummedStore
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, Answer, EtcdClient
+from sparsefed.storage.etcd_watch import report_etcd_changes
 from sparsefed.storage.metadata import (
+    ChangeHandler,
     Entry,
     FailoverError,
     KeyRange,
@@ -78,6 +80,11 @@ class EtcdBackend:
             request = _create_read_request(comparisons)
             await self._confirm_answer(answer, request, has_same_outcome, revision - has_deleted)
         return revision if has_succeeded else None
+
+    async def report_changes(
+        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+    ) -> None:
+        await report_etcd_changes(self._client, key_ranges, on_change)
 
     async def close(self) -> None:
         await self._client.aclose()

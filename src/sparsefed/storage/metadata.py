@@ -1,6 +1,6 @@
 """The interface of the metadata store: an ordered key-value map with compare-and-swap."""
 
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 # The most comparisons, the most writes (puts plus deleted ranges) and the most keys of one call.
@@ -8,6 +8,7 @@ MAXIMUM_OPERATION_COUNT = 2048
 SCAN_PAGE_SIZE = 16_384
 
 KeyRange = tuple[str, str]
+ChangeHandler = Callable[[int], None]
 ALL_KEYS: KeyRange = ("", "\U0010ffff")
 
 
@@ -50,6 +51,14 @@ class MetadataStore(Protocol):
 
         Return the revision of the written keys, or None if a comparison failed. The transaction
         is applied at most once: it is never sent again after an unknown outcome.
+        """
+
+    async def report_changes(
+        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+    ) -> None:
+        """Until cancelled, call `on_change` soon after a key in `key_ranges` may have changed.
+
+        Its argument is the key's new revision, or 0 if that is unknown or the key was deleted.
         """
 
     async def close(self) -> None:

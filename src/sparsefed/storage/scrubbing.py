@@ -13,7 +13,9 @@ from sparsefed.storage.metadata import (
     scan_pages,
 )
 
-_MINIMUM_INTERVAL_SECONDS = 2.0
+MINIMUM_INTERVAL_SECONDS = 15.0
+"""Of every background check. Even that of an empty store costs tens of milliseconds."""
+_RETRY_SECONDS = 2.0
 _MAXIMUM_INTERVAL_SECONDS = 600.0
 # A check costs about 10 microseconds per key, so the checks use about 1% of a core.
 _INTERVAL_SECONDS_PER_KEY = 1e-3
@@ -28,7 +30,8 @@ async def repeat_check(check: Callable[[], Awaitable[int]]) -> NoReturn:
     """Call `check`, which returns its key count, until it raises an error that is not transient."""
     key_count = 0
     while True:
+        minimum_seconds = _RETRY_SECONDS
         with suppress(MetadataUnavailableError):
-            key_count = await check()
-        seconds = max(key_count * _INTERVAL_SECONDS_PER_KEY, _MINIMUM_INTERVAL_SECONDS)
+            key_count, minimum_seconds = await check(), MINIMUM_INTERVAL_SECONDS
+        seconds = max(key_count * _INTERVAL_SECONDS_PER_KEY, minimum_seconds)
         await asyncio.sleep(min(seconds, _MAXIMUM_INTERVAL_SECONDS))

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from sparsefed.storage.checksummed_store import ChecksummedStore, CorruptionHandler
 from sparsefed.storage.metadata import (
+    ChangeHandler,
     CorruptMetadataError,
     Entry,
     KeyRange,
@@ -28,6 +29,8 @@ from sparsefed.storage.sqlite_database import (
     migrate_schema,
     read_revision,
 )
+
+_CHANGE_POLL_SECONDS = 0.2
 
 Result = TypeVar("Result")
 
@@ -75,6 +78,18 @@ class SqliteBackend:
     ) -> int | None:
         check_transaction(comparisons, puts, delete_ranges)
         return await self._run(lambda: self._commit(comparisons, puts, delete_ranges))
+
+    async def report_changes(
+        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+    ) -> None:
+        """Report the commits of all keys and all processes."""
+        reported_revision = None
+        while True:
+            with suppress(CorruptMetadataError, OSError):  # A read reports a lasting fault.
+                if (revision := self._revision_file.read()) != reported_revision:
+                    reported_revision = revision
+                    on_change(0)
+            await asyncio.sleep(_CHANGE_POLL_SECONDS)
 
     async def close(self) -> None:
         await self._run(self._connection.close)

@@ -11,21 +11,23 @@ from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_dat
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_verification import CorruptMemberError
+from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
-MINIMUM_INTERVAL_SECONDS = 2.0
+RECHECK_SECONDS = 2.0
 CORE_SHARE = 0.01
 
 
 async def scrub_log(node: Node) -> NoReturn:
     """Raise CorruptMemberError if a problem persists, unlike one from a concurrent write."""
-    previous_problem, cpu_seconds = None, 0.0
+    previous_problem, seconds = None, RECHECK_SECONDS
     while True:
-        seconds = 0.0 if previous_problem else cpu_seconds / CORE_SHARE
-        await asyncio.sleep(max(seconds, MINIMUM_INTERVAL_SECONDS))
+        await asyncio.sleep(seconds)
         problem, cpu_seconds = await asyncio.to_thread(_check_log, node)
         if problem and problem == previous_problem:
             raise CorruptMemberError(problem)
         previous_problem = problem
+        regular_seconds = max(cpu_seconds / CORE_SHARE, MINIMUM_INTERVAL_SECONDS)
+        seconds = RECHECK_SECONDS if problem else regular_seconds
 
 
 def _check_log(node: Node) -> tuple[str | None, float]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from enum import StrEnum
 
 import structlog
@@ -21,7 +21,10 @@ from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
-HEALTHY_POLL_SECONDS = 0.5
+HEALTHY_POLL_SECONDS = 1.0
+# At a lower rate of writes, nearly all are lease renewals, so no device waits for the readiness.
+IDLE_REVISIONS_PER_SECOND = 2
+IDLE_POLL_SECONDS = 3.0
 # Longer than an election, so that running members stop only if they cannot recover by themselves.
 STOP_DELAY_ELECTION_TIMEOUTS = 4
 
@@ -42,6 +45,7 @@ class MemberMonitor:
     ) -> None:
         self.has_voted = False
         self._has_crashed = has_crashed
+        self._revision = 0
         self._node = node
         self._client = client
         self._exchange = exchange
@@ -81,7 +85,20 @@ class MemberMonitor:
             elif time.monotonic() > stop_time:
                 return cause
             is_connected = self.has_voted and not self._disconnected_names and cause is None
-            await asyncio.sleep(HEALTHY_POLL_SECONDS if is_connected else POLL_SECONDS)
+            await (self._poll_connected_member() if is_connected else asyncio.sleep(POLL_SECONDS))
+
+    async def _poll_connected_member(self) -> None:
+        """Return when the member has lost its quorum. Until then, no other member is asked."""
+        seconds = HEALTHY_POLL_SECONDS
+        with suppress(MetadataUnavailableError):
+            while True:
+                idle_revision = self._revision + IDLE_REVISIONS_PER_SECOND * seconds
+                await asyncio.sleep(seconds)
+                await self._check_member()
+                is_idle = self._revision <= idle_revision
+                seconds = IDLE_POLL_SECONDS if is_idle else HEALTHY_POLL_SECONDS
+                self._exchange.excluded_names = frozenset()
+        self._node.set_etcd_unready_reason("waiting for a metadata quorum")
 
     async def _find_stop_cause(self) -> StopCause | None:
         if not await self._check_quorum():
@@ -120,7 +137,7 @@ class MemberMonitor:
     async def _check_member(self) -> None:
         status = await etcd_members.fetch_member_status(self._local_client)
         self._node.state.etcd_commit_index = status.commit_index
-        self.has_voted = True
+        self.has_voted, self._revision = True, status.revision
         self._disconnected_names.clear()
         if status.has_errors and (member_ids := await self._alarm.list_member_ids()):
             self._node.set_etcd_unready_reason(self._alarm.unready_reason)

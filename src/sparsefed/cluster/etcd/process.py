@@ -1,6 +1,7 @@
 """Running the etcd server of one node."""
 
 import asyncio
+import ctypes
 import subprocess
 import threading
 from collections.abc import AsyncIterator, Mapping
@@ -23,12 +24,16 @@ from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
 LEADER_TRANSFER_SECONDS = 1.0
-HEARTBEATS_PER_ELECTION_TIMEOUT = 10
+HEARTBEATS_PER_ELECTION_TIMEOUT = 5  # The fewest that etcd accepts.
 # Printed for every hedged request that another member answered first.
 CANCELLED_REQUEST_WARNING = b"failed to write status"
 
 # Requests are few and batched, so a second thread would mostly be woken and put back to sleep.
 GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "1", "GOGC": "200"}
+
+# After each wakeup, Go's runtime polls with sleeps of 20 microseconds, which this lengthens.
+TIMER_SLACK_NANOSECONDS = 1_000_000
+PR_SET_TIMERSLACK = 29  # From linux/prctl.h.
 
 FIXED_OPTIONS = {
     "pre-vote": "true",
@@ -39,6 +44,9 @@ FIXED_OPTIONS = {
     # Entries stay in memory until the next snapshot, and each may be a large batch.
     "snapshot-count": 5000,
     "max-wals": 2,
+    # The log makes a write durable. Each read copies the writes that the database file lacks.
+    "backend-batch-interval": "2s",
+    "backend-batch-limit": 500,
     # The check refuses a learner until every voter has been connected for 5 s, so a node could
     # not rejoin while another is down. Only a stopped member or a checked removal is requested.
     "strict-reconfig-check": "false",
@@ -82,6 +90,9 @@ async def run_etcd(
         "initial-cluster-state": start.cluster_state,
     }
     command = [str(find_etcd()), *(f"--{name}={value}" for name, value in options.items())]
+    ctypes.CDLL(None).prctl(
+        PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NANOSECONDS)
+    )  # Inherited.
     process = subprocess.Popen(
         tie_to_this_process(command),
         # ETCD_* and proxy variables would change the options or reroute the peer traffic.

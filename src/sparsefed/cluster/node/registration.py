@@ -1,15 +1,15 @@
 """Keeps a node's membership cache current and its incarnation registered."""
 
 import asyncio
-from contextlib import suppress
 
 import structlog
 
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
+from sparsefed.storage.watches import watch_keys
 
-_INTERVAL_SECONDS = 0.5
 _RETRY_SECONDS = 0.05
 
 _logger = structlog.get_logger()
@@ -17,19 +17,25 @@ _logger = structlog.get_logger()
 
 async def follow_membership(node: Node, metadata: MetadataStore) -> None:
     """Return once the node is no longer a member."""
-    while True:
-        with suppress(MetadataUnavailableError):
-            membership = await node.membership.refresh(metadata)
-            if node.name in membership.leaving_names:
-                node.state.incarnation = 0
-            elif any(member.name == node.name for member in membership.nodes):
-                await _register_incarnation(node, metadata)
+    async with watch_keys(metadata, [MEMBERSHIP_KEY, get_incarnation_key(node.name)]) as watch:
+        while not node.state.is_removed:
+            try:
+                await _apply_membership(node, metadata)
+            except MetadataUnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
             else:
-                _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
-                node.state.is_removed = True
-                return
-        is_registered = node.state.incarnation != 0
-        await asyncio.sleep(_INTERVAL_SECONDS if is_registered else _RETRY_SECONDS)
+                await watch.wait_for_change()
+
+
+async def _apply_membership(node: Node, metadata: MetadataStore) -> None:
+    membership = await node.membership.refresh(metadata)
+    if node.name in membership.leaving_names:
+        node.state.incarnation = 0
+    elif any(member.name == node.name for member in membership.nodes):
+        await _register_incarnation(node, metadata)
+    else:
+        _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
+        node.state.is_removed = True
 
 
 async def _register_incarnation(node: Node, metadata: MetadataStore) -> None:

@@ -5,7 +5,6 @@ from which a cluster on empty disks starts.
 """
 
 import asyncio
-import contextlib
 import secrets
 from collections.abc import Callable
 from pathlib import Path
@@ -28,8 +27,9 @@ from sparsefed.operations.access.messages import (
     SecretRotation,
 )
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
+from sparsefed.storage.watches import watch_keys
 
-_POLL_SECONDS = 0.5
+_READ_RETRY_SECONDS = 0.5
 _WRITE_RETRY_SECONDS = 60.0
 
 _logger = structlog.get_logger()
@@ -76,16 +76,18 @@ async def save_rotated_secrets(config: ClusterConfig, metadata: MetadataStore) -
     def encode_secret_file(value: bytes) -> bytes:
         return encode_secrets(decode_value(ClusterSecrets, value))
 
-    while True:
-        try:
-            with contextlib.suppress(MetadataUnavailableError):
+    async with watch_keys(metadata, [OPERATOR_TOKEN_KEY, SECRETS_KEY]) as watch:
+        while True:
+            try:
                 await _save_value(metadata, OPERATOR_TOKEN_KEY, config.operator_token_path, bytes)
                 await _save_value(metadata, SECRETS_KEY, config.secret_path, encode_secret_file)
-        except OSError as error:
-            remedy = f"let the node write to {config.directory}"
-            _logger.error("rotated_secret_not_saved", error=str(error), remedy=remedy)
-            await asyncio.sleep(_WRITE_RETRY_SECONDS)
-        await asyncio.sleep(_POLL_SECONDS)
+                await watch.wait_for_change()
+            except MetadataUnavailableError:
+                await asyncio.sleep(_READ_RETRY_SECONDS)
+            except OSError as error:
+                remedy = f"let the node write to {config.directory}"
+                _logger.error("rotated_secret_not_saved", error=str(error), remedy=remedy)
+                await asyncio.sleep(_WRITE_RETRY_SECONDS)
 
 
 async def _save_value(

@@ -10,11 +10,14 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.leader.retention import list_live_blobs
+from sparsefed.coordinator.state.records import CHECKPOINT_KEY, MEMBERSHIP_KEY
 from sparsefed.process.processes import wait_until
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.repair import repair_blobs
+from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
+from sparsefed.storage.watches import Watch, watch_keys
 from sparsefed.units import SECONDS_PER_HOUR
 
 _REPAIR_INTERVAL_SECONDS = 3.0
@@ -66,6 +69,12 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
     # After the registration, every pointer that counts on this node's old disk is committed and
     # is listed below, or can never commit.
     await wait_until(lambda: node.state.incarnation and node.state.is_initialized)
+    async with watch_keys(stores.metadata, [CHECKPOINT_KEY, MEMBERSHIP_KEY]) as watch:
+        await _repeat_repair(node, stores, watch)
+
+
+async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> None:
+    """`watch` also reports the end of a partition, during which this node has missed blobs."""
     directory = stores.local_blobs.directory
     scrub_time = time.monotonic()
     while True:
@@ -88,3 +97,5 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
             if is_scrub:
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
+        if missing_count == 0 and node.membership.load().revision == membership_revision:
+            await watch.wait_for_change(MINIMUM_INTERVAL_SECONDS - _REPAIR_INTERVAL_SECONDS)

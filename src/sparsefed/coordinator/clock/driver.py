@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol
 
 from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.storage.watches import Watch
 
 
 class RoundTime(NamedTuple):
@@ -20,8 +21,11 @@ class ClockDriver(Protocol):
     def get_round_time(self, view: ClusterView) -> RoundTime | None:
         """Return the time at which to decide on the round, or None if there is none yet."""
 
-    async def wait_for_time(self, view: ClusterView, timeout_seconds: float) -> None:
-        """Let time pass. The round in `view` needs nothing more at the last round time."""
+    async def wait_for_time(self, view: ClusterView, watch: Watch, poll_seconds: float) -> None:
+        """Let time pass. The round in `view` needs nothing more at the last round time.
+
+        `watch` covers the view and the segments, which need a read at most every `poll_seconds`.
+        """
 
     def stop_driving(self) -> None:
         """Called when this node has lost the lease."""

@@ -15,6 +15,7 @@ from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import Clock, Window
 from sparsefed.coordinator.state.view import ClusterView, write_clock
+from sparsefed.storage.watches import Watch
 
 _MAXIMUM_WINDOW_SECONDS = 3600
 _POLL_SECONDS = 2.0
@@ -138,7 +139,7 @@ class SimulatedClockDriver:
         # The devices of one window do not act in the order of their times.
         return RoundTime(window.start, can_seal_early=False)
 
-    async def wait_for_time(self, view: ClusterView, timeout_seconds: float) -> None:
+    async def wait_for_time(self, view: ClusterView, watch: Watch, poll_seconds: float) -> None:
         window, options = self._finished_window, self.barrier.options
         if window is not None and view.head.deadline is not None:
             end = min(view.head.deadline, view.schedule.get_deadline(window.end))
@@ -149,7 +150,7 @@ class SimulatedClockDriver:
             if await write_clock(self._context, view, clock):
                 self.barrier.set_window(clock.window)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.barrier.completed.wait(), timeout_seconds)
+            await asyncio.wait_for(self.barrier.completed.wait(), poll_seconds)
 
     def stop_driving(self) -> None:
         self.barrier.set_window(None)

@@ -1,6 +1,7 @@
 """The real clock: cluster time from the nodes' uptimes, and UTC from their wall clocks."""
 
 import asyncio
+import contextlib
 import statistics
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -11,16 +12,21 @@ from sparsefed.coordinator.clock.budget_day import TOLERANCE_SECONDS, advance_bu
 from sparsefed.coordinator.clock.driver import RoundTime
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
+    find_cluster_time,
     find_node_time,
     get_earliest_time,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import Boot, Clock
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_clock
+from sparsefed.storage.watches import Watch
 
 _POLL_SECONDS = 1.0
 _REGISTRATION_POLL_SECONDS = 0.2
 _REACHED_TIME_INTERVAL_SECONDS = 10.0
+# A large cohort is rarely complete, and an early seal that is this much later delays no device.
+_ROUND_POLL_SECONDS_PER_DEVICE = 1e-3
+_ROUND_POLL_SHARE = 0.01
 
 ClockReadings = Mapping[str, ClockReading | None]
 """By member, all taken at one instant. None marks an unreachable member."""
@@ -34,25 +40,48 @@ class WallClockDriver:
     ) -> None:
         self._context = context
         self._read_clocks = read_clocks
+        self._known_clock: Clock | None = None
 
     async def synchronize_clock(self) -> None:
-        view = await read_view(self._context)
-        readings = await self._read_clocks()
-        clock = compute_clock(view.clock, readings)
-        is_written = clock != view.clock and await write_clock(self._context, view, clock)
-        if is_written and (seconds := clock.utc_offset - view.clock.utc_offset):
-            _logger.warning("wall_clocks_jumped", seconds=round(seconds, 1))
+        readings, clock = await self._read_clocks(), self._known_clock
+        if clock is None or compute_clock(clock, readings) != clock:
+            clock = await self._update_record()
         is_registered = readings.keys() <= clock.boots.keys()
         await asyncio.sleep(_POLL_SECONDS if is_registered else _REGISTRATION_POLL_SECONDS)
 
     def get_round_time(self, view: ClusterView) -> RoundTime | None:
+        self._known_clock = view.clock
         return RoundTime(view.time) if view.has_exact_time else None
 
-    async def wait_for_time(self, view: ClusterView, timeout_seconds: float) -> None:
-        await asyncio.sleep(timeout_seconds)
+    async def wait_for_time(self, view: ClusterView, watch: Watch, poll_seconds: float) -> None:
+        plan, now = view.control.plan, find_cluster_time(view.clock, self._context.node_name)
+        if now is None or view.head.deadline is None:
+            await asyncio.sleep(poll_seconds)
+            return
+        cohort_seconds = _ROUND_POLL_SECONDS_PER_DEVICE * plan.cohort_size
+        poll_seconds = max(
+            poll_seconds, min(cohort_seconds, _ROUND_POLL_SHARE * plan.round_seconds)
+        )
+        timeout_seconds = min(
+            view.head.deadline - now, _REACHED_TIME_INTERVAL_SECONDS + _POLL_SECONDS
+        )
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await asyncio.sleep(poll_seconds)
+                await watch.wait_for_change()
 
     def stop_driving(self) -> None:
-        """The stored clock is all the state."""
+        self._known_clock = None
+
+    async def _update_record(self) -> Clock:
+        view = await read_view(self._context)
+        # The readings must be later than the record, which another leader may have written.
+        clock = compute_clock(view.clock, await self._read_clocks())
+        is_written = clock != view.clock and await write_clock(self._context, view, clock)
+        if is_written and (seconds := clock.utc_offset - view.clock.utc_offset):
+            _logger.warning("wall_clocks_jumped", seconds=round(seconds, 1))
+        self._known_clock = clock if is_written else view.clock
+        return self._known_clock
 
 
 def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:

@@ -1,31 +1,91 @@
 """Elects the leader. The lease only avoids duplicated work: safety comes from transactions."""
 
+import asyncio
 import time
+from contextlib import suppress
 
+from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value, encode_value
-from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
+from sparsefed.storage.watches import Watch, watch_keys
 
-RENEWAL_SECONDS = 0.5
+_RENEWAL_SECONDS = 1.0
 _EXPIRY_SECONDS = 3.0
+_RETRY_SECONDS = 0.2
+# A slow node leads only if no other node has taken the lease in this time, and then offers it
+# again after the second one. Otherwise a cluster of slow nodes would publish nothing.
+_SLOW_NODE_DELAY_SECONDS = 3.0
+_SLOW_NODE_TERM_SECONDS = 60.0
 
 
 class LeaderLease:
     """A lease expires when its key has not changed for a while, so no wall clocks are compared."""
 
-    def __init__(self, metadata: MetadataStore, node_name: str) -> None:
-        self._metadata = metadata
-        self._node_name = node_name
-        self._observed_revision = 0
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._metadata = context.metadata
+        self._revision = 0
         self._observed_time = time.monotonic()
 
-    async def acquire(self) -> bool:
-        """Take or renew the lease. Return False if another node holds it."""
+    async def acquire(self) -> None:
+        """Return once this node holds the lease."""
+        async with watch_keys(self._metadata, [LEASE_KEY]) as watch:
+            while True:
+                try:
+                    entry = await self._read_entry()
+                    seconds = self._get_takeover_seconds(entry)
+                    if time.monotonic() < self._observed_time + seconds:
+                        await self._follow_renewals(watch, seconds)
+                    elif await self._write_lease():
+                        return
+                except MetadataUnavailableError:
+                    await asyncio.sleep(_RETRY_SECONDS)
+
+    async def renew_until_lost(self) -> None:
+        """Return once another node holds the lease, or this one is slow and has released it."""
+        term_seconds = _SLOW_NODE_TERM_SECONDS if self._context.is_node_slow() else 0.0
+        earliest_release_time = time.monotonic() + term_seconds
+        while True:
+            age_seconds = time.monotonic() - self._observed_time
+            await asyncio.sleep(max(_RENEWAL_SECONDS - age_seconds, _RETRY_SECONDS))
+            with suppress(MetadataUnavailableError):
+                if self._context.is_node_slow() and time.monotonic() >= earliest_release_time:
+                    comparisons = {LEASE_KEY: self._revision}
+                    await self._metadata.transact(comparisons, {}, [get_key_range(LEASE_KEY)])
+                elif await self._write_lease():
+                    continue
+                # A renewal with an unknown outcome can also have changed the revision.
+                if not self._is_own(await self._read_entry()):
+                    return
+
+    def _get_takeover_seconds(self, entry: Entry | None) -> float:
+        """Return how long `entry` must stay unchanged before this node replaces it."""
+        if self._is_own(entry):
+            return 0.0
+        delay_seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
+        return delay_seconds + (_EXPIRY_SECONDS if entry else 0.0)
+
+    async def _follow_renewals(self, watch: Watch, seconds: float) -> None:
+        """Return `seconds` after the last renewal, or after any other change."""
+        while await watch.wait_for_change(self._observed_time + seconds - time.monotonic()):
+            if watch.revision < max(self._revision, 1):
+                return
+            self._observe_revision(watch.revision)
+
+    async def _read_entry(self) -> Entry | None:
         [entry] = await self._metadata.read([LEASE_KEY])
-        revision = entry.revision if entry else 0
-        if revision != self._observed_revision:
-            self._observed_revision, self._observed_time = revision, time.monotonic()
-        is_foreign = entry and decode_value(Lease, entry.value).node_name != self._node_name
-        if is_foreign and time.monotonic() - self._observed_time < _EXPIRY_SECONDS:
-            return False
-        puts = {LEASE_KEY: encode_value(Lease(self._node_name))}
-        return await self._metadata.transact({LEASE_KEY: revision}, puts) is not None
+        self._observe_revision(entry.revision if entry else 0)
+        return entry
+
+    async def _write_lease(self) -> bool:
+        puts = {LEASE_KEY: encode_value(Lease(self._context.node_name))}
+        if revision := await self._metadata.transact({LEASE_KEY: self._revision}, puts):
+            self._observe_revision(revision)
+        return revision is not None
+
+    def _observe_revision(self, revision: int) -> None:
+        if revision != self._revision:
+            self._revision, self._observed_time = revision, time.monotonic()
+
+    def _is_own(self, entry: Entry | None) -> bool:
+        return bool(entry and decode_value(Lease, entry.value).node_name == self._context.node_name)

@@ -1,23 +1,24 @@
 """The control loop that every node runs. The node that holds the lease drives rounds and time."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 
 import structlog
 
 from sparsefed.coordinator.clock.driver import ClockDriver
-from sparsefed.coordinator.leader.lease import RENEWAL_SECONDS, LeaderLease
+from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import CLOCK_KEY, CONTROL_KEY, HEAD_KEY, SEGMENT_PREFIX
 from sparsefed.coordinator.state.segments import count_updates
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.watches import Watch, watch_keys
 
 _ROUND_POLL_SECONDS = 0.2
 # A poll reads every staged update's entry, so a large round is polled less often.
@@ -33,13 +34,13 @@ class Leader:
         self._context = context
         self._clock = clock
         self._participation = ParticipationMonitor(context)
-        self._lease = LeaderLease(context.metadata, context.node_name)
+        self._lease = LeaderLease(context)
 
     async def run(self) -> None:
         """Compete for the lease and lead while holding it, until cancelled."""
         asyncio.get_running_loop().run_in_executor(None, compile_merge, self._context.manifest)
         while True:
-            await self._wait_for_lease(is_held=True)
+            await self._lease.acquire()
             _logger.info("leadership_acquired")
             self.is_leading = True
             try:
@@ -51,23 +52,20 @@ class Leader:
 
     async def _lead(self) -> None:
         publisher = Publisher(self._context)
-        async with asyncio.TaskGroup() as group:
+        keys = HEAD_KEY, CONTROL_KEY, CLOCK_KEY
+        async with (
+            watch_keys(self._context.metadata, keys, [SEGMENT_PREFIX]) as watch,
+            asyncio.TaskGroup() as group,
+        ):
             tasks = [
-                group.create_task(_repeat_step(lambda: self._drive_round(publisher))),
+                group.create_task(_repeat_step(lambda: self._drive_round(publisher, watch))),
                 group.create_task(_repeat_step(self._clock.synchronize_clock)),
             ]
-            await self._wait_for_lease(is_held=False)
+            await self._lease.renew_until_lost()
             for task in tasks:
                 task.cancel()
 
-    async def _wait_for_lease(self, is_held: bool) -> None:
-        while True:
-            with contextlib.suppress(MetadataUnavailableError):
-                if await self._lease.acquire() == is_held:
-                    return
-            await asyncio.sleep(RENEWAL_SECONDS)
-
-    async def _drive_round(self, publisher: Publisher) -> None:
+    async def _drive_round(self, publisher: Publisher, watch: Watch) -> None:
         view = await read_view(self._context)
         time = self._clock.get_round_time(view)
         if time is not None and (
@@ -76,7 +74,7 @@ class Leader:
         ):
             return
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
-        await self._clock.wait_for_time(view, seconds)
+        await self._clock.wait_for_time(view, watch, seconds)
 
 
 async def _repeat_step(step: Callable[[], Awaitable[None]]) -> None:

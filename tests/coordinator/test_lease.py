@@ -1,0 +1,68 @@
+import asyncio
+import dataclasses
+
+from sparsefed.coordinator.leader.lease import LeaderLease
+from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value
+from sparsefed.storage.metadata import FailoverError
+
+
+def create_lease(harness, name, is_node_slow=bool):
+    context = dataclasses.replace(harness.context, node_name=name, is_node_slow=is_node_slow)
+    return LeaderLease(context)
+
+
+async def read_holder(harness):
+    [entry] = await harness.context.metadata.read([LEASE_KEY])
+    return entry and decode_value(Lease, entry.value).node_name
+
+
+async def wait_for_renewals(harness, renewal_count):
+    entries = set()
+    while len(entries) <= renewal_count:
+        entries.update(await harness.context.metadata.read([LEASE_KEY]))
+        await asyncio.sleep(0.1)
+
+
+async def test_lease_moves_only_after_the_renewals_stop(harness):
+    first, second = create_lease(harness, "a"), create_lease(harness, "b")
+    await first.acquire()
+    renewals, takeover = map(asyncio.create_task, (first.renew_until_lost(), second.acquire()))
+    await wait_for_renewals(harness, 4)
+    assert not takeover.done()
+
+    renewals.cancel()
+    await takeover
+    await first.renew_until_lost()
+    assert await read_holder(harness) == "b"
+
+
+async def test_renewal_with_an_unknown_outcome_keeps_the_lease(harness, monkeypatch):
+    lease, transact = create_lease(harness, "a"), harness.context.metadata.transact
+    await lease.acquire()
+
+    async def commit_and_fail(*arguments):
+        monkeypatch.undo()
+        await transact(*arguments)
+        raise FailoverError
+
+    monkeypatch.setattr(harness.context.metadata, "transact", commit_and_fail)
+    tasks = list(
+        map(asyncio.create_task, (lease.renew_until_lost(), wait_for_renewals(harness, 2)))
+    )
+    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    assert [task.done() for task in tasks] == [False, True]
+    tasks[0].cancel()
+
+
+async def test_slow_node_releases_the_lease_but_leads_if_no_other_does(harness):
+    is_slow = asyncio.Event()
+    lease = create_lease(harness, "a", is_slow.is_set)
+    await lease.acquire()
+    renewals = asyncio.create_task(lease.renew_until_lost())
+    await wait_for_renewals(harness, 1)
+    is_slow.set()
+    await renewals
+    assert await read_holder(harness) is None
+
+    await lease.acquire()
+    assert await read_holder(harness) == "a"
