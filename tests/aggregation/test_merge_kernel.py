@@ -36,7 +36,7 @@ def test_more_values_than_one_group_holds():
     assert np.array_equal(sums, compute_reference_sum(specs, size))
 
 
-@pytest.mark.parametrize("mean_gap", [1, 3, 100, 350, 2000])
+@pytest.mark.parametrize("mean_gap", [1, 3, 100, 350, 1000, 2000])
 def test_many_blocks_of_every_density(mean_gap):
     """More than 1,024 blocks, of which half have a gap of several tiles."""
     generator, size = np.random.default_rng(mean_gap), 2 * BLOCK_SIZE + 5
@@ -62,11 +62,11 @@ def test_index_outside_the_sum_is_an_error():
 
 
 def add_damaged_payloads():
-    generator, size = np.random.default_rng(0), 5000
+    generator, size = np.random.default_rng(0), 20_000
     sums = np.zeros(size, np.int64)
-    for count in (1, 30, 400):
-        indices = np.sort(generator.choice(size, count, replace=False))
-        payload = encode_sparse(indices, generator.choice([-7, 7], count))
+    index_sets = [np.sort(generator.choice(5000, count, replace=False)) for count in (1, 30, 400)]
+    for indices in (*index_sets, np.arange(0, size, 1500)):
+        payload = encode_sparse(indices, generator.choice([-7, 7], len(indices)))
         for bit_index in range(8 * len(payload)):
             damaged = bytearray(payload)
             damaged[bit_index // 8] ^= 1 << bit_index % 8

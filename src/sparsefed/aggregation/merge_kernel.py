@@ -76,10 +76,11 @@ def add_updates(sums: NDArray[np.int64], payloads: Buffer) -> None:
     blocks = _parse_blocks(data)
     if (blocks["start"] >= len(sums)).any():
         raise CodecError(f"index {blocks['start'].max()} is outside a vector of size {len(sums)}")
-    is_supported = (blocks["excess_count"] == 0) & (blocks["parameter"] <= _MAXIMUM_PARAMETER)
-    for block in blocks[~is_supported]:
+    is_ternary, is_dense = blocks["excess_count"] == 0, blocks["parameter"] <= _MAXIMUM_PARAMETER
+    for block in blocks[~is_ternary]:
         add_payload(sums, data[block["offset"] : block["stop_offset"]].data)
-    blocks = blocks[is_supported]
+    _add_sparse_blocks(sums, data, blocks[is_ternary & ~is_dense])
+    blocks = blocks[is_ternary & is_dense]
     range_indices = blocks["start"] // BLOCK_SIZE
 
     def add_range(range_index: int) -> None:
@@ -154,6 +155,37 @@ def _read_rice(data: NDArray[np.uint8], offset: int, count: int) -> tuple[int, i
         raise CodecError("a Rice sequence has no unary code")
     unary_offset = planes_offset + parameter * ((count + 7) // 8)
     return parameter, planes_offset, unary_offset, unary_offset + unary_length
+
+
+@numba.njit(nogil=True)
+def _add_sparse_blocks(sums: NDArray[np.int64], data: NDArray[np.uint8], blocks: Blocks) -> None:
+    """Add `blocks` with any Rice parameter directly to `sums`."""
+    for block in blocks:
+        count, parameter, rank = block["value_count"], block["parameter"], 0
+        indices = np.empty(count, np.int64)
+        for offset in range(block["unary_offset"], block["signs_offset"]):
+            byte = uint64(data[offset])
+            while byte and rank < count:
+                position = 8 * (offset - block["unary_offset"]) + np.int64(
+                    _count_trailing_zeros(byte)
+                )
+                indices[rank] = (position - rank) << parameter  # The sum of the quotients so far.
+                byte &= byte - uint64(1)
+                rank += 1
+        if rank < count:
+            raise CodecError("a block has fewer indices than its value count")
+        low_sum, plane_length = block["start"], (count + 7) // 8
+        for rank in range(count):
+            for plane in range(parameter):
+                offset = block["planes_offset"] + plane * plane_length + (rank >> 3)
+                low_sum += (np.int64(data[uint64(offset)]) >> (rank & 7) & 1) << plane
+            indices[rank] += low_sum + rank
+        # In a loop of their own, the cache misses overlap.
+        for rank in range(count):
+            if not 0 <= indices[rank] < len(sums):
+                raise CodecError("a block has an index outside the vector")
+            is_negative = np.int64(data[block["signs_offset"] + (rank >> 3)]) >> (rank & 7) & 1
+            sums[indices[rank]] += block["magnitude"] * (1 - 2 * is_negative)
 
 
 @numba.njit(nogil=True)
