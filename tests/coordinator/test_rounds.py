@@ -234,3 +234,13 @@ async def test_delayed_copy_of_a_rollback_request_publishes_nothing(harness):
     assert await run_rollback(harness, 0) == 2
     assert await roll_back(harness.context, 0, observed_version=1) == 2
     assert (await harness.read_view()).head.version == 2
+
+
+async def test_new_leader_does_not_seal_before_its_replay_has_succeeded(harness):
+    await harness.run_round()
+    key = next(iter(await read_segments(harness.context.metadata, 0)))
+    await harness.context.metadata.transact({}, {}, [get_key_range(key)])
+    harness.publisher = Publisher(harness.context)
+    with pytest.raises(ReplayError):
+        await harness.run_round()
+    assert not (await harness.read_view()).head.sealed

@@ -5,6 +5,7 @@ node that is slow or down costs only time. See journal/partial-sums.md.
 """
 
 import asyncio
+import time
 from collections import defaultdict
 
 import msgspec
@@ -22,6 +23,8 @@ _PARTIAL_SUM_BYTES_PER_PARAMETER = 3
 # a silent one much earlier.
 _BASE_TIMEOUT_SECONDS = 10.0
 _MINIMUM_BYTES_PER_SECOND = 20_000_000
+# Most of a cohort uploads long before the deadline. After such a gap, few segments will follow.
+_ARRIVAL_GAP_SECONDS = 5.0
 
 _logger = structlog.get_logger()
 
@@ -34,12 +37,16 @@ class DistributedMerge:
         self._merge = Merge(context.manifest)
         self._minimum_share_bytes = _PARTIAL_SUM_BYTES_PER_PARAMETER * len(self._merge.sums)
         self._addition: asyncio.Task[None] | None = None
+        self._segment_count, self._arrival_time = 0, 0.0
         self._failed_peers: set[str] = set()
         self._requested_shares: dict[str, Segments] = {}
         self._requests: dict[str, asyncio.Task[BlobData | None]] = {}
 
     async def add_early(self, segments: Segments) -> None:
         """Start work on an open version's segments, so that little remains after the seal."""
+        if len(segments) != self._segment_count:
+            self._segment_count, self._arrival_time = len(segments), time.monotonic()
+        is_idle = time.monotonic() - self._arrival_time > _ARRIVAL_GAP_SECONDS
         own_share, shares = self._assign_segments(segments)
         for name, share in shares.items():
             new_keys = share.keys() - self._requested_shares.get(name, {}).keys()
@@ -49,7 +56,7 @@ class DistributedMerge:
             self._start_early_request(name, {})  # Only a probe.
         if self._addition is None or self._addition.done():
             await self._prepare_sum(segments)
-            if self._merge.is_worth_a_pass(count_bytes(own_share)):
+            if is_idle or self._merge.is_worth_a_pass(count_bytes(own_share)):
                 addition = self._merge.add_segments(self._context.blobs, own_share)
                 self._addition = asyncio.create_task(addition)
 
@@ -75,6 +82,10 @@ class DistributedMerge:
                 fetch.cancel()
         await self._merge.add_segments(self._context.blobs, segments)
         return self._merge
+
+    def release_memory(self) -> None:
+        """Drop the result of `compute_sum`. A new sum gets its pages only when it is written."""
+        self._merge = Merge(self._context.manifest)
 
     async def _prepare_sum(self, segments: Segments) -> None:
         """Wait for the addition in progress, then clear a sum that has other segments."""

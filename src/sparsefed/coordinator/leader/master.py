@@ -7,14 +7,13 @@ therefore writes only its moves, and the large state is checkpointed off the cri
 import asyncio
 from itertools import pairwise
 
-import safetensors.numpy
-
 from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.coordinator.downloads.differences import Lattice
+from sparsefed.coordinator.leader.checkpoint_format import encode_state, restore_state
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -28,8 +27,6 @@ from sparsefed.coordinator.state.segments import count_bytes, read_segments
 from sparsefed.coordinator.state.versions import read_payloads, read_versions
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_shell_checksum
-
-_CHECKPOINT_METADATA = {"format_version": "1"}
 
 
 class ReplayError(Exception):
@@ -78,13 +75,11 @@ class MasterModel:
     def encode_snapshot(self) -> list[bytes]:
         return [encode_dense(shell) for shell in self._split_shells(self._state.lattice)]
 
-    def encode_checkpoint(self) -> bytes:
-        return safetensors.numpy.save(self._state.get_arrays(), _CHECKPOINT_METADATA)
+    def encode_checkpoint(self) -> memoryview:
+        return encode_state(self._state)
 
     def restore_checkpoint(self, version: int, data: bytes) -> None:
-        stored = safetensors.numpy.load(data)
-        for name, array in self._state.get_arrays().items():
-            array[...] = stored[name]
+        restore_state(self._state, data)
         self.version = self.checkpoint_version = version
 
     def _apply_merge(self, merge: Merge, recipe: Recipe) -> None:
@@ -115,6 +110,7 @@ async def load_master(
         checkpoint = decode_value(Checkpoint, entry.value)
         data = await context.blobs.read(checkpoint.blob)
         await asyncio.to_thread(model.restore_checkpoint, checkpoint.version, data)
+        del data  # The replay needs as much memory for its sum.
     for record in await read_versions(context.metadata, model.version + 1, version):
         segments = await read_segments(context.metadata, model.version)
         merge = await distributed_merge.compute_sum(segments)

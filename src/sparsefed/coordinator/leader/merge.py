@@ -16,9 +16,9 @@ from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 # Each call of the kernel passes over the whole sum, which only enough payload repays.
-_PASS_BYTES_PER_PARAMETER = 3
+_PASS_BYTES_PER_PARAMETER = 1.5
 # Bounds the payloads that are in memory at a time.
-_GROUP_BYTES = 96 << 20
+_GROUP_BYTES = 40 << 20
 # More reads would queue on the link until they are hedged, which multiplies the traffic.
 _CONCURRENT_READ_COUNT = 12
 # Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.

@@ -46,10 +46,14 @@ class Publisher:
         self.segments = await read_segments(self._context.metadata, version, self.segments)
         return self.segments
 
+    def has_model(self, version: int) -> bool:
+        return self._model is not None and self._model.version == version
+
     async def prepare_version(self, base_version: int, segments: Segments) -> None:
         """Do the work that need not wait for the seal of `base_version`."""
         await self._load_model(base_version)
-        await self._merge.add_early(segments)
+        if not self._is_saving_checkpoint():  # It has the memory of the sum.
+            await self._merge.add_early(segments)
 
     async def roll_forward(self, view: ClusterView) -> None:
         """Try to publish the successor of the sealed head in `view`."""
@@ -77,6 +81,7 @@ class Publisher:
         if await self._publish(view, model, merge, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
+            del merge  # Otherwise its memory could not be released.
             await self._start_checkpoint(model, head.oldest_version)
 
     async def _publish(
@@ -122,16 +127,20 @@ class Publisher:
             self._model = await load_master(self._context, version, self._merge)
         return self._model
 
+    def _is_saving_checkpoint(self) -> bool:
+        return self._checkpoint_task is not None and not self._checkpoint_task.done()
+
     async def _start_checkpoint(self, model: MasterModel, oldest_version: int) -> None:
-        is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
-        if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
+        is_due = retention.is_checkpoint_due(model, self._context.manifest)
+        if is_due and not self._is_saving_checkpoint():
+            self._merge.release_memory()
             data = await asyncio.to_thread(model.encode_checkpoint)
             self._checkpoint_task = asyncio.create_task(
                 self._save_checkpoint(model, model.version, data, oldest_version)
             )
 
     async def _save_checkpoint(
-        self, model: MasterModel, version: int, data: bytes, oldest_version: int
+        self, model: MasterModel, version: int, data: memoryview, oldest_version: int
     ) -> None:
         replay_bytes = model.replay_bytes
         try:

@@ -24,7 +24,7 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.versions import read_snapshots, read_versions, write_payloads
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.blobs import BlobData, BlobPointer
 from sparsefed.storage.metadata import MetadataStore, scan_prefix
 
 MOVES_KIND = "moves"
@@ -70,7 +70,7 @@ def is_checkpoint_due(model: MasterModel, manifest: Manifest) -> bool:
     )
 
 
-async def save_checkpoint(context: CoordinatorContext, version: int, data: bytes) -> bool:
+async def save_checkpoint(context: CoordinatorContext, version: int, data: BlobData) -> bool:
     """Store the state of a published version, and drop the segments that it contains."""
     blob = await context.blobs.write(CHECKPOINT_KIND, version, data)
     [entry] = await context.metadata.read([CHECKPOINT_KEY])

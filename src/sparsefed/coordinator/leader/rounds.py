@@ -50,9 +50,10 @@ async def advance_round(
         return True
     segments = await publisher.read_segments(view.head.version)
     head = decide_round(view, segments, now, can_seal_early)
-    if head == view.head:
+    # A new leader replays before it seals, because no device gets an assignment after the seal.
+    if head == view.head or (head.sealed and not publisher.has_model(head.version)):
         await publisher.prepare_version(head.version, segments)
-        return False
+        return head.sealed
     if await write_head(context, view, head):
         fields = {"version": head.version, "update_count": count_updates(segments)}
         if head.sealed:
