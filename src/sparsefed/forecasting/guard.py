@@ -31,6 +31,9 @@ EVIDENCE_RATE = 1.5
 """The strength's logarithm falls by this for each standard error by which the prior loses."""
 NOISE_FLOOR = 3.0
 """In mean squared errors of the whole history, so that idle rows are no evidence."""
+COLD_START_MODEL_SHARE = 0.85
+COLD_START_TOLERANCE = 18.0
+"""The model's excess squared error that chance explains, in mean rows of the regression."""
 _ERROR_LIMIT = 1e4  # In standard deviations of the target. It keeps the equations well conditioned.
 
 
@@ -81,6 +84,25 @@ def fit_guard(
     )
     has_changed = short_term_evidence > evidence + SHORT_TERM_EVIDENCE_MARGIN
     return Guard(shares, Guard(short_term_shares) if has_changed else None)
+
+
+def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guard:
+    """Return the mix for a new device with a model, from `errors[candidate, row]` on all rows.
+
+    A few hours of rows can expose a bad model, but they cannot rank good candidates.
+    """
+    if not errors[0].any():
+        return Guard()
+    excess = 1.0
+    for values in (errors, errors[:, is_held_out]):
+        sums = np.square(values, dtype=np.float64).sum(axis=1)
+        limit = sums[1] + COLD_START_TOLERANCE * np.square(errors[1], dtype=np.float64).mean()
+        excess = max(excess, float(sums[-1] / (limit + 1e-30)))
+    shares = np.zeros(len(errors))
+    model_share = COLD_START_MODEL_SHARE * max(2 - excess, 0) ** 2
+    shares[1] = 1 - model_share
+    shares[-1] += model_share
+    return Guard(tuple(shares.tolist()))
 
 
 def _fit_shares(
