@@ -20,6 +20,7 @@ InputGroup = Callable[[Signals, Floats, Floats], Iterable[Floats]]
 """A function of the signals, the regression's forecasts and the scale of each row."""
 
 ANOMALY_GAIN = 2.0  # Brings differences from the linear forecast near unit variance.
+COLD_START_OFFSET = 2.0  # Tells the network that the long-term inputs are absent.
 RECENT_VARIANCE_SHARE = 0.3
 """A larger share suits bursty hosts, but overfits the rare jumps of idle access points."""
 
@@ -68,13 +69,13 @@ def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> I
     for distances in (
         *signals.patterns,
         *signals.schedule_effects,
-        compute_order_statistics(target, 72) - target,
-        seasonal_means - target,
-        2 * compute_changes(seasonal_means[0], signals.horizon_steps),
+        signals.mask_long_term(compute_order_statistics(target, 72) - target),
+        signals.mask_long_term(seasonal_means - target),
+        signals.mask_long_term(2 * compute_changes(seasonal_means[0], signals.horizon_steps)),
         2 * (forecasts - target),
         2 * compute_rolling_means(errors, 12),
-        4 * compute_rolling_means(errors, 72),
-        *_generate_reversions(signals),
+        signals.mask_long_term(4 * compute_rolling_means(errors, 72)),
+        *map(signals.mask_long_term, _generate_reversions(signals)),
     ):
         yield np.arcsinh(distances / scales)
 
@@ -82,20 +83,28 @@ def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> I
 def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator[Floats]:
     """Yield how volatile and how loaded the device is."""
     features, target, scaling = signals.features, signals.target, signals.scaling
-    for row_count in (12, max(round(signals.rows_per_day), 1)):
-        volatilities = np.sqrt(compute_rolling_means(signals.squared_changes, row_count))
-        yield np.log(1.35 * (volatilities / scales + 0.1))
+    recent, daily = (
+        np.log(
+            1.35 * (np.sqrt(compute_rolling_means(signals.squared_changes, count)) / scales + 0.1)
+        )
+        for count in (12, max(round(signals.rows_per_day), 1))
+    )
+    yield recent
+    yield signals.mask_long_term(daily)
     roughness = compute_rolling_means(np.abs(compute_changes(target, 1)), 24)
     yield np.log(2 * (roughness / scales + 0.1))
     logs = np.abs(features.columns * scaling.deviations + scaling.means)
-    yield np.arcsinh(logs[0] / scales) - 1
-    yield 1 - 2 * np.exp(-logs)  # Shows whether log1p is linear or logarithmic at this load.
+    # `scales` is in standard deviations of the history, which a new device cannot estimate.
+    yield np.arcsinh(logs[0] / scales / (scaling.deviations[0] if signals.is_cold else 1)) - 1
+    curvatures = 1 - 2 * np.exp(-logs)  # Whether log1p is linear or logarithmic at this load.
+    yield curvatures[0]
+    yield signals.mask_long_term(curvatures[1:])
     others = features.columns[1:]
-    yield others
+    yield signals.mask_long_term(others)
     anomalies = others - compute_rolling_means(others, 12)
     yield np.arcsinh(anomalies / (2 * signals.variability.change_deviations[1:]))
-    yield signals.usual_feature_changes
-    yield features.observed.astype(np.float32)
+    yield signals.mask_long_term(signals.usual_feature_changes)
+    yield features.observed - np.float32(COLD_START_OFFSET * signals.is_cold)
 
 
 def generate_times(signals: Signals, *_: Floats) -> Iterator[Floats]:
@@ -107,7 +116,9 @@ def generate_times(signals: Signals, *_: Floats) -> Iterator[Floats]:
     squares, hour = signals.squared_changes, signals.rows_per_hour
     prior = 10 * signals.variability.volatility**2
     sums = compute_phase_sums(squares, hour, signals.horizon_steps)
-    yield 3 * np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior)) - 3
+    yield signals.mask_long_term(
+        3 * np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior)) - 3
+    )
 
 
 def _generate_reversions(signals: Signals) -> Iterator[Floats]:
