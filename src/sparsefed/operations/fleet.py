@@ -32,6 +32,8 @@ BUDGET_BOUNDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
 
 # A summary is reused for this multiple of its scan's duration, so scans take at most 5% of a core.
 _REUSE_FACTOR = 20
+# Prometheus asks every node for ever, so those scans take only about 0.5% of a core.
+_SCRAPE_REUSE_SECONDS_PER_DEVICE = 0.004
 _SCAN_WAIT_SECONDS = 3.0
 _QUALITY_INTERVAL_SECONDS = 300.0
 
@@ -92,7 +94,7 @@ class FleetMonitor:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._summary: FleetSummary | None = None
-        self._expiry_time = 0.0
+        self._expiry_time = self._scrape_expiry_time = 0.0
         self._scan: asyncio.Task[None] | None = None
 
     async def get_summary(self) -> FleetSummary | None:
@@ -101,6 +103,12 @@ class FleetMonitor:
             self._scan = asyncio.create_task(self._refresh_summary())
         await asyncio.wait([self._scan], timeout=_SCAN_WAIT_SECONDS)
         return self._summary
+
+    async def get_scraped_summary(self) -> FleetSummary | None:
+        """Like `get_summary`, but accept a large fleet's summary that is a few minutes old."""
+        if time.monotonic() < self._scrape_expiry_time:
+            return self._summary
+        return await self.get_summary()
 
     async def record_quality(self, is_leading: Callable[[], bool]) -> None:
         """Scan periodically on the leader, so that the history grows while nobody is watching."""
@@ -119,13 +127,14 @@ class FleetMonitor:
         try:
             view = await read_view(self._context)
             aggregator = _FleetAggregator(view, (await read_secrets(self._context)).generation)
-            for first_number in range(
-                0, sum(view.control.device_counts.values()), DEVICE_PAGE_SIZE
-            ):
+            device_count = sum(view.control.device_counts.values())
+            for first_number in range(0, device_count, DEVICE_PAGE_SIZE):
                 for device in await read_device_page(metadata, first_number):
                     aggregator.add_device(device.record)
             self._summary = aggregator.create_summary()
             self._expiry_time = start_time + _REUSE_FACTOR * (time.monotonic() - start_time)
+            reuse_seconds = _SCRAPE_REUSE_SECONDS_PER_DEVICE * device_count
+            self._scrape_expiry_time = start_time + min(reuse_seconds, _QUALITY_INTERVAL_SECONDS)
             await store_quality(metadata, aggregator.reports)
             await update_model_health(metadata, aggregator.comparisons)
         except MetadataUnavailableError as error:
