@@ -61,7 +61,7 @@ class Maintenance:
             self._wait_for_next_version()
         assert self._change_membership("add-node") == 4
         assert self._change_membership("add-node") == 5
-        assert self._change_membership("remove-node", "node4") == 4
+        assert self._change_membership("remove-node", "node4", "--keep-credentials") == 4
         assert self._change_membership("remove-node", "node1") == 3
 
     def _change_membership(self, *arguments):

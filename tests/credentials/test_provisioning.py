@@ -128,7 +128,8 @@ def test_contradicting_factory_keys_are_refused_and_never_shown(tmp_path):
     path = tmp_path / "inventory.csv"
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
         path.write_text(f"device_id,site,tier,factory_key\na,Oslo,128,{KEY_A}\n")
-        cluster.read_output("provision", "--inventory", path)
+        for _ in range(2):
+            assert "provisioned: 1." in cluster.read_output("provision", "--inventory", path)
         for rows, expected in [
             (f"a,Oslo,128,{KEY_B}", "'a' has another factory key"),
             (f"b,Oslo,128,{KEY_A}", "belongs to device 'a'"),

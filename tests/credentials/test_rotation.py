@@ -107,6 +107,7 @@ def test_old_secret_is_exchanged_once_and_a_second_use_needs_the_factory_key(clu
     plain.lose_next_credential()
     plain.train_once()
     assert cluster.list_events("device_secret_rejected") == []
+    wait_until(lambda: cluster.client.get_fleet().retired_secret_count == 1)
     assert send_check_in(old_plain) == 401
     assert send_message(old_plain, SecretExchange(b"another nonce")) == 401
 
@@ -136,10 +137,16 @@ def test_device_that_misses_the_overlap_needs_its_factory_key_or_a_new_overlap(c
     assert cluster.config.load_secret() == secret
     plain.train_once()
 
+    enroll_device(cluster, plain.directory, 512)
+    assert load_credential(plain.directory).secret == plain.credential.secret
+    plain.train_once()
 
-def test_fleet_trains_through_an_interrupted_rotation_of_certificates(cluster, tmp_path):
+
+def test_fleet_trains_through_interrupted_rotations_and_a_restore_keeps_them(cluster, tmp_path):
     online, offline = create_agent(cluster, "online"), create_agent(cluster, "offline")
-    old_files = read_key_files(tmp_path)
+    old_files, old_token = read_key_files(tmp_path), cluster.config.load_operator_token()
+    named_token = cluster.run_cli("token", "create", "--name=vera", "--role=viewer").strip()
+    cluster.run_cli("backup", "--output", tmp_path / "before")
 
     def interrupt_rotation(progress):
         if progress == "node0 trusts only the new authorities.":
@@ -148,7 +155,9 @@ def test_fleet_trains_through_an_interrupted_rotation_of_certificates(cluster, t
     with keep_training(online):
         with pytest.raises(KeyboardInterrupt):
             rotate_certificates(cluster.config, interrupt_rotation)
-        cluster.run_cli("rotate", "certificates")
+        for credential in ("certificates", "operator-token", "cluster-secret"):
+            cluster.run_cli("rotate", credential)
+    online.train_once()
     offline.train_once()
 
     assert not set(old_files.values()) & {path.read_bytes() for path in old_files}
@@ -156,6 +165,14 @@ def test_fleet_trains_through_an_interrupted_rotation_of_certificates(cluster, t
         assert agent.credential.authority_certificate == cluster.config.load_authority("device")
     assert cluster.list_events("device_secret_rejected") == []
     check_applied_once(cluster, online, offline)
+
+    cluster.run_cli("backup", "--output", tmp_path / "after")
+    for name, old_secret_status in [("after", 401), ("before", 409)]:
+        cluster.restore_to_empty_disks(tmp_path / name)
+        assert cluster.list_statuses(old_token) == [401] * 3
+        assert cluster.list_statuses(named_token) == [200] * 3
+        assert send_check_in(load_credential(offline.directory)) == old_secret_status
+        offline.train_once()
 
 
 def test_certificates_stay_unless_they_fit_and_every_node_is_ready(cluster, tmp_path):
@@ -194,28 +211,6 @@ def test_removed_node_loses_all_access(cluster, tmp_path):
     assert removed.load_secret() != cluster.config.load_secret()
     assert removed.load_authority("device") != agent.credential.authority_certificate
     assert send_check_in(old_credential) == 401
-
-
-def test_backup_from_before_the_rotations_restores_without_undoing_them(cluster, tmp_path):
-    renewed, offline = create_agent(cluster, "renewed"), create_agent(cluster, "offline")
-    old_token = cluster.config.load_operator_token()
-    named_token = cluster.run_cli("token", "create", "--name=vera", "--role=viewer").strip()
-    cluster.run_cli("backup", "--output", tmp_path / "backup")
-    for credential in ("certificates", "operator-token", "cluster-secret"):
-        cluster.run_cli("rotate", credential)
-    renewed.train_once()
-
-    cluster.restore_to_empty_disks(tmp_path / "backup")
-
-    assert cluster.list_statuses(old_token) == [401] * 3
-    assert cluster.list_statuses(named_token) == [200] * 3
-    assert send_check_in(offline.credential) == 409
-    renewed.train_once()
-    offline.train_once()
-    cluster.run_cli("backup", "--output", tmp_path / "backup")
-    cluster.restore_to_empty_disks(tmp_path / "backup")
-    assert send_check_in(load_credential(offline.directory)) == 401
-    offline.train_once()
 
 
 @pytest.mark.parametrize("name", ["one_node", "three_nodes"])

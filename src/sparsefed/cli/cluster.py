@@ -191,14 +191,14 @@ def _remove_node(arguments: argparse.Namespace) -> None:
     config = load_config(arguments.config)
     config = remove_node(config, arguments.name, arguments.timeout_seconds, print)
     print(f"Removed {arguments.name}. If it is running, it stops. Its data is no longer needed.")
-    notice = f"The files of {arguments.name} stay valid until you run {_ROTATION_COMMANDS}."
-    if arguments.keep_credentials:
-        print(notice)
-        return
+    is_rotated = False
     try:
-        rotate_node_credentials(config, arguments.overlap_days)
-    except (InputError, OSError) as error:
-        raise InputError(f"{describe_error(error)}. {notice}") from error
+        if not arguments.keep_credentials:
+            rotate_node_credentials(config, arguments.overlap_days)
+            is_rotated = True
+    finally:
+        if not is_rotated:
+            print(f"The files of {arguments.name} stay valid until you run {_ROTATION_COMMANDS}.")
 
 
 def _recover_cluster(arguments: argparse.Namespace) -> None:

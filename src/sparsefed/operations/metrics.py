@@ -119,6 +119,11 @@ def _create_node_metrics(nodes: list[NodeStatus]) -> Iterator[Metric]:
 
 def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
     tiers = fleet.tiers.items()
+    yield _create_gauge(
+        "retired_secrets",
+        "Devices that have not exchanged their secret since the last rotation.",
+        fleet.retired_secret_count,
+    )
     yield _create_gauge_family(
         "devices",
         "Enrolled devices.",

@@ -8,6 +8,7 @@ import numpy as np
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import (
+    BATCH_SIZE,
     FACTORY_BATCH_SIZE,
     EnrollmentRequest,
     InventoryRow,
@@ -21,6 +22,7 @@ from sparsefed.protocol.credentials import (
 )
 
 _IMAGE_FILE_NAMES = {BOOTSTRAP_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME}
+_SCANNED_RECORDS_PER_LOOKUP = 4
 
 
 def provision_devices(
@@ -30,13 +32,33 @@ def provision_devices(
     replace_units: bool = False,
 ) -> int:
     """Let each row's factory key enroll it. Return the number of rows that are not revoked."""
-    rows, device_count = interleave_sites(rows), 0
+    changed_rows = _omit_registered_rows(client, rows, key_digests)
+    rows, device_count = interleave_sites(changed_rows), len(rows) - len(changed_rows)
     for start in range(0, len(rows), FACTORY_BATCH_SIZE):
         batch = rows[start : start + FACTORY_BATCH_SIZE]
         digests = {row.device_id: key_digests[row.device_id] for row in batch}
         request = EnrollmentRequest(batch, replace_units, digests, replace_units)
         device_count += len(client.send_enrollment(request).secrets)
     return device_count
+
+
+def _omit_registered_rows(
+    client: OperatorClient, rows: Sequence[InventoryRow], key_digests: Mapping[str, bytes]
+) -> Sequence[InventoryRow]:
+    """Drop the rows that would change nothing, if a scan is cheaper than their lookups by ID."""
+    numbers = range(client.get_status().device_count)
+    if len(rows) * _SCANNED_RECORDS_PER_LOOKUP < len(numbers):
+        return rows
+    remaining = {row.device_id: row for row in rows}
+    for start in numbers[::BATCH_SIZE]:
+        for record in client.get_device_records(numbers[start : start + BATCH_SIZE]):
+            if (
+                not record.revoked
+                and remaining.get(record.device_id) == (record.device_id, record.site, record.tier)
+                and key_digests[record.device_id] == record.factory_key_digest
+            ):
+                del remaining[record.device_id]
+    return list(remaining.values())
 
 
 def write_image_directory(client: OperatorClient, directory: Path) -> None:
