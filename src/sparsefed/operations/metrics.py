@@ -60,7 +60,7 @@ class MetricsExporter:
     async def _read_cluster_metrics(self) -> list[Metric]:
         try:
             status, fleet = await asyncio.gather(
-                read_cluster_status(self._context, self._node), self._fleet.get_summary()
+                read_cluster_status(self._context, self._node), self._fleet.get_scraped_summary()
             )
         except MetadataUnavailableError:
             return []

@@ -27,6 +27,7 @@ from sparsefed.cluster.services.coordinator_services import run_controller, run_
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
 from sparsefed.errors import InputError
+from sparsefed.process.allocator import configure_allocator
 from sparsefed.process.logs import configure_logging
 from sparsefed.process.parent_death import exit_with_parent
 from sparsefed.process.processes import set_process_name
@@ -59,6 +60,7 @@ def supervise_node(node: Node) -> None:
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    configure_allocator()
     gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
     stages = _list_stages(node)
     logger.info("node_started", device_address=node.config.device_address)
