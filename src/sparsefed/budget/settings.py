@@ -1,5 +1,6 @@
 """What an operator chooses. The planner derives everything that is left out."""
 
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -7,6 +8,7 @@ import msgspec
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
 from sparsefed.errors import InputError
+from sparsefed.protocol.addresses import ADDRESS_PATTERN, MAXIMUM_ANNOUNCED_COUNT, parse_address
 from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_DAILY_BYTES = 2**40
@@ -40,6 +42,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     paused: bool = False
     recipe: Recipe | None = None
     """Replaces the preset's hyperparameters."""
+    device_addresses: tuple[str, ...] | None = None
+    """Announced to the devices, which prefer them to the addresses in their credentials."""
 
     def get_recipe(self) -> Recipe:
         return self.recipe or PRESETS[self.preset]
@@ -57,6 +61,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         for name, (value, maximum) in limits.items():
             if value is not None and not 1 <= value <= maximum:
                 raise InputError(f"{name} must be between 1 and {maximum:,}, not {value}")
+        if len(addresses := self.device_addresses or ()) > MAXIMUM_ANNOUNCED_COUNT:
+            raise InputError(f"at most {MAXIMUM_ANNOUNCED_COUNT} device addresses can be announced")
+        for address in addresses:
+            if not re.match(ADDRESS_PATTERN, address):
+                raise InputError(f"the device address {address!r} is not a valid HOST:PORT")
+            parse_address(address)
 
 
 def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:

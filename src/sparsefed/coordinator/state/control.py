@@ -66,9 +66,10 @@ def replan_control(
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
     """Return the control record for new `settings`. Raise InputError if they cannot fit."""
     control = replan_control(manifest, view, settings, view.control.device_counts)
-    # A pause or a new quorum must work even while the fleet is too small for its cohort.
+    # These settings must change even while the fleet is too small for its cohort.
     previous = view.control.settings
-    if replace(settings, paused=previous.paused, quorum=previous.quorum) != previous:
+    exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
+    if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
     return control
 
