@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from sparsefed.device.agent import Agent as Agent
     from sparsefed.device.host import Host as Host
     from sparsefed.device.observer import Observer as Observer
+    from sparsefed.device.routing.proxy import Proxy as Proxy
     from sparsefed.device.service import open_agent as open_agent
     from sparsefed.device.service import run_agent as run_agent
     from sparsefed.device.trainer import Trainer as Trainer
@@ -26,6 +27,7 @@ _MODULES = {
     "InputError": "errors",
     "Manifest": "model.manifest",
     "Observer": "device.observer",
+    "Proxy": "device.routing.proxy",
     "TensorSpec": "model.manifest",
     "Trainer": "device.trainer",
     "flatten_slice": "model.layout",

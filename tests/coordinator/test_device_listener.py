@@ -94,7 +94,9 @@ async def server(unstarted_server):
 
 
 async def read_response(reader):
-    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    while (head := await reader.readuntil(b"\r\n\r\n")) == framing.INTERIM_RESPONSE:
+        pass
+    status_line, *lines = head.decode().strip().split("\r\n")
     headers = dict(line.split(": ") for line in lines)
     return int(status_line.split()[1]), await reader.readexactly(int(headers["Content-Length"]))
 

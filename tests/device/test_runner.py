@@ -1,47 +1,23 @@
 """Real runners against the real gateway over TLS, in virtual time."""
 
-import contextlib
-import dataclasses
 import errno
 import socket
 import ssl
 
 import pytest
 
-from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.device.transport import StatusError, Transport
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import CheckIn, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import VirtualDevice, create_square_manifest, run_devices
-
-FAST_RECIPE = Recipe(server_rate=64.0)
-HOURLY = Settings(
-    daily_bytes=10_000_000, round_seconds=SECONDS_PER_HOUR, quorum=1, recipe=FAST_RECIPE
+from tests.support.device_doubles import (
+    FAST_RECIPE,
+    count_acknowledgements,
+    replace_credential,
+    run_devices,
 )
-
-
-@pytest.fixture
-def start_fleet(tmp_path):
-    with contextlib.ExitStack() as stack:
-
-        def start(settings=HOURLY, tiers=(512,), side=124, name="cluster", **options):
-            manifest = create_square_manifest(side)
-            coordinator = ThreadedCoordinator(tmp_path / name, manifest, settings, tiers)
-            stack.enter_context(coordinator)
-            devices = [VirtualDevice(coordinator, c, **options) for c in coordinator.credentials]
-            for device in devices:
-                stack.callback(device.close)
-            return coordinator, devices
-
-        yield start
-
-
-def count_acknowledgements(device):
-    return len(device.observer.list_acknowledged_updates())
 
 
 def count_payload_bytes(device):
@@ -49,11 +25,6 @@ def count_payload_bytes(device):
         sum(part.length for part in reply.parts) if isinstance(message, CheckIn) else message.size
         for message, reply in device.observer.exchanges
     )
-
-
-def replace_credential(device, **changes):
-    device.credential = dataclasses.replace(device.credential, **changes)
-    device.reboot()
 
 
 @pytest.mark.parametrize("side", [124, 1_200])
@@ -193,7 +164,7 @@ def test_silent_gateway_times_out(start_fleet):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         replace_credential(device, addresses=(f"127.0.0.1:{silent.getsockname()[1]}",))
         run_devices([device], START_TIME + 0.5)
-    assert [type(error) for error in device.observer.failures] == [TimeoutError]
+    assert [type(error) for error in device.observer.failures] == [TimeoutError] * 2
     assert device.runner.meter.get_spent_bytes() >= device.daily_wire_bytes.total()
 
 

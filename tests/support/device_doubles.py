@@ -1,6 +1,7 @@
 """A clock, storage, trainer and sockets for real agents under test."""
 
 import collections
+import dataclasses
 import heapq
 import random
 import socket
@@ -8,6 +9,8 @@ import struct
 
 import numpy as np
 
+from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
@@ -18,9 +21,13 @@ from sparsefed.device.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol.messages import UpdateHeader, Verdict
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 ETHERNET_PACKET_BYTES = 66
+FAST_RECIPE = Recipe(server_rate=64.0)
+HOURLY = Settings(
+    daily_bytes=10_000_000, round_seconds=SECONDS_PER_HOUR, quorum=1, recipe=FAST_RECIPE
+)
 LATENCY_SECONDS = 0.05
 
 
@@ -207,7 +214,7 @@ class VirtualDevice:
     def __init__(self, coordinator, credential, response_loss=0.0, timeout_seconds=30.0):
         self.credential = credential
         self.response_loss, self._timeout_seconds = response_loss, timeout_seconds
-        self.receive_limit = None
+        self.receive_limit = self.proxy = None
         self.generator = random.Random(credential.device_number)
         self.daily_wire_bytes = collections.Counter()
         self.host = ManualHost(coordinator.time)
@@ -229,6 +236,7 @@ class VirtualDevice:
             self._context,
             self.create_socket,
             timeout_seconds=self._timeout_seconds,
+            proxy=self.proxy,
         )
         seed = self.generator.getrandbits(32)
         self.runner = Runner(self.agent, transport, self.trainer, self.host, seed)
@@ -252,6 +260,15 @@ class VirtualDevice:
             self.wake_time = self.host.boot_time + next(self._steps)
         except PowerLoss:
             self.reboot(self.generator.uniform(10, 600))
+
+
+def count_acknowledgements(device):
+    return len(device.observer.list_acknowledged_updates())
+
+
+def replace_credential(device, **changes):
+    device.credential = dataclasses.replace(device.credential, **changes)
+    device.reboot()
 
 
 def run_devices(devices, end_time, before_step=lambda device: None):

@@ -37,7 +37,8 @@ class HttpMessage(NamedTuple):
 
 
 async def read_http_message(reader: asyncio.StreamReader) -> HttpMessage:
-    head = await reader.readuntil(b"\r\n\r\n")
+    while (head := await reader.readuntil(b"\r\n\r\n")) == framing.INTERIM_RESPONSE:
+        pass
     (size,) = re.findall(rb"(?i)content-length: *(\d+)", head)
     return HttpMessage(head, await reader.readexactly(int(size)))
 

@@ -29,10 +29,20 @@ def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
             metavar=f"N|{_AUTOMATIC}",
             help=description,
         )
+    parser.add_argument(
+        "--device-address",
+        dest="device_addresses",
+        action="append",
+        metavar=f"HOST:PORT|{_AUTOMATIC}",
+        help="an address that devices prefer to those in their credentials; may be repeated",
+    )
 
 
 def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
-    return {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
+    changes = {name: value for name, value in vars(arguments).items() if name in SETTING_OPTIONS}
+    if addresses := arguments.device_addresses:
+        changes["device_addresses"] = None if addresses == [_AUTOMATIC] else addresses
+    return changes
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -42,6 +52,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     for name in SETTING_OPTIONS:
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
         print(f"{name} = {getattr(state.plan, name):.10g} ({source})")
+    if addresses := state.settings.device_addresses:
+        print(f"device_addresses = {', '.join(addresses)} (fixed)")
     device_count = sum(tier.device_count for tier in state.plan.tiers.values())
     if state.plan.quorum > device_count:
         print(f"No version can commit yet: {device_count} devices are enrolled.", file=sys.stderr)

@@ -15,6 +15,7 @@ from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.renewal import EnrollmentChanged
+from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
@@ -23,6 +24,7 @@ from sparsefed.forecasting.surge.flag import (
 )
 
 _LOWEST_PRIORITY = 19
+_PROXY_VARIABLE = "SPARSEFED_PROXY"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,6 +55,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="RATE",
         help="the surge flag's false alarms per device, as a fleet mean (default: %(default)g)",
     )
+    parser.add_argument(
+        "--proxy",
+        default=os.environ.get(_PROXY_VARIABLE),
+        metavar="URL",
+        help=f"an HTTP proxy, as http://[USER:PASSWORD@]HOST[:PORT] (default: ${_PROXY_VARIABLE})",
+    )
     add_read_arguments(parser)
 
 
@@ -70,6 +78,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             f"--false-alarms-per-day must be above 0 and at most {MAXIMUM_FALSE_ALARMS_PER_DAY:g}, "
             f"not {arguments.false_alarms_per_day:g}"
         )
+    proxy = Proxy(arguments.proxy) if arguments.proxy else None
     _configure_logging()
     os.setpriority(os.PRIO_PROCESS, 0, _LOWEST_PRIORITY)
     # The saved state is valid at every instant, so any operation may be interrupted.
@@ -89,15 +98,17 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     while True:
         with contextlib.suppress(EnrollmentChanged):
-            _run_device(arguments.enrollment_directory, create_host)
+            _run_device(arguments.enrollment_directory, create_host, proxy)
 
 
-def _run_device(directory: Path, create_host: Callable[[Agent], ForecastHost]) -> None:
-    with open_agent(directory, create_host=create_host) as agent:
+def _run_device(
+    directory: Path, create_host: Callable[[Agent], ForecastHost], proxy: Proxy | None
+) -> None:
+    with open_agent(directory, create_host=create_host, proxy=proxy) as agent:
         limit_heap_growth(agent.credential.tier)
         host = create_host(agent)
         try:
-            run_agent(agent, host.forecaster, host)
+            run_agent(agent, host.forecaster, host, proxy)
         finally:
             host.source.save_history()
 

@@ -5,6 +5,8 @@
 
 import re
 from collections.abc import Callable
+from http import HTTPStatus
+from typing import NamedTuple
 
 from sparsefed.protocol.binary import DecodeError
 
@@ -13,25 +15,54 @@ _HEAD_END = b"\r\n\r\n"
 _STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
 
 
-class Response:
-    """`receive(size)` must return between 1 and `size` bytes of the connection, or raise."""
+class Head(NamedTuple):
+    status: int
+    size: int
+    body_bytes: int | None
+    retry_seconds: int
+    remainder: bytes
+    """What has been received after the head."""
 
-    def __init__(self, receive: Callable[[int], bytes]) -> None:
+
+def read_head(receive: Callable[[int], bytes], data: bytes = b"") -> Head:
+    """Read a status line and headers, of which `data` has already been received."""
+    while _HEAD_END not in data:
+        if len(data) >= _MAXIMUM_HEAD_BYTES:
+            raise DecodeError(f"the response head exceeds {_MAXIMUM_HEAD_BYTES} bytes")
+        data += receive(_MAXIMUM_HEAD_BYTES - len(data))
+    head, _, remainder = data.partition(_HEAD_END)
+    if (status_line := _STATUS_LINE.match(head)) is None:
+        raise DecodeError(f"the response {head[:80]!r} has no valid status")
+    return Head(
+        int(status_line[1]),
+        len(head) + len(_HEAD_END),
+        _find_integer_header(head, b"content-length"),
+        _find_integer_header(head, b"retry-after") or 0,
+        remainder,
+    )
+
+
+class Response:
+    """`receive(size)` must return between 1 and `size` bytes of the connection, or raise.
+
+    `on_interim` is called with the size of each interim response that precedes this one.
+    """
+
+    def __init__(
+        self, receive: Callable[[int], bytes], on_interim: Callable[[int], None] = lambda _: None
+    ) -> None:
         self._receive = receive
-        data = b""
-        while _HEAD_END not in data:
-            if len(data) >= _MAXIMUM_HEAD_BYTES:
-                raise DecodeError(f"the response head exceeds {_MAXIMUM_HEAD_BYTES} bytes")
-            data += receive(_MAXIMUM_HEAD_BYTES - len(data))
-        head, _, self._buffer = data.partition(_HEAD_END)
-        status_line = _STATUS_LINE.match(head)
-        body_bytes = _find_integer_header(head, b"content-length")
-        if status_line is None or body_bytes is None or body_bytes < len(self._buffer):
-            raise DecodeError(f"the response {head[:80]!r} has no valid status and Content-Length")
-        self.status = int(status_line[1])
-        self.retry_seconds = _find_integer_header(head, b"retry-after") or 0
-        self.total_bytes = len(head) + len(_HEAD_END) + body_bytes
-        self.remaining_bytes = body_bytes
+        head = read_head(receive)
+        while head.status < HTTPStatus.OK:
+            on_interim(head.size)
+            head = read_head(receive, head.remainder)
+        if head.body_bytes is None or head.body_bytes < len(head.remainder):
+            raise DecodeError(f"the response with status {head.status} has no valid Content-Length")
+        self._buffer = head.remainder
+        self.status = head.status
+        self.retry_seconds = head.retry_seconds
+        self.total_bytes = head.size + head.body_bytes
+        self.remaining_bytes = head.body_bytes
 
     def read_some(self, size: int) -> bytes:
         """Return between 1 and `size` bytes of the body."""

@@ -6,6 +6,7 @@ import struct
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 
 _MAXIMUM_SEGMENT_BYTES = 1_460
@@ -23,9 +24,20 @@ _SEND_CHUNK_BYTES = 16 * _SEGMENT_PAYLOAD_BYTES
 # Below the kernel's minimum retransmission timeout, so that the meter sees each retransmission.
 _POLL_SECONDS = 0.1
 _CONNECT_TIMEOUT_SECONDS = 5.0
+# A request may be silent for this multiple of its age. A retry would take about as long again, and
+# a gateway's interim responses come whenever the age has doubled.
+_REQUEST_AGE_FACTOR = 1.5
+_RETRANSMISSION_TIMEOUT_COUNT = 3
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _TCP_ESTABLISHED = 1
 _UNREACHABLE_ERRORS = (errno.ENETDOWN, errno.ENETUNREACH, errno.EHOSTUNREACH)
+
+
+class Timeouts(NamedTuple):
+    """The range of the time for which a gateway may be silent."""
+
+    minimum_seconds: float
+    maximum_seconds: float
 
 
 class _Counters(NamedTuple):
@@ -33,16 +45,19 @@ class _Counters(NamedTuple):
 
     state: int
     snd_mss: int
+    rtt: int
+    rttvar: int
     bytes_received: int
     segs_out: int
     segs_in: int
     data_segs_in: int
+    delivered: int
     bytes_sent: int
     bytes_retrans: int
     rcv_ooopack: int
 
 
-_TCP_INFO = struct.Struct("=B15xI108xQII8xI44xQQ8xI")
+_TCP_INFO = struct.Struct("=B15xI48xII52xQII8xI36xI4xQQ8xI")
 
 
 def estimate_wire_bytes(size: int) -> int:
@@ -65,8 +80,8 @@ class MeteredSocket:
         self,
         raw_socket: socket.socket,
         meter: WireMeter,
-        timeout_seconds: float,
-        poll: Callable[[], None],
+        timeouts: Timeouts,
+        host: Host,
     ) -> None:
         info_size = len(raw_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
         if info_size < _TCP_INFO.size:
@@ -76,8 +91,9 @@ class MeteredSocket:
             )
         self._socket = raw_socket
         self._meter = meter
-        self._timeout_seconds = timeout_seconds
-        self._poll = poll
+        self._timeouts = timeouts
+        self._host = host
+        self._request_uptime = host.get_uptime()
         self._header_bytes = _PACKET_HEADER_BYTES[raw_socket.family]
         self._buffer_bytes = min(
             max(meter.daily_bytes // 8, _MINIMUM_BUFFER_BYTES), _MAXIMUM_BUFFER_BYTES
@@ -102,7 +118,7 @@ class MeteredSocket:
             self._socket.setsockopt(level, option, value)
         # A reset is one packet instead of three, and the kernel sends nothing after it.
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        self._socket.settimeout(min(self._timeout_seconds, _CONNECT_TIMEOUT_SECONDS))
+        self._socket.settimeout(min(self._timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
         self._socket.connect(address)
         self._socket.settimeout(_POLL_SECONDS)
 
@@ -111,6 +127,7 @@ class MeteredSocket:
 
     def send(self, data: bytes, response_bytes: int | None) -> None:
         """Send `data`, which causes a response of at most `response_bytes` (None: unknown)."""
+        self._request_uptime = self._host.get_uptime()
         size = self._read_bytes - self._response_start
         self._earlier_segment_count += _count_segments(size, self._get_segment_bytes())
         self._largest_response_bytes = max(self._largest_response_bytes, size)
@@ -126,6 +143,13 @@ class MeteredSocket:
     def limit_response(self, size: int) -> None:
         """Declare that the current response has at most `size` bytes in all."""
         self._response_end = self._response_start + size
+
+    def skip_interim_response(self, size: int) -> None:
+        """Declare that a separate segment of `size` bytes has preceded the current response."""
+        self._earlier_segment_count += 1
+        self._response_start += size
+        if self._response_end is not None:
+            self._response_end += size
 
     def receive(self) -> bytes:
         """Return at least one byte, or raise OSError."""
@@ -162,17 +186,30 @@ class MeteredSocket:
 
     def _wait_for(self, operation: Callable[[Any], Any], argument: Any, outgoing_bytes: int) -> Any:
         """Repeat a socket operation until it returns, or the timeout passes without progress."""
-        idle_poll_count, progress = 0, None
-        while idle_poll_count * _POLL_SECONDS < self._timeout_seconds:
-            self._poll()
+        idle_poll_count, last_progress, timeout_seconds = 0, None, 0.0
+        while True:
+            self._host.poll()
             counters = self._read_counters()
+            if (progress := (counters.delivered, counters.data_segs_in)) != last_progress:
+                idle_poll_count, last_progress = 0, progress
+                timeout_seconds = self._compute_timeout_seconds(counters)
+            if idle_poll_count * _POLL_SECONDS >= timeout_seconds:
+                raise TimeoutError(f"the gateway was silent for {timeout_seconds:.3g} s")
             self._reserve(counters, outgoing_bytes)
             try:
                 return operation(argument)
             except TimeoutError:
-                previous_progress, progress = progress, counters.bytes_sent - counters.bytes_retrans
-                idle_poll_count = idle_poll_count + 1 if progress == previous_progress else 1
-        raise TimeoutError(f"the gateway was silent for {self._timeout_seconds:g} s")
+                idle_poll_count += 1
+
+    def _compute_timeout_seconds(self, counters: _Counters) -> float:
+        """A slow link has long round trips and old requests, so it gets a long timeout."""
+        retransmission_seconds = (counters.rtt + 4 * counters.rttvar) / 1e6
+        seconds = max(
+            self._timeouts.minimum_seconds,
+            _RETRANSMISSION_TIMEOUT_COUNT * retransmission_seconds,
+            _REQUEST_AGE_FACTOR * (self._host.get_uptime() - self._request_uptime),
+        )
+        return min(seconds, self._timeouts.maximum_seconds)
 
     def _reserve(self, counters: _Counters, outgoing_bytes: int) -> None:
         required_bytes = self._count_wire_bytes(counters) - self._settled_bytes

@@ -14,7 +14,9 @@ from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.metered_socket import estimate_wire_bytes
+from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.schedule import ContactSchedule
+from sparsefed.device.storage import StateStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.training_timer import BUSY_POLL_SECONDS, TrainingTimer
 from sparsefed.device.transport import (
@@ -61,6 +63,7 @@ class Runner:
         host: Host | None = None,
         seed: int | None = None,
         renewal: CredentialRenewal | None = None,
+        address_storage: StateStorage | None = None,
     ) -> None:
         self._renewal = renewal
         self._agent = agent
@@ -77,7 +80,10 @@ class Runner:
         self._deadline = math.inf
         self._seconds_per_byte = 0.0
         self._next_error_ratio_uptime = -math.inf
-        transport.rotate_addresses(agent.credential.device_number)
+        transport.router.first_index = agent.credential.device_number
+        self._addresses = AnnouncedAddresses(
+            address_storage or agent.storage, agent.observer, transport.router
+        )
 
     def run(self) -> Iterator[float]:
         """Run forever, with blocking I/O. Yield each uptime at which to be resumed.
@@ -100,6 +106,7 @@ class Runner:
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
             is_renewal_due = self._renewal is not None and self._renewal.is_due
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
+            wire_bytes += self._transport.tunnel_bytes
             if wait_seconds := self.meter.get_wait_seconds(wire_bytes):
                 self._agent.observer.record_budget_wait(wait_seconds)
                 self._schedule.wait_for_budget(wait_seconds)
@@ -147,7 +154,11 @@ class Runner:
 
     def _check_in(self) -> Reply:
         self._transport.settle_bytes()
-        spent_bytes, carried_bytes = self.meter.get_unavailable_bytes()
+        # The coordinator plans for the overhead of a direct connection.
+        tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
+        spent_bytes, carried_bytes = (
+            size + tunnel_bytes for size in self.meter.get_unavailable_bytes()
+        )
         error_percent = self._measure_error_percent()
         message = self._agent.create_check_in(
             self.meter.day,
@@ -158,6 +169,7 @@ class Runner:
             self._host.get_faults(),
             None if error_percent is None else self._measure_regression_percent(),
         )
+        message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
         start = self._host.get_uptime()
         reply, response = self._exchange(message, b"")
         try:
@@ -199,6 +211,7 @@ class Runner:
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)
         agent.receive_verdict(reply)
+        self._addresses.receive_reply(reply)
         if reply.assignment is not None:
             self._deadline = self._host.get_uptime() + reply.assignment.deadline - reply.time
         elif agent.updates.pending is None:
@@ -211,7 +224,7 @@ class Runner:
         if self._transport.is_connected():
             self.meter.reserve(EXCHANGE_WIRE_BYTES + size)
         else:
-            self._transport.connect(self.meter, CHECK_IN_WIRE_BYTES + size, self._host.poll)
+            self._transport.connect(self.meter, CHECK_IN_WIRE_BYTES + size, self._host)
 
     def _download_part(self, response: Response, part: Part) -> None:
         """Give the model a part in chunks, including what arrived before a failure."""
@@ -250,6 +263,7 @@ class Runner:
         self._agent.observer.record_failure(self._message, error)
         self._message = None
         earlier_bytes = self.meter.get_spent_bytes()
+        is_failover = self._transport.fail_over(error, self._host.get_uptime())
         self._transport.close(error)
         if isinstance(error, DecodeError):
             self._agent.updates.verify_update()
@@ -263,4 +277,4 @@ class Runner:
             minimum_seconds = _PERMANENT_STATUS_SECONDS if is_permanent else error.retry_seconds
         budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.daily_bytes
         deadline = self._deadline if self._agent.updates.pending else math.inf
-        self._schedule.back_off(minimum_seconds, budget_share, deadline)
+        self._schedule.back_off(minimum_seconds, budget_share, deadline, is_failover)

@@ -18,6 +18,7 @@ _DEFAULT_ROUND_SECONDS = 60.0
 _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
 _QUICK_RETRY_COUNT = 3
+_FAILOVER_COUNT = 2
 _MAXIMUM_EXPONENT = 32
 # The backoff stops growing once the retries of a long outage use this share of the budget.
 _RETRY_BUDGET_SHARE = 0.1
@@ -85,16 +86,25 @@ class ContactSchedule:
         seconds += self._generator.uniform(0, _SPREAD_SECONDS)
         self._wait_for_round(max(self._host.get_uptime() + seconds, self._regular_contact))
 
-    def back_off(self, minimum_seconds: float, budget_share: float, deadline: float) -> None:
+    def back_off(
+        self,
+        minimum_seconds: float,
+        budget_share: float,
+        deadline: float,
+        is_failover: bool = False,
+    ) -> None:
         """Wait after a failed attempt that cost `budget_share` of the daily budget.
 
-        `deadline` is that of the pending update, or else infinite.
+        `deadline` is that of the pending update, or else infinite. With `is_failover`, the next
+        attempt goes to another node, so one of the quick retries starts at once.
         """
         self._failure_count += 1
         minimum_seconds = min(minimum_seconds, _MAXIMUM_BACKOFF_SECONDS)
         now, jitter = self._host.get_uptime(), self._generator.uniform(1, 2)
         exponent = min(self._failure_count - 1, _MAXIMUM_EXPONENT)
         retry = now + max(_FIRST_BACKOFF_SECONDS * 2**exponent, minimum_seconds) * jitter
+        if is_failover and self._failure_count <= _FAILOVER_COUNT:
+            retry = now
         if deadline <= retry < self._regular_contact:
             # It is too late to send the update again, and its verdict can wait.
             self._wait_for_round(self._regular_contact)

@@ -11,11 +11,13 @@ from pathlib import Path
 from typing import NoReturn
 
 from sparsefed.device.agent import Agent
+from sparsefed.device.enrollment.exchange import open_renewal_storage
 from sparsefed.device.enrollment.first_boot import FirstBoot
 from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
+from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.runner import Runner
 from sparsefed.device.state_files import check_format, load_record, write_state
 from sparsefed.device.state_origin import discard_copied_meter
@@ -65,6 +67,7 @@ def open_agent(
     enrollment_directory: Path,
     observer: Observer | None = None,
     create_host: Callable[[Agent], Host] | None = None,
+    proxy: Proxy | None = None,
 ) -> Iterator[Agent]:
     """Load the agent of a directory from `sparsefed enroll` or `provision`, and lock it.
 
@@ -73,7 +76,7 @@ def open_agent(
     """
     observer = observer or LoggingObserver()
     if not (enrollment_directory / CREDENTIAL_FILE_NAME).is_file():
-        _enroll_at_first_boot(enrollment_directory, observer, create_host)
+        _enroll_at_first_boot(enrollment_directory, observer, create_host, proxy)
     with _lock_file(enrollment_directory / CREDENTIAL_FILE_NAME):
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential = load_credential(enrollment_directory)
@@ -89,22 +92,27 @@ def open_agent(
             yield agent
 
 
-def run_agent(agent: Agent, trainer: Trainer, host: Host | None = None) -> NoReturn:
+def run_agent(
+    agent: Agent, trainer: Trainer, host: Host | None = None, proxy: Proxy | None = None
+) -> NoReturn:
     """Take part in training until `host.poll` or `host.sleep` raises between two contacts.
 
     `host.poll` runs about once a second. Any other error is logged, and training is tried again.
     """
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
-    transport = Transport(agent.credential.addresses, context)
+    transport = Transport(agent.credential.addresses, context, proxy=proxy)
 
     @functools.cache
     def create_runner() -> Runner:
-        renewal = None
+        renewal = address_storage = None
         if isinstance(agent.storage, DirectoryStorage):
             discard_copied_meter(agent.storage, agent.observer)
             renewal = open_renewal(agent.storage.directory.parent, agent, transport)
-        return Runner(agent, transport, trainer, host, renewal=renewal)
+            address_storage = open_renewal_storage(agent.storage.directory.parent)
+        return Runner(
+            agent, transport, trainer, host, renewal=renewal, address_storage=address_storage
+        )
 
     steps = _generate_steps(lambda: create_runner().run(), host)
     while True:
@@ -122,7 +130,10 @@ def _lock_file(path: Path) -> Iterator[None]:
 
 
 def _enroll_at_first_boot(
-    directory: Path, observer: Observer, create_host: Callable[[Agent], Host] | None
+    directory: Path,
+    observer: Observer,
+    create_host: Callable[[Agent], Host] | None,
+    proxy: Proxy | None,
 ) -> None:
     if not (directory / BOOTSTRAP_FILE_NAME).is_file():
         raise InputError(
@@ -130,7 +141,7 @@ def _enroll_at_first_boot(
             f"or {BOOTSTRAP_FILE_NAME} with sparsefed provision"
         )
     with _lock_file(directory / BOOTSTRAP_FILE_NAME):
-        first_boot, host = FirstBoot(directory, observer), Host()
+        first_boot, host = FirstBoot(directory, observer, proxy), Host()
         if create_host is not None:
             manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
             host = create_host(Agent(first_boot.bootstrap, manifest, MemoryStorage()))

@@ -5,14 +5,17 @@ import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from http import HTTPStatus
-from typing import Any, NamedTuple
+from typing import Any
 
+from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
-from sparsefed.device.meter import WireMeter
-from sparsefed.device.metered_socket import MeteredSocket
+from sparsefed.device.meter import BudgetExhaustedError, WireMeter
+from sparsefed.device.metered_socket import MeteredSocket, Timeouts
+from sparsefed.device.routing.proxy import TUNNEL_WIRE_BYTES, Proxy
+from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
-from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
+from sparsefed.protocol.framing import FIRST_INTERIM_SECONDS, RENEWAL_REQUIRED_STATUS
 
 CHECK_IN_WIRE_BYTES = 2_000
 """A new connection, a check-in, a reply without parts, and the close."""
@@ -24,19 +27,15 @@ _VERIFY_NO_CHECK_TIME = 0x200000
 _TLS_RECORD_BYTES = 16_384
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
-_NAME_LOOKUP_BYTES = 600
+_SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
+# The kernel measures only the link to the proxy, which hides a slow link behind it.
+_SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
+_TIMEOUT_GROWTH_FACTOR = 4
 _STATUS_REMEDIES: dict[int, str] = {
     HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
     RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
     HTTPStatus.UPGRADE_REQUIRED: ": the agent and the cluster have different protocol versions",
 }
-
-
-class _Endpoint(NamedTuple):
-    host: bytes
-    """With a str, `getaddrinfo` would load the IDNA codec and its tables even for an IP address."""
-    port: int
-    is_name: bool
 
 
 class StatusError(Exception):
@@ -122,10 +121,11 @@ class _TlsStream:
 
 
 class Transport:
-    """At most one connection to one of the gateways. A failure selects the next address.
+    """At most one connection to one of the gateways.
 
     `get_header` returns extra header lines for the next request, each with its line ending.
-    `timeout_seconds` is the real time for which a gateway may be silent.
+    `timeout_seconds` is the longest real time for which a gateway may be silent. The timeout starts
+    much lower, grows when it expires, and shrinks with each connection that has no error.
     """
 
     def __init__(
@@ -135,38 +135,40 @@ class Transport:
         create_socket: Callable[[socket.AddressFamily], socket.socket] = socket.socket,
         get_header: Callable[[], bytes] = bytes,
         timeout_seconds: float = 30.0,
+        proxy: Proxy | None = None,
     ) -> None:
-        if not addresses:
-            raise InputError("the credential has no gateway address")
-        self._endpoints = [_parse_address(address) for address in addresses]
+        self.router = Router(addresses)
+        self.tunnel_bytes = TUNNEL_WIRE_BYTES if proxy else 0
+        """What a new connection costs beyond a direct one."""
         self.context = context
         self._create_socket = create_socket
         self._get_header = get_header
-        self._timeout_seconds = timeout_seconds
-        self._resolved: dict[_Endpoint, list[tuple[socket.AddressFamily, Any]]] = {}
+        self._proxy = proxy
+        shortest_seconds = _SHORTEST_PROXY_TIMEOUT_SECONDS if proxy else _SHORTEST_TIMEOUT_SECONDS
+        self._timeouts = self._initial_timeouts = Timeouts(shortest_seconds, timeout_seconds)
         self._socket: MeteredSocket | None = None
         self._stream: _TlsStream | None = None
 
     def is_connected(self) -> bool:
         return self._socket is not None and self._socket.is_established()
 
-    def rotate_addresses(self, count: int = 1) -> None:
-        """Skip `count` addresses for the next connection."""
-        count %= len(self._endpoints)
-        self._endpoints = self._endpoints[count:] + self._endpoints[:count]
-
-    def connect(self, meter: WireMeter, wire_bytes: int, poll: Callable[[], None]) -> None:
-        """Open a new connection if `wire_bytes` fit. `poll` is called before each blocking step."""
+    def connect(self, meter: WireMeter, wire_bytes: int, host: Host) -> None:
+        """Open a new connection if `wire_bytes` fit. `host` is polled before each blocking step."""
         self.close()
+        wire_bytes += self.tunnel_bytes
         meter.require_bytes(wire_bytes)
-        family, address = self._resolve_address(meter)
+        gateway = self.router.select_endpoint(host.get_uptime())
+        endpoint = self._proxy.endpoint if self._proxy else gateway
+        family, address = self.router.resolve_endpoint(endpoint, meter, host.get_uptime())
         raw_socket = self._create_socket(family)
         try:
-            self._socket = MeteredSocket(raw_socket, meter, self._timeout_seconds, poll)
+            self._socket = MeteredSocket(raw_socket, meter, self._timeouts, host)
         except OSError:
             raw_socket.close()
             raise
         self._socket.connect(address, wire_bytes)
+        if self._proxy:
+            self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)
         self._stream.perform_handshake()
 
@@ -176,10 +178,14 @@ class Transport:
         assert self._stream is not None
         head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n" % len(body)
         self._stream.write(b"".join((head, self._get_header(), b"\r\n", body)), response_bytes)
-        response = Response(self._stream.read)
+        skip_interim = self._socket.skip_interim_response
+        response = Response(
+            self._stream.read, lambda size: skip_interim(_bound_ciphertext_bytes(size))
+        )
         self._socket.limit_response(_bound_ciphertext_bytes(response.total_bytes))
         if response.status != HTTPStatus.OK:
             raise StatusError(response.status, response.retry_seconds)
+        self.router.record_success()
         return response
 
     def settle_bytes(self) -> None:
@@ -191,39 +197,25 @@ class Transport:
         """Close the connection, if there is one. `error` is the failure that ends it."""
         metered_socket, self._socket, self._stream = self._socket, None, None
         if metered_socket is not None:
+            if error is None or isinstance(error, TimeoutError):
+                self._scale_timeout(_TIMEOUT_GROWTH_FACTOR if error else 1 / 2)
             metered_socket.close(error)
-        if error is not None:
-            # A name is looked up again when each of its IP addresses has failed.
-            del self._resolved.get(self._endpoints[0], [])[:1]
-            self.rotate_addresses()
 
-    def _resolve_address(self, meter: WireMeter) -> tuple[socket.AddressFamily, Any]:
-        endpoint = self._endpoints[0]
-        if not self._resolved.get(endpoint):
-            if endpoint.is_name:
-                # The resolver has its own socket, so its packets get a fixed charge.
-                meter.reserve(_NAME_LOOKUP_BYTES)
-                meter.settle_bytes(_NAME_LOOKUP_BYTES)
-            results = socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM)
-            self._resolved[endpoint] = [(family, address) for family, _, _, _, address in results]
-        return self._resolved[endpoint][0]
+    def fail_over(self, error: Exception, uptime: float) -> bool:
+        """Avoid the address that caused `error`. Return whether a retry may succeed at once."""
+        status = error.status if isinstance(error, StatusError) else None
+        if isinstance(error, BudgetExhaustedError) or status == RENEWAL_REQUIRED_STATUS:
+            return False
+        self.router.record_failure(uptime)
+        # A load balancer has other nodes behind the same address.
+        if isinstance(error, TimeoutError | ConnectionResetError | BrokenPipeError):
+            return self.router.failure_count == 1 or self.router.has_alternative(uptime)
+        # An overloaded cluster gets at most one request before the time that it has named.
+        is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and self.router.failure_count == 1
+        is_node_fault = isinstance(error, OSError) or is_unavailable
+        return is_node_fault and self.router.has_alternative(uptime)
 
-
-def _parse_address(address: str) -> _Endpoint:
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
-        raise InputError(f"the gateway address {address!r} is not host:port")
-    host = host.strip("[]")
-    is_name = not _is_ip_address(host)
-    try:
-        return _Endpoint(host.encode("idna" if is_name else "utf-8"), int(port), is_name)
-    except UnicodeError as error:
-        raise InputError(f"the gateway address {address!r} has an invalid host name") from error
-
-
-def _is_ip_address(host: str) -> bool:
-    try:
-        socket.getaddrinfo(host.encode(), None, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        return False
-    return True
+    def _scale_timeout(self, factor: float) -> None:
+        shortest_seconds, longest_seconds = self._initial_timeouts
+        seconds = max(self._timeouts.minimum_seconds * factor, shortest_seconds)
+        self._timeouts = Timeouts(min(seconds, longest_seconds), longest_seconds)

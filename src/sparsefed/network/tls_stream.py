@@ -8,6 +8,7 @@ See journal/gateway-server.md.
 import asyncio
 import ipaddress
 import socket
+import struct
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -117,6 +118,18 @@ class TlsStream:
         for chunk in filter(None, chunks):
             await self._retry(self._tls.send, chunk)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+
+    def send_immediately(self, data: bytes) -> None:
+        """Send a few bytes while no `send` is in progress. A failure ends the connection."""
+        try:
+            self._tls.send(data)
+        except SSL.Error:  # Also for a full buffer, because OpenSSL would require a repeated call.
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def enable_reset(self) -> None:
+        """Make `close` discard what the kernel has not yet delivered, and reset the connection."""
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
     def close(self) -> None:
         self._stop_watching_reads()

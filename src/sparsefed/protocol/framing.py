@@ -8,6 +8,9 @@ Response with status 200: message size (u16), `Reply`, and the bytes of its part
 carries a verdict: 400 malformed or digest mismatch, 401 unauthenticated, 409 the credential must be
 renewed, 413 too large, 426 `upgrade_required`, 503 overloaded or without quorum (`Retry-After`
 has the delay in seconds).
+
+While a gateway works on a request, it sends INTERIM_RESPONSE after FIRST_INTERIM_SECONDS, and again
+whenever the request's age has doubled. A device can thus tell a busy gateway from a failed one.
 """
 
 import hmac
@@ -34,6 +37,9 @@ PROTOCOL_VERSION = 2
 MAXIMUM_REQUEST_MESSAGE_BYTES = 512
 SIMULATED_TIME_HEADER = "T"
 """Seconds since the start of the simulated window. Clusters on the real clock ignore it."""
+
+INTERIM_RESPONSE = b"HTTP/1.1 100 \r\n\r\n"
+FIRST_INTERIM_SECONDS = 0.7
 
 _SIGNED_PREFIX = struct.Struct("<BBIIH")
 _SIGNATURE_BYTES = 12

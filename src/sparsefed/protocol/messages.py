@@ -136,6 +136,8 @@ class CheckIn:
     """The bits of `faults.DeviceFault`."""
     regression_percent: int | None = None
     """Like `error_percent`, in percent of the error of the device's own regression."""
+    address_checksum: int = 0
+    """`compute_address_checksum` of the last `Reply.addresses` that the device has saved."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -210,6 +212,8 @@ class Reply:
     """The start of `day`, minus 86,400 times `day`. Only a jump of the nodes' clocks changes it."""
     identity: Identity | None = None
     """The coordinator's, if the request had the fingerprint of another. Nothing was decided."""
+    addresses: tuple[str, ...] | None = None
+    """The announced device addresses, if the check-in had the checksum of others."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,6 +20,7 @@ from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.client import OperatorClient
+from sparsefed.protocol.addresses import ADDRESS_PATTERN
 from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
 
 CONFIG_FILE_NAME = "cluster.toml"
@@ -30,7 +31,7 @@ VOTER_COUNTS = (3, 5)
 Port = Annotated[int, msgspec.Meta(ge=1, le=65532)]
 NodeName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 Host = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.:_-]{1,253}\Z")]
-Address = Annotated[str, msgspec.Meta(pattern=r"\A([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):\d{1,5}\Z")]
+Address = Annotated[str, msgspec.Meta(pattern=ADDRESS_PATTERN)]
 
 Listener = Literal["device", "operator", "peer"]
 """Each kind of listener has its own certificate authority."""

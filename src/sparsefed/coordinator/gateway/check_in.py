@@ -14,6 +14,7 @@ from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
+from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.messages import (
     MAXIMUM_ERROR_PERCENT,
     Action,
@@ -36,6 +37,9 @@ async def decide_check_in(
     daily_bytes = context.view.control.plan.daily_bytes
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, daily_bytes))
     decision = await _decide_reply(context, metered, check_in, read_difference)
+    addresses = context.view.control.settings.device_addresses or ()
+    if check_in.address_checksum != compute_address_checksum(addresses):
+        decision = decision._replace(reply=dataclasses.replace(decision.reply, addresses=addresses))
     if decision.record is None and metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes:
         return decision._replace(record=metered)
     return decision

@@ -75,10 +75,11 @@ class Gateway:
         start_time = time.monotonic()
         try:
             head = await connection.read_head()
-            signed = await self._authenticate_request(connection, head)
-            if not isinstance(signed.message, FactoryEnrollment):
-                on_authenticated(signed.prefix.device_number)
-            response = await self._create_response(connection, head, signed)
+            with connection.send_interim_responses(head):
+                signed = await self._authenticate_request(connection, head)
+                if not isinstance(signed.message, FactoryEnrollment):
+                    on_authenticated(signed.prefix.device_number)
+                response = await self._create_response(connection, head, signed)
         except _RejectionError as error:
             status = error.status
         except RenewalRequiredError:

@@ -3,13 +3,18 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from http import HTTPStatus
 
 import httptools
 
 from sparsefed.network.tls_stream import TlsStream
 from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.framing import (
+    FIRST_INTERIM_SECONDS,
+    INTERIM_RESPONSE,
+    SIMULATED_TIME_HEADER,
+)
 
 MAXIMUM_HEAD_BYTES = 8_192
 # A request must arrive within this time, plus the time of its received bytes at the minimum rate.
@@ -21,6 +26,9 @@ _HEAD_END = b"\r\n\r\n"
 # A device keeps its connection while it trains, to save the bytes of a second handshake.
 _KEEPALIVE_SECONDS = 900
 _LINGER_SECONDS = 10
+# Below the longest timeout of an agent. A request that is stuck for longer gets no further one.
+_MAXIMUM_INTERIM_SECONDS = 20.0
+_SIMULATED_TIME_HEADER = SIMULATED_TIME_HEADER.lower().encode("ascii")
 
 
 class RequestHead:
@@ -57,7 +65,7 @@ class HttpConnection:
         self._buffer = b""
         self._unread_body_bytes = 0
         self._has_responded = False
-        self._deadline = 0.0
+        self._deadline = self._receive_time = 0.0
 
     def get_server_name(self) -> bytes | None:
         return self._stream.get_server_name()
@@ -70,7 +78,8 @@ class HttpConnection:
 
     async def read_head(self) -> RequestHead:
         """Start the next request. The body of the previous one must have been read."""
-        self._deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+        self._receive_time = time.monotonic()
+        self._deadline = self._receive_time + REQUEST_TIMEOUT_SECONDS
         while (index := self._buffer.find(_HEAD_END, 0, MAXIMUM_HEAD_BYTES)) < 0:
             if len(self._buffer) >= MAXIMUM_HEAD_BYTES:
                 raise DecodeError(f"the request head exceeds {MAXIMUM_HEAD_BYTES} bytes")
@@ -92,6 +101,28 @@ class HttpConnection:
         chunks.append(self._buffer[:missing_bytes])
         self._buffer = self._buffer[missing_bytes:]
         return b"".join(chunks)
+
+    @contextlib.contextmanager
+    def send_interim_responses(self, head: RequestHead) -> Iterator[None]:
+        """Show the device that this process is running, until the context exits."""
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
+
+        def send_interim_response(age_seconds: float) -> None:
+            nonlocal timer
+            if time.monotonic() - self._receive_time < _MAXIMUM_INTERIM_SECONDS:
+                self._stream.send_immediately(INTERIM_RESPONSE)
+                seconds = min(age_seconds, _MAXIMUM_INTERIM_SECONDS)
+                timer = loop.call_later(seconds, send_interim_response, age_seconds + seconds)
+
+        timer = loop.call_later(FIRST_INTERIM_SECONDS, send_interim_response, FIRST_INTERIM_SECONDS)
+        # The bytes of a simulated device must not depend on the speed of the host.
+        if _SIMULATED_TIME_HEADER in head.headers:
+            timer.cancel()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
     async def send_response(self, chunks: Sequence[bytes | memoryview]) -> None:
         """Send status 200. Date, Server and Content-Type would cost 110 bytes of the budget."""
@@ -124,8 +155,9 @@ class HttpConnection:
 
     async def _receive_record(self) -> bytes:
         data = await self._stream.receive(self._deadline - time.monotonic())
+        self._receive_time = time.monotonic()
         self._deadline = min(
             self._deadline + len(data) / MINIMUM_BYTES_PER_SECOND,
-            time.monotonic() + 2 * REQUEST_TIMEOUT_SECONDS,
+            self._receive_time + 2 * REQUEST_TIMEOUT_SECONDS,
         )
         return data

@@ -87,7 +87,7 @@ def request_credential(
 ) -> Credential:
     """Return the successor of `credential`. After an error, the caller closes `transport`."""
     secret = credential.secret if isinstance(message, SecretExchange) else b""
-    transport.connect(meter, CREDENTIAL_WIRE_BYTES, host.poll)
+    transport.connect(meter, CREDENTIAL_WIRE_BYTES, host)
     body = framing.encode_request(credential.device_number, secret, message)
     response = transport.post(body, _MAXIMUM_RESPONSE_BYTES)
     if response.remaining_bytes > _MAXIMUM_RESPONSE_BYTES:

@@ -16,6 +16,7 @@ from sparsefed.device.enrollment.exchange import (
 from sparsefed.device.host import Host
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter, has_meter, write_first_meter
 from sparsefed.device.observer import Observer
+from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.state_origin import discard_copied_meter, has_started
 from sparsefed.device.storage import DirectoryStorage, MemoryStorage
@@ -38,14 +39,14 @@ _logger = logging.getLogger(__name__)
 class FirstBoot:
     """The constructor raises InputError for an incomplete image or an invalid factory key."""
 
-    def __init__(self, directory: Path, observer: Observer) -> None:
+    def __init__(self, directory: Path, observer: Observer, proxy: Proxy | None = None) -> None:
         self.bootstrap = load_bootstrap(directory)
         self._directory = directory
         self._observer = observer
         self._factory_key = read_factory_key(directory / FACTORY_KEY_FILE_NAME)
         context = create_ssl_context(self.bootstrap.authority_certificate)
-        self._transport = Transport(self.bootstrap.addresses, context)
-        self._transport.rotate_addresses(random.randrange(len(self.bootstrap.addresses)))
+        self._transport = Transport(self.bootstrap.addresses, context, proxy=proxy)
+        self._transport.router.first_index = random.getrandbits(32)
 
     def enroll_device(self, host: Host) -> Iterator[float]:
         """Write credential.json. Until then, yield each uptime at which to be resumed."""
@@ -72,6 +73,7 @@ class FirstBoot:
             credential = request_credential(self.bootstrap, message, self._transport, meter, host)
         except (OSError, DecodeError, StatusError, BudgetExhaustedError) as error:
             self._observer.record_failure(None, error)
+            self._transport.fail_over(error, host.get_uptime())
             self._transport.close(error)
             return False
         write_credential(self._directory, credential)

@@ -1,0 +1,1 @@
+"""Where the agent connects: addresses, failover among them, and an HTTP proxy."""

@@ -1,0 +1,55 @@
+"""A tunnel through an HTTP proxy. TLS runs inside it, so the proxy sees only ciphertext."""
+
+import binascii
+from http import HTTPStatus
+from urllib.parse import unquote_to_bytes, urlsplit
+
+from sparsefed.device.http_response import read_head
+from sparsefed.device.metered_socket import MeteredSocket
+from sparsefed.errors import InputError
+from sparsefed.protocol.addresses import Endpoint, parse_address
+
+TUNNEL_WIRE_BYTES = 600
+"""A typical CONNECT request and its response. The meter counts the actual bytes."""
+
+_DEFAULT_PORT = 80
+_RESPONSE_BYTES = 200
+_ERROR_PAGE_BYTES = 4_096
+
+
+class ProxyError(OSError):
+    """The proxy has not opened the tunnel."""
+
+
+class Proxy:
+    """`url` is http://[USER:PASSWORD@]HOST[:PORT]. The constructor raises InputError otherwise."""
+
+    def __init__(self, url: str) -> None:
+        try:
+            parts = urlsplit(url)
+            if parts.scheme != "http" or not parts.hostname or parts.path.strip("/"):
+                raise ValueError
+            port = _DEFAULT_PORT if parts.port is None else parts.port
+            self.endpoint = parse_address(f"{parts.hostname}:{port}")
+        except (ValueError, InputError):  # Their messages could show the password.
+            raise InputError("the proxy URL is not http://[USER:PASSWORD@]HOST[:PORT]") from None
+        self._authorization = b""
+        if parts.username is not None:
+            user_password = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
+            encoded = binascii.b2a_base64(user_password, newline=False)
+            self._authorization = b"Proxy-Authorization: Basic %b\r\n" % encoded
+
+    def open_tunnel(self, connection: MeteredSocket, gateway: Endpoint) -> None:
+        """`connection` leads to the proxy, which resolves the name of `gateway`."""
+        host = b"[%b]" % gateway.host if b":" in gateway.host else gateway.host
+        target = b"%b:%d" % (host, gateway.port)
+        head = b"CONNECT %b HTTP/1.1\r\nHost: %b\r\n" % (target, target)
+        connection.send(head + self._authorization + b"\r\n", _RESPONSE_BYTES)
+        response = read_head(lambda _: connection.receive())
+        if not HTTPStatus.OK <= response.status < HTTPStatus.MULTIPLE_CHOICES:
+            # The rest of an error page arrives after the close, and must be charged too.
+            page_bytes = _ERROR_PAGE_BYTES if response.body_bytes is None else response.body_bytes
+            connection.limit_response(response.size + page_bytes)
+            raise ProxyError(
+                f"the proxy answered CONNECT {target.decode()} with HTTP status {response.status}"
+            )

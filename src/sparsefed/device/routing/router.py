@@ -1,0 +1,92 @@
+"""Chooses the gateway address and the IP address of each connection."""
+
+import socket
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from sparsefed.device.meter import WireMeter
+from sparsefed.device.routing.failover import Failover, ItemT
+from sparsefed.errors import InputError
+from sparsefed.protocol.addresses import Endpoint, parse_address
+
+_NAME_LOOKUP_BYTES = 600
+
+
+class SocketAddress(NamedTuple):
+    family: socket.AddressFamily
+    address: Any
+
+
+class Router:
+    """A device returns to its own first choice after a failure, so the load spreads out again."""
+
+    def __init__(self, enrolled_addresses: Sequence[str]) -> None:
+        if not enrolled_addresses:
+            raise InputError("the credential has no gateway address")
+        self.first_index = 0
+        """Among equivalent addresses, modulo their number."""
+        self.endpoint: Endpoint | None = None
+        """Of the current or last connection."""
+        self._enrolled = list(map(parse_address, enrolled_addresses))
+        self._groups = [self._enrolled]
+        self._endpoints: Failover[Endpoint] = Failover()
+        self._answered_endpoint: Endpoint | None = None
+        self.failure_count = 0
+        self._resolved: dict[Endpoint, list[SocketAddress]] = {}
+        self._socket_addresses: Failover[SocketAddress] = Failover()
+        self._socket_address: SocketAddress | None = None
+
+    def set_addresses(self, preferred: Sequence[str], fallback: Sequence[str]) -> None:
+        """The enrolled addresses come last, or first if `preferred` is empty."""
+        first_group = list(map(parse_address, preferred)) or self._enrolled
+        self._groups = [first_group, list(map(parse_address, fallback)), self._enrolled]
+
+    def select_endpoint(self, uptime: float) -> Endpoint:
+        self.endpoint = self._endpoints.select_item(self._list_endpoints(), uptime)
+        self._socket_address = None
+        return self.endpoint
+
+    def has_alternative(self, uptime: float) -> bool:
+        """Return whether the next connection goes to an address without a recent failure."""
+        return any(self._endpoints.is_available(item, uptime) for item in self._list_endpoints())
+
+    def resolve_endpoint(
+        self, endpoint: Endpoint, meter: WireMeter, uptime: float
+    ) -> SocketAddress:
+        """A name is looked up again when each of its IP addresses has failed."""
+        if all(map(self._socket_addresses.has_failed, self._resolved.get(endpoint, ()))):
+            if endpoint.is_name:
+                # The resolver has its own socket, so its packets get a fixed charge.
+                meter.reserve(_NAME_LOOKUP_BYTES)
+                meter.settle_bytes(_NAME_LOOKUP_BYTES)
+            results = socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM)
+            addresses = [SocketAddress(family, address) for family, _, _, _, address in results]
+            # The resolver puts a family first that the device has a route for.
+            preferred = sorted(item for item in addresses if item.family == addresses[0].family)
+            self._resolved[endpoint] = self._rotate_items(preferred) + addresses
+        self._socket_address = self._socket_addresses.select_item(self._resolved[endpoint], uptime)
+        return self._socket_address
+
+    def record_success(self) -> None:
+        assert self.endpoint is not None
+        assert self._socket_address is not None
+        self._answered_endpoint, self.failure_count = self.endpoint, 0
+        self._endpoints.record_success(self.endpoint)
+        self._socket_addresses.record_success(self._socket_address)
+
+    def record_failure(self, uptime: float) -> None:
+        self.failure_count += 1
+        if self.endpoint is not None:
+            self._endpoints.record_failure(self.endpoint, uptime)
+        if self._socket_address is not None:
+            self._socket_addresses.record_failure(self._socket_address, uptime)
+
+    def _list_endpoints(self) -> list[Endpoint]:
+        # One failure of addresses that have just answered is no reason to try retired ones.
+        is_transient = self.failure_count <= 1 and self._answered_endpoint in self._groups[0]
+        groups = self._groups[:1] if is_transient else self._groups
+        return [endpoint for group in groups for endpoint in self._rotate_items(group)]
+
+    def _rotate_items(self, items: list[ItemT]) -> list[ItemT]:
+        index = self.first_index % max(len(items), 1)
+        return items[index:] + items[:index]

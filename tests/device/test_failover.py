@@ -1,0 +1,141 @@
+"""Real runners in virtual time, whose gateways fail, are busy or are behind a proxy."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from sparsefed import Proxy
+from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.errors import InputError
+from sparsefed.protocol.messages import UpdateHeader
+from sparsefed.units import SECONDS_PER_HOUR
+from tests.support.coordinator_harness import START_TIME
+from tests.support.device_doubles import count_acknowledgements, replace_credential, run_devices
+from tests.support.relays import ConnectProxy, Relay
+
+
+@pytest.fixture
+def device(start_fleet):
+    return start_fleet()[1][0]
+
+
+@pytest.fixture
+def nodes(device):
+    """Three addresses of one gateway. The device's first choice is the first."""
+    with contextlib.ExitStack() as stack:
+        relays = [stack.enter_context(Relay(*device.credential.addresses)) for _ in range(3)]
+        replace_credential(device, addresses=tuple(relay.address for relay in relays))
+        yield relays
+
+
+def run_until_trained(device):
+    while device.agent.updates.pending is None:
+        device.run_step()
+
+
+def list_failures(device):
+    return list(map(str, device.observer.failures))
+
+
+def check_meter(device):
+    """The meter also charges packets that may arrive after a close, such as a late verdict."""
+    wire_bytes = device.daily_wire_bytes.total()
+    assert wire_bytes <= device.runner.meter.get_spent_bytes() <= wire_bytes + 600
+
+
+def test_upload_leaves_a_paused_node_without_a_backoff_and_the_device_returns(device, nodes):
+    run_until_trained(device)
+    nodes[0].is_paused = True
+    device.run_step()
+    assert list_failures(device) == ["the gateway was silent for 1.2 s"]
+    assert device.wake_time == device.host.time
+    device.run_step()
+    assert count_acknowledgements(device) == 1
+    check_meter(device)
+
+    nodes[0].is_paused = False
+    run_devices([device], START_TIME + 2.9 * SECONDS_PER_HOUR)
+    assert count_acknowledgements(device) == 3
+    assert [node.connection_count for node in nodes] == [3, 1, 0]
+
+
+def test_timeout_grows_while_every_node_is_silent(device, nodes):
+    for node in nodes:
+        node.is_paused = True
+    while len(device.observer.failures) < 2:
+        device.run_step()
+    assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 4.8)]
+
+
+def test_dead_node_is_tried_ever_less_often(device, nodes):
+    nodes[0].stop()
+    run_devices([device], START_TIME + 20.9 * SECONDS_PER_HOUR)
+    assert count_acknowledgements(device) == 21
+    assert 4 <= len(device.observer.failures) <= 7
+
+
+def test_devices_spread_over_the_ip_addresses_of_a_name(start_fleet, monkeypatch):
+    _, devices = start_fleet(tiers=(512, 512))
+    [address] = devices[0].credential.addresses
+    with Relay(address) as first, Relay(address) as second:
+        results = [(socket.AF_INET, 0, 0, "", relay.server_address) for relay in (first, second)]
+        resolve = socket.getaddrinfo
+        for device in devices:
+            replace_credential(device, addresses=("localhost:1",))
+        monkeypatch.setattr(
+            socket, "getaddrinfo", lambda *a, **k: results if a[1] == 1 else resolve(*a, **k)
+        )
+        first.is_paused = True
+        run_devices(devices, START_TIME + 0.9 * SECONDS_PER_HOUR)
+        assert (first.connection_count, second.connection_count) == (1, 2)
+        first.is_paused = False
+        run_devices(devices, START_TIME + 1.9 * SECONDS_PER_HOUR)
+        assert (first.connection_count, second.connection_count) == (2, 3)
+
+
+def test_device_waits_for_a_busy_gateway_and_uploads_once(device, monkeypatch):
+    handle_upload = Admission.handle_upload
+
+    async def handle_upload_slowly(*arguments):
+        await asyncio.sleep(2)
+        return await handle_upload(*arguments)
+
+    monkeypatch.setattr(Admission, "handle_upload", handle_upload_slowly)
+    run_devices([device], START_TIME + 0.9 * SECONDS_PER_HOUR)
+    assert list_failures(device) == []
+    assert sum(isinstance(item, UpdateHeader) for item, _ in device.observer.exchanges) == 1
+    assert count_acknowledgements(device) == 1
+    check_meter(device)
+
+
+def test_meter_counts_the_bytes_of_a_proxy(device):
+    with ConnectProxy(b"Proxy-Authorization: Basic YXA6cEBzcw==\r\n") as server:
+        device.proxy = Proxy(f"http://ap:p%40ss@{server.address}")
+        device.reboot()
+        run_devices([device], START_TIME + 2.9 * SECONDS_PER_HOUR)
+    assert count_acknowledgements(device) == 3
+    assert server.targets == 3 * list(device.credential.addresses)
+    assert device.daily_wire_bytes.total() > server.relayed_bytes
+    check_meter(device)
+
+
+def test_refusal_of_a_proxy_is_reported_and_charged(device):
+    with ConnectProxy(b"Proxy-Authorization") as server:
+        device.proxy = Proxy(f"http://{server.address}")
+        device.reboot()
+        run_devices([device], START_TIME + 60)
+    [address] = device.credential.addresses
+    expected = f"the proxy answered CONNECT {address} with HTTP status 407"
+    assert set(list_failures(device)) == {expected}
+    assert device.runner.meter.get_spent_bytes() >= device.daily_wire_bytes.total() > 3_000
+
+
+@pytest.mark.parametrize(
+    "url", ["proxy:3128", "socks5://proxy", "http://", "http://a:secret", "http://a:secret@b:0"]
+)
+def test_invalid_proxy_url_is_an_input_error_without_the_password(url):
+    with pytest.raises(InputError, match="the proxy URL is not http") as error:
+        Proxy(url)
+    assert "secret" not in str(error.value)
