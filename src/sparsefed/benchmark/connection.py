@@ -63,7 +63,9 @@ class _ResponseParser:
         self._digest.update(data)
 
     def on_message_complete(self) -> None:
-        if (status := self.http_parser.get_status_code()) != HTTPStatus.OK:
+        if (status := self.http_parser.get_status_code()) < HTTPStatus.OK:
+            return
+        if status != HTTPStatus.OK:
             self.fail(StatusError(status, self._retry_seconds))
         elif not self.response.done():
             digest = self._digest.intdigest()

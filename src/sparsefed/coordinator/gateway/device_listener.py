@@ -11,7 +11,7 @@ import resource
 import socket
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from OpenSSL import SSL
 
@@ -37,19 +37,28 @@ _TCP_ESTABLISHED = b"\x01"
 
 @contextlib.asynccontextmanager
 async def serve_devices(
-    gateway: Gateway, server_socket: socket.socket, tls_context: SSL.Context
-) -> AsyncIterator[None]:
-    """Serve on `server_socket`. On exit, close it and finish the requests in progress."""
-    listener = _Listener(gateway, tls_context)
+    gateway: Gateway,
+    server_socket: socket.socket,
+    tls_context: SSL.Context,
+    on_activity: Callable[[], None] = lambda: None,
+) -> AsyncIterator["Listener"]:
+    """Serve on `server_socket`. On exit, close it and finish the requests in progress.
+
+    `on_activity` is called for each new connection and each authenticated request.
+    """
+    listener = Listener(gateway, tls_context, on_activity)
     try:
         with accept_connections(server_socket, listener.enqueue_connection):
-            yield
+            yield listener
     finally:
         await listener.stop()
 
 
-class _Listener:
-    def __init__(self, gateway: Gateway, tls_context: SSL.Context) -> None:
+class Listener:
+    def __init__(
+        self, gateway: Gateway, tls_context: SSL.Context, on_activity: Callable[[], None]
+    ) -> None:
+        self._on_activity = on_activity
         self._gateway = gateway
         self._tls_context = tls_context
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -77,7 +86,14 @@ class _Listener:
             for task in unfinished:
                 task.cancel()
 
+    def reset_connections(self) -> None:
+        """Abort all transfers, so that their devices continue on another node."""
+        for stream, task in self._tasks.items():
+            stream.enable_reset()
+            task.cancel()
+
     def enqueue_connection(self, connected_socket: socket.socket) -> None:
+        self._on_activity()
         if self._queue.qsize() + len(self._tasks) >= self._connection_limit:
             if not self._idle_streams:
                 connected_socket.close()  # The device tries another node.
@@ -115,6 +131,7 @@ class _Listener:
         return len(start_times) + self._gateway.count_waiting_requests()
 
     def _start_request(self, stream: TlsStream, device_number: int) -> None:
+        self._on_activity()
         del self._idle_streams[stream]
         self._device_numbers[stream] = device_number
         streams = self._active_streams.setdefault(device_number, [])
