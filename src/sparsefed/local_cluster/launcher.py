@@ -1,10 +1,11 @@
 """A cluster whose nodes all run on this machine, each with its own processes, ports and data."""
 
+import asyncio
 import http.client
 import ssl
 import time
-from collections.abc import Iterable
-from contextlib import closing
+from collections.abc import Iterable, Mapping
+from contextlib import aclosing, closing
 from http import HTTPStatus
 from pathlib import Path
 from typing import Self
@@ -21,6 +22,8 @@ from sparsefed.cluster.config.cluster_config import (
     create_operator_client,
 )
 from sparsefed.cluster.config.creation import create_cluster
+from sparsefed.cluster.etcd.members import fetch_member_status, get_peer_url, list_members
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.local_cluster.partition_proxy import PartitionProxy
@@ -154,17 +157,39 @@ class LocalCluster:
         except (OSError, http.client.HTTPException) as error:
             return str(error)
 
+    def find_etcd_leader(self) -> str:
+        """Return the name of the node whose member leads, or raise MetadataUnavailableError."""
+        name, local_node = next(iter(self.nodes.items()))
+        node = Node(self.config, name, local_node.data_directory)
+
+        async def fetch_leader_url() -> str:
+            async with aclosing(node.create_etcd_client()) as client:
+                urls = {member.member_id: member.peer_url for member in await list_members(client)}
+                while (leader_id := (await fetch_member_status(client)).leader_id) not in urls:
+                    await asyncio.sleep(POLL_SECONDS)
+                return urls[leader_id]
+
+        url = asyncio.run(fetch_leader_url())
+        return next(item.name for item in self.config.nodes if get_peer_url(item) == url)
+
     def partition(self, *names: str) -> None:
         """Cut the named nodes off from the others. Devices and operators still reach all."""
-        if self._proxy is None:
-            raise InputError("partitions need a running cluster created with partitionable=True")
-        self._proxy.isolate(names)
+        self._get_proxy().isolate(names)
+
+    def set_delays(self, delay_seconds: Mapping[tuple[str, str], float]) -> None:
+        """Delay the traffic between nodes, by the names of the sender and the receiver."""
+        self._get_proxy().set_delays(delay_seconds)
 
     def heal(self) -> None:
         self.partition()
 
     def create_operator_client(self) -> OperatorClient:
         return create_operator_client(self.config)
+
+    def _get_proxy(self) -> PartitionProxy:
+        if self._proxy is None:
+            raise InputError("partitions need a running cluster created with partitionable=True")
+        return self._proxy
 
 
 def create_local_node(name: str, partitionable: bool = False) -> NodeConfig:

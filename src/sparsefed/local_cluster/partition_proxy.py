@@ -1,4 +1,4 @@
-"""Network partitions between local nodes, without privileges.
+"""Network partitions and delays between local nodes, without privileges.
 
 Nodes reach each other through this proxy, which holds a connection's bytes while the connection
 crosses the partition. As in a real partition, neither end sees an error.
@@ -7,7 +7,8 @@ crosses the partition. As in a real partition, neither end sees an error.
 import asyncio
 import re
 import threading
-from collections.abc import Callable, Collection, Coroutine, Iterable
+import time
+from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -19,6 +20,7 @@ import uvloop
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 
 CHUNK_BYTES = 2**18
+MAXIMUM_DELAYED_CHUNK_COUNT = 256
 POLL_SECONDS = 0.05
 # A row of /proc/net/tcp: the local port, the remote port and the inode.
 SOCKET_ROW = re.compile(r": \w+:(\w+) \w+:(\w+)(?: +\S+){6} +([1-9]\d*)")
@@ -39,6 +41,7 @@ class PartitionProxy:
 
     def __init__(self, get_process_ids: ProcessLister) -> None:
         self._isolated_names: frozenset[str] = frozenset()
+        self._delay_seconds: Mapping[tuple[str, str], float] = {}
         self._connections: set[Connection] = set()
         self._identification_lock = asyncio.Lock()
         self._get_process_ids = get_process_ids
@@ -55,6 +58,11 @@ class PartitionProxy:
         if names:  # First, so that connections within one side are not delayed by it.
             self._run(self._identify_sources(list(self._connections)))
         self._isolated_names = frozenset(names)
+
+    def set_delays(self, delay_seconds: Mapping[tuple[str, str], float]) -> None:
+        """Delay the bytes between each pair of a sender's and a receiver's name."""
+        self._run(self._identify_sources(list(self._connections)))
+        self._delay_seconds = delay_seconds
 
     def close(self) -> None:
         self._run(self._cancel_tasks())
@@ -96,30 +104,49 @@ class PartitionProxy:
                     node.host, node.get_peer_listen_port(service)
                 )
                 await asyncio.gather(
-                    self._copy(connection, source_reader, target_writer),
-                    self._copy(connection, target_reader, source_writer),
+                    self._copy(connection, source_reader, target_writer, is_response=False),
+                    self._copy(connection, target_reader, source_writer, is_response=True),
                 )
         finally:
             self._connections.remove(connection)
             source_writer.close()
 
     async def _copy(
-        self, connection: Connection, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        connection: Connection,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        is_response: bool,
     ) -> None:
-        try:
+        chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAXIMUM_DELAYED_CHUNK_COUNT)
+
+        async def read_chunks() -> None:
             with suppress(OSError):
                 while chunk := await reader.read(CHUNK_BYTES):
+                    names = (connection.source_name or "", connection.target_name)
+                    seconds = self._delay_seconds.get(names[::-1] if is_response else names, 0.0)
+                    await chunks.put((time.monotonic() + seconds, chunk))
+            await chunks.put((0.0, b""))
+
+        reading = asyncio.create_task(read_chunks())
+        try:
+            with suppress(OSError):
+                while True:
+                    arrival_time, chunk = await chunks.get()
+                    if (seconds := arrival_time - time.monotonic()) > 0:
+                        await asyncio.sleep(seconds)
                     await self._wait_until_connected(connection)
-                    if writer.is_closing():
+                    if not chunk or writer.is_closing():
                         break
                     writer.write(chunk)
                     await writer.drain()
             await self._wait_until_connected(connection)
         finally:
+            reading.cancel()
             writer.close()
 
     async def _wait_until_connected(self, connection: Connection) -> None:
-        if self._isolated_names and connection.source_name is None:
+        if (self._isolated_names or self._delay_seconds) and connection.source_name is None:
             await self._identify_sources([connection])
         while (connection.source_name in self._isolated_names) != (
             connection.target_name in self._isolated_names

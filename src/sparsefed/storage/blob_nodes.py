@@ -23,9 +23,18 @@ class BlobNode(Protocol):
 
 
 class LocalBlobNode:
-    """This node's disk. `get_incarnation` returns 0 while the node may not accept writes."""
+    """This node's disk. `get_incarnation` returns 0 while the node may not accept writes.
 
-    def __init__(self, directory: BlobDirectory, get_incarnation: Callable[[], int]) -> None:
+    `on_write` gets the size of each blob before it is written.
+    """
+
+    def __init__(
+        self,
+        directory: BlobDirectory,
+        get_incarnation: Callable[[], int],
+        on_write: Callable[[int], None] = lambda _: None,
+    ) -> None:
+        self._on_write = on_write
         self.directory = directory
         self._get_incarnation = get_incarnation
 
@@ -33,6 +42,7 @@ class LocalBlobNode:
         incarnation = self._get_incarnation()
         if incarnation == 0:
             raise BlobUnavailableError("the node is starting or leaving")
+        self._on_write(memoryview(data).nbytes)
         await asyncio.to_thread(self.directory.write, key, data)
         return incarnation
 

@@ -38,6 +38,7 @@ class FrameType(IntEnum):
     SUCCESS = 4
     FAILURE = 5
     SUM = 6
+    HEALTH = 7
 
 
 class Frame(NamedTuple):

@@ -32,6 +32,10 @@ CHANNEL_OPTIONS = (
 )
 
 
+class _InterruptedError(MetadataUnavailableError):
+    """The member has failed or has lost its leader, so another attempt may succeed."""
+
+
 class Endpoint:
     """The connection to one member."""
 
@@ -46,7 +50,11 @@ class Endpoint:
         try:
             return await self._methods[method](request, timeout=timeout_seconds)
         except grpc.aio.AioRpcError as error:
-            raise MetadataUnavailableError(f"etcd at {self.address}: {error.details()}") from None
+            message = f"etcd at {self.address}: {error.details()}"
+            # A leader drops proposals while it transfers its leadership.
+            if error.code() == grpc.StatusCode.UNAVAILABLE or "proposal dropped" in message:
+                raise _InterruptedError(message) from None
+            raise MetadataUnavailableError(message) from None
 
 
 class Answer(NamedTuple):
@@ -136,6 +144,11 @@ class EtcdClient:
                 return Answer(endpoint, call.result())
             failover.result()
             raise FailoverError(f"etcd at {endpoint.address}: failover during {method}")
+        except _InterruptedError as error:
+            self._needs_probe = True
+            await asyncio.sleep(LATE_RESPONSE_SECONDS)
+            await self._join_probe()
+            raise FailoverError(str(error)) from None
         except MetadataUnavailableError:
             self._needs_probe = True
             raise

@@ -22,6 +22,7 @@ class EtcdMember(NamedTuple):
 
 
 class MemberStatus(NamedTuple):
+    leader_id: int
     commit_index: int
     revision: int
     file_bytes: int
@@ -54,6 +55,7 @@ async def fetch_member_status(client: EtcdClient) -> MemberStatus:
     endpoint = await client.probe_quorum()
     status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
     return MemberStatus(
+        leader_id=status.leader,
         commit_index=status.raftIndex,
         revision=status.header.revision,
         file_bytes=status.dbSize,
@@ -71,6 +73,25 @@ async def fetch_cluster_version(session: aiohttp.ClientSession, node: NodeConfig
     """Return the lowest series of the members, as the etcd of `node` knows it, or else 0.0.0."""
     response = await call_peer(session, node, PeerService.ETCD_PEER, "/version", _PeerVersion)
     return parse_version(response.etcdcluster if response else "")
+
+
+async def transfer_leadership(client: EtcdClient, source: NodeConfig, target: NodeConfig) -> bool:
+    """Make the member of `target` the leader. Return False unless that of `source` was."""
+    address = source.get_peer_address(PeerService.ETCD_CLIENT)
+    endpoint = next((item for item in client.list_endpoints() if item.address == address), None)
+    if endpoint is None:
+        return False
+    # Both calls answer from local state, so they do not wait for the slow link.
+    status = await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
+    if status.leader != status.header.member_id:
+        return False
+    response = await endpoint.call("MemberList", rpc_pb2.MemberListRequest(), READ_TIMEOUT_SECONDS)
+    for member in response.members:
+        if member.peerURLs[0] == get_peer_url(target):
+            request = rpc_pb2.MoveLeaderRequest(targetID=member.ID)
+            await endpoint.call("MoveLeader", request, READ_TIMEOUT_SECONDS)
+            return True
+    return False
 
 
 async def remove_member(client: EtcdClient, peer_url: str) -> None:

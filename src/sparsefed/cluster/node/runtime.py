@@ -2,6 +2,7 @@
 
 import ctypes
 import mmap
+import time
 from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
@@ -20,6 +21,11 @@ from sparsefed.storage.etcd_client import EtcdClient
 
 REASON_BYTES = 500
 FATAL_ERROR_BYTES = 2000
+
+_DEVICE_ACTIVITY_SECONDS = 5.0
+# A larger blob, such as a checkpoint, can fill the queues of a healthy link or disk.
+_BULK_WRITE_BYTES = 32 * 2**20
+_BULK_BYTES_PER_SECOND = 50_000_000
 
 logger = structlog.get_logger()
 
@@ -46,6 +52,9 @@ class NodeState(ctypes.Structure):
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
+        ("slow_reason", ctypes.c_char * REASON_BYTES),
+        ("device_activity_time", ctypes.c_double),
+        ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
         ("fatal_error", ctypes.c_char * FATAL_ERROR_BYTES),  # Any process may write this one.
     )
 
@@ -88,7 +97,7 @@ class Node:
             return self.fatal_error
         if self.state.is_draining:
             return "the node is draining"
-        if reason := self.state.etcd_unready_reason:
+        if reason := self.state.slow_reason or self.state.etcd_unready_reason:
             return str(reason, "ascii")
         if not self.state.is_initialized:
             return "waiting for a metadata quorum"
@@ -97,6 +106,20 @@ class Node:
         if self.state.missing_blob_count:
             return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
         return None if self.state.is_serving else "the gateways are starting"
+
+    def is_slow(self) -> bool:
+        return bool(self.state.slow_reason)
+
+    def record_device_activity(self) -> None:
+        self.state.device_activity_time = time.monotonic()
+
+    def has_active_devices(self) -> bool:
+        return bool(time.monotonic() - self.state.device_activity_time < _DEVICE_ACTIVITY_SECONDS)
+
+    def record_blob_write(self, size: int) -> None:
+        if size > _BULK_WRITE_BYTES:
+            end_time = time.monotonic() + size / _BULK_BYTES_PER_SECOND
+            self.state.bulk_write_end_time = max(self.state.bulk_write_end_time, end_time)
 
     def set_etcd_unready_reason(self, reason: str) -> None:
         """An empty `reason` means that the node's member votes."""

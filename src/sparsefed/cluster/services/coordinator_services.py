@@ -9,6 +9,7 @@ from aiohttp.typedefs import Handler, Middleware
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.tls import create_gateway_context
+from sparsefed.cluster.health.monitor import IDLE_POLL_SECONDS, SAMPLE_SECONDS
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
@@ -27,6 +28,7 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.epochs import register_model
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
@@ -40,7 +42,7 @@ _RETRY_SECONDS = 0.05
 
 
 async def run_gateway(node: Node) -> None:
-    """Serve devices. Until the node has recovered the port is closed, so they try another."""
+    """Serve devices. While the node recovers or is slow the port is closed, so they try another."""
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
         gateway = Gateway(context, node.cluster_config.load_authority("device"))
@@ -48,10 +50,20 @@ async def run_gateway(node: Node) -> None:
         await wait_until(lambda: node.state.is_initialized and node.state.has_checked_blobs)
         await wait_for_cluster_time(context)
         host, port = node.config.get_listen_host(), node.config.device_port
-        server_socket = create_server_socket(host, port, is_shared=True)
-        async with serve_devices(gateway, server_socket, tls_context):
-            node.state.is_serving = True
-            await asyncio.Event().wait()
+        while True:
+            await _wait_for_slow_state(node, is_slow=False)
+            server_socket = create_server_socket(host, port, is_shared=True)
+            async with serve_devices(
+                gateway, server_socket, tls_context, node.record_device_activity
+            ) as listener:
+                node.state.is_serving = True
+                await _wait_for_slow_state(node, is_slow=True)
+                listener.reset_connections()
+
+
+async def _wait_for_slow_state(node: Node, is_slow: bool) -> None:
+    while node.is_slow() != is_slow:
+        await asyncio.sleep(SAMPLE_SECONDS / 2 if node.has_active_devices() else IDLE_POLL_SECONDS)
 
 
 async def run_controller(node: Node) -> None:
@@ -60,7 +72,9 @@ async def run_controller(node: Node) -> None:
         context = _create_context(node, stores)
         clock, clock_routes = _create_clock_driver(node, stores, context)
         leader = Leader(context, clock)
-        application = create_operator_application(context, leader, _create_interface(node, stores))
+        application = create_operator_application(
+            context, leader, _create_interface(node, stores, context)
+        )
         application.middlewares.append(_create_startup_middleware(node))
         application.add_routes([*clock_routes, create_certificate_route(node)])
         if isinstance(stores, ReplicatedStores):
@@ -124,16 +138,19 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         blobs=stores.blobs,
         device_secret=node.cluster_config.load_secret(),
         cache_directory=node.cache_directory,
+        is_node_slow=node.is_slow,
         merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
     )
 
 
-def _create_interface(node: Node, stores: Stores) -> NodeInterface:
+def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -> NodeInterface:
     config = node.cluster_config
 
     async def list_device_addresses() -> tuple[str, ...]:
         members = (await read_membership(node, stores)).remaining_nodes
-        return config.device_addresses or tuple(member.device_address for member in members)
+        addresses = config.device_addresses or [member.device_address for member in members]
+        announced = (await read_view(context)).control.settings.device_addresses or ()
+        return tuple(dict.fromkeys([*announced, *addresses]))
 
     return NodeInterface(
         name=node.name,

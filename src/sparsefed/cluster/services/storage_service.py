@@ -9,6 +9,7 @@ import msgspec
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
+from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.node.registration import follow_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import get_local_status
@@ -40,12 +41,15 @@ async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
 async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     manifest, placement = node.cluster_config.load_manifest(), stores.get_placement()
     partial_sums = PartialSumService(manifest, stores.blobs)
+    health = HealthMonitor(node, stores)
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)
 
     async def handle_request(request: Frame) -> BlobData:
         if request.type == FrameType.SUM:
             return await partial_sums.handle_request(request.body)
+        if request.type == FrameType.HEALTH:
+            return health.handle_request(request.body)
         if request.type == FrameType.STATUS:
             return msgspec.json.encode(get_local_status(node))
         return await stores.local_blobs.handle_request(request)
@@ -55,3 +59,4 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     async with serve_requests(handle_request, address, tls_context), asyncio.TaskGroup() as tasks:
         tasks.create_task(follow_membership(node, stores.metadata))
         tasks.create_task(maintain_blobs(node, stores))
+        tasks.create_task(health.run())

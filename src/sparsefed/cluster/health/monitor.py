@@ -1,0 +1,153 @@
+"""Keeps a node's `slow_reason` current, and moves etcd's leadership off a slow node."""
+
+import asyncio
+import math
+import time
+
+import msgspec
+import structlog
+
+from sparsefed.cluster.config.cluster_config import NodeConfig
+from sparsefed.cluster.etcd.members import transfer_leadership
+from sparsefed.cluster.health.comparison import (
+    SLOW_SECONDS,
+    Anomaly,
+    HealthReport,
+    Sample,
+    SampleWindow,
+)
+from sparsefed.cluster.health.probes import DiskProbe, PeerProbe, read_segment_counts
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.stores import ReplicatedStores
+from sparsefed.storage.blobs import BlobData
+from sparsefed.storage.metadata import MetadataUnavailableError
+
+SAMPLE_SECONDS = 0.25
+IDLE_POLL_SECONDS = 0.5
+
+_IDLE_SAMPLE_SECONDS = 10.0
+# With more nodes, those without a vote sample less often, which bounds the load on a voter.
+_FULL_RATE_NODE_COUNT = 32
+# A node declares itself slow only on recent reports, and stays so despite a few late ones.
+_RECENT_REPORT_SECONDS = 0.75
+_OLDEST_REPORT_SECONDS = 4.0
+# The time without an anomaly after which a node serves again. It doubles with each early relapse.
+_FIRST_HOLD_SECONDS = 5.0
+_MAXIMUM_HOLD_SECONDS = 80.0
+_RELAPSE_SECONDS = 20.0
+
+logger = structlog.get_logger()
+
+
+class HealthMonitor:
+    """It samples only while devices are active or a latency is high, and otherwise seldom."""
+
+    def __init__(self, node: Node, stores: ReplicatedStores) -> None:
+        self._node = node
+        self._stores = stores
+        self._window = SampleWindow()
+        self._disk_probe = DiskProbe(node.data_directory / "disk-probe")
+        self._peer_probes: dict[NodeConfig, PeerProbe] = {}
+        self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
+        self._hold_seconds = _FIRST_HOLD_SECONDS
+        self._transfer: asyncio.Task[None] | None = None
+
+    def handle_request(self, body: BlobData) -> bytes:
+        """Answer a `PeerProbe`."""
+        if msgspec.json.decode(body, type=bool):
+            self._peer_activity_time = time.monotonic()
+        is_ready = self._node.get_unready_reason() is None
+        return msgspec.json.encode(self._window.create_report(is_ready))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await self._wait_for_activity()
+                quorum = len(self._node.membership.load().voters) // 2 + 1
+                self._start_probes(tasks, quorum)
+                self._window.add_sample(await self._measure_sample(quorum))
+                reports = self._collect_reports(_RECENT_REPORT_SECONDS)
+                anomaly = self._window.find_anomaly(reports.values(), quorum)
+                self._update_state(anomaly, quorum)
+                is_transferring = self._transfer is not None and not self._transfer.done()
+                if anomaly and self._node.runs_etcd and not is_transferring:
+                    target = min(reports, key=lambda voter: reports[voter].round_trip_seconds)
+                    self._transfer = tasks.create_task(self._transfer_leadership(target, anomaly))
+
+    async def _wait_for_activity(self) -> None:
+        node = self._node
+        if not node.runs_etcd:
+            skipped_count = len(node.membership.load().nodes) // _FULL_RATE_NODE_COUNT
+            await asyncio.sleep(skipped_count * SAMPLE_SECONDS)
+        deadline = time.monotonic() + _IDLE_SAMPLE_SECONDS
+        while not node.state.is_serving or not (self._is_active() or time.monotonic() > deadline):
+            await asyncio.sleep(IDLE_POLL_SECONDS)
+
+    def _is_active(self) -> bool:
+        return (
+            self._node.has_active_devices()
+            or self._node.is_slow()
+            or self._window.has_high_latency()
+            or time.monotonic() - self._peer_activity_time < _OLDEST_REPORT_SECONDS
+        )
+
+    def _start_probes(self, tasks: asyncio.TaskGroup, quorum: int) -> None:
+        self._peer_probes = {
+            voter: self._peer_probes.get(voter)
+            or PeerProbe(self._stores.blob_client, voter.blob_address)
+            for voter in self._node.membership.load().voters
+            if voter.name != self._node.name
+        }
+        reports = self._collect_reports(_OLDEST_REPORT_SECONDS)
+        for probe in self._peer_probes.values():
+            probe.has_devices = self._node.has_active_devices()
+            probe.is_repeating = self._window.is_loss_suspected(reports.values(), quorum)
+            probe.start_operation(tasks)
+        self._disk_probe.start_operation(tasks)
+
+    async def _measure_sample(self, quorum: int) -> Sample:
+        end_time, start_counts = time.monotonic() + SAMPLE_SECONDS, read_segment_counts()
+        await asyncio.sleep(SAMPLE_SECONDS)
+        now, counts, probes = time.monotonic(), read_segment_counts(), self._peer_probes.values()
+        seconds = sorted(probe.get_seconds() for probe in probes)
+        stall_counts = sorted(probe.count_stalls() for probe in probes)
+        return Sample(
+            round_trip_seconds=max(seconds[: quorum - 1], default=0.0),
+            sync_seconds=self._disk_probe.get_seconds(),
+            stall_count=max(stall_counts[: quorum - 1], default=0),
+            segment_count=counts[0] - start_counts[0],
+            retransmission_count=counts[1] - start_counts[1],
+            is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
+        )
+
+    def _collect_reports(self, maximum_age_seconds: float) -> dict[NodeConfig, HealthReport]:
+        """Return the reports of the healthy voters."""
+        return {
+            voter: report
+            for voter, probe in self._peer_probes.items()
+            if (report := probe.find_report(maximum_age_seconds)) and report.is_healthy
+        }
+
+    def _update_state(self, anomaly: Anomaly | None, quorum: int) -> None:
+        node, now = self._node, time.monotonic()
+        if anomaly:
+            self._anomaly_time = now
+        if node.is_slow():
+            is_needed = len(self._collect_reports(_OLDEST_REPORT_SECONDS)) < quorum
+            if is_needed or now > self._anomaly_time + self._hold_seconds:
+                node.state.slow_reason, self._recovery_time = b"", now
+                logger.info("slow_node_serves_again", has_recovered=not is_needed)
+        elif anomaly and anomaly.affects_devices:
+            doubled_seconds = min(2 * self._hold_seconds, _MAXIMUM_HOLD_SECONDS)
+            is_relapse = now < self._recovery_time + _RELAPSE_SECONDS
+            self._hold_seconds = doubled_seconds if is_relapse else _FIRST_HOLD_SECONDS
+            node.state.slow_reason = f"the node is slow: {anomaly.description}".encode("ascii")
+            logger.warning("node_is_slow", cause=anomaly.description)
+
+    async def _transfer_leadership(self, target: NodeConfig, anomaly: Anomaly) -> None:
+        try:
+            if await transfer_leadership(self._stores.etcd_client, self._node.config, target):
+                logger.info("etcd_leadership_moved", target=target.name, cause=anomaly.description)
+        except MetadataUnavailableError as error:
+            logger.warning("etcd_leadership_transfer_failed", error=str(error))
+            await asyncio.sleep(IDLE_POLL_SECONDS)

@@ -1,0 +1,110 @@
+"""A node that is much slower than the others leaves its work to them."""
+
+import socket
+
+import pytest
+
+from sparsefed.cluster.health.comparison import Sample, SampleWindow
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
+from tests.support.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.polling import wait_until
+
+FAST = Sample(0.001, 0.005, segment_count=1_000)
+FAR = FAST._replace(round_trip_seconds=0.08)
+DELAYED = FAST._replace(round_trip_seconds=0.34)
+SLOW_DISK = FAST._replace(sync_seconds=0.4)
+LOSSY = FAST._replace(retransmission_count=100, stall_count=2)
+
+
+def create_window(samples):
+    window = SampleWindow()
+    for sample in samples:
+        window.add_sample(sample)
+    return window
+
+
+def find_anomaly(samples, *peer_samples):
+    reports = [create_window([sample] * 8).create_report(True) for sample in peer_samples]
+    return create_window(samples).find_anomaly([item for item in reports if item.is_healthy], 2)
+
+
+@pytest.mark.parametrize(
+    ("samples", "peer", "expected"),
+    [
+        ([DELAYED] * 3, FAST, ("a round trip to the other nodes takes 0.34 s", True)),
+        ([DELAYED] * 3, FAR, ("a round trip to the other nodes takes 0.34 s", True)),
+        ([LOSSY], FAST, ("it retransmits 10% of its packets", True)),
+        ([SLOW_DISK] * 3, FAST, ("a write to its disk takes 0.40 s", False)),
+        ([SLOW_DISK] * 6, FAST, ("a write to its disk takes 0.40 s", True)),
+    ],
+)
+def test_outlier_is_slow(samples, peer, expected):
+    assert find_anomaly(samples, peer, peer) == expected
+
+
+@pytest.mark.parametrize(
+    ("samples", "peers"),
+    [
+        pytest.param([FAR] * 8, [FAST, FAST], id="another site"),
+        pytest.param([DELAYED, DELAYED, FAST, DELAYED, DELAYED], [FAST, FAST], id="spikes"),
+        pytest.param([SLOW_DISK] * 8, [FAST._replace(sync_seconds=0.14)] * 2, id="busy disks"),
+        pytest.param([DELAYED._replace(is_busy=True)] * 8, [FAST, FAST], id="a checkpoint"),
+        pytest.param([LOSSY._replace(stall_count=0)] * 8, [FAST, FAST], id="a lossy device"),
+        pytest.param([LOSSY] * 8, [LOSSY, LOSSY], id="a lossy network"),
+        pytest.param([DELAYED] * 8, [FAST], id="a dead voter"),
+        pytest.param([DELAYED] * 8, [FAST, SLOW_DISK], id="another slow voter"),
+    ],
+)
+def test_node_is_not_slow_without_a_majority_that_is_much_faster(samples, peers):
+    assert find_anomaly(samples, *peers) is None
+
+
+def is_port_open(node):
+    with socket.socket() as connection:
+        return connection.connect_ex((node.host, node.device_port)) == 0
+
+
+def is_slow(cluster, name):
+    return "the node is slow: a round trip" in (cluster.get_unready_reason(name) or "")
+
+
+def delay_node(cluster, name):
+    cluster.set_delays({(name, other): 0.3 for other in cluster.nodes if other != name})
+    wait_until(lambda: not is_port_open(cluster.config.get_node(name)) and is_slow(cluster, name))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    manifest = create_manifest(ForecasterConfig(15_000))
+    with (
+        LocalCluster.create(
+            tmp_path / "c", 3, manifest, EVERY_SECOND, partitionable=True
+        ) as cluster,
+        start_agent(enroll_device(cluster, tmp_path / "ap", 256)),
+    ):
+        yield cluster
+
+
+@pytest.mark.parametrize("role", ["etcd", "coordinator"])
+def test_delayed_leader_gives_up_its_work_until_it_has_recovered(cluster, role):
+    with cluster.create_operator_client() as client:
+
+        def find_leader():
+            return cluster.find_etcd_leader() if role == "etcd" else client.get_status().leader
+
+        wait_until(lambda: client.get_status().version > 0)
+        name = find_leader()
+        delay_node(cluster, name)
+        wait_until(lambda: find_leader() not in (name, None))
+        version = client.get_status().version
+        wait_until(lambda: client.get_status().version > version + 2)
+        cluster.set_delays({})
+        cluster.wait_until_ready()
+        wait_until(lambda: is_port_open(cluster.config.get_node(name)))
+
+
+def test_slow_node_serves_again_when_another_fails(cluster):
+    delay_node(cluster, "node0")
+    cluster.nodes["node1"].kill()
+    wait_until(lambda: is_port_open(cluster.config.get_node("node0")))
