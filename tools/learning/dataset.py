@@ -6,8 +6,12 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.forecaster import compute_candidates, fit_history, select_guard_samples
-from sparsefed.forecasting.guard import fit_guard
+from sparsefed.forecasting.forecaster import (
+    compute_candidates,
+    fit_history,
+    fit_sample_guard,
+    select_guard_samples,
+)
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import Series, TrainingSet, create_series
 from sparsefed.forecasting.surge.classifier import fit_classifier
@@ -45,8 +49,7 @@ class TestSet:
         samples = select_guard_samples(data, has_model=network is not None)
         rows = data.rows[samples]
         errors = compute_candidates(network, data.series, rows) - data.targets[samples]
-        local_errors = compute_candidates(None, data.series, data.rows) - data.targets
-        return fit_guard(errors, data.rows[-1] - rows, local_errors).mix_candidates(candidates)
+        return fit_sample_guard(data, samples, errors).mix_candidates(candidates)
 
     def compute_surges(self, network, false_alarms_per_day=DEFAULT_FALSE_ALARMS_PER_DAY) -> tuple:
         """Return the probability, the flag and the label of each test row."""

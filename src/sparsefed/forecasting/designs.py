@@ -30,6 +30,8 @@ class Design:
     condition_groups: tuple[inputs.InputGroup, ...] = ()
     has_surge_network: bool = False
     """Without it, the surge classifier is only local."""
+    has_cold_start: bool = False
+    """Whether the network also learns to forecast from a few hours of rows, for new devices."""
 
 
 REFERENCE_FORMAT = 1
@@ -60,5 +62,6 @@ DESIGNS = {
         distance_groups=(inputs.generate_distances,),
         condition_groups=(inputs.generate_conditions, inputs.generate_times),
         has_surge_network=True,
+        has_cold_start=True,
     ),
 }

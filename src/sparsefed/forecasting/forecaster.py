@@ -9,7 +9,12 @@ import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
-from sparsefed.forecasting.guard import Guard, fit_guard
+from sparsefed.forecasting.guard import (
+    LOCAL_CANDIDATE_COUNT,
+    Guard,
+    fit_cold_start_guard,
+    fit_guard,
+)
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
@@ -128,10 +133,8 @@ class Forecaster:
             return
         has_model = get_model() is not None
         samples = select_guard_samples(data, has_model)[-row_count:]
-        ages = data.rows[-1] - data.rows[samples]
-        local_errors = compute_candidates(None, data.series, data.rows) - data.targets
         if not has_model:
-            yield fit_guard(local_errors[:, samples], ages, local_errors)
+            yield fit_sample_guard(data, samples, self._measure_errors(None, data, samples))
             return
         errors = []
         for start in range(0, len(samples), BATCH_SIZE):
@@ -139,9 +142,7 @@ class Forecaster:
             errors.append(self._measure_errors(get_model(), data, batch))
             yield None
         candidate_count = min(map(len, errors))  # The width can change between steps.
-        yield fit_guard(
-            np.hstack([batch[:candidate_count] for batch in errors]), ages, local_errors
-        )
+        yield fit_sample_guard(data, samples, np.hstack([e[:candidate_count] for e in errors]))
 
     def fit_guard(self, model: ModelSlice | None, row_count: int = HISTORY_ROW_COUNT) -> Guard:
         return next(filter(None, self.generate_guard_steps(lambda: model, row_count)))
@@ -231,16 +232,29 @@ def fit_history(config: ForecasterConfig, telemetry: Telemetry) -> TrainingSet |
 
 
 def select_guard_samples(data: TrainingSet, has_model: bool) -> Rows:
-    """Return the newest indices of `data.rows` that no candidate was fitted on."""
-    if not has_model:  # All rows are free then, and fewer could be one idle weekend.
+    """Return the newest indices of `data.rows` that no candidate was fitted on.
+
+    A new device has had little influence on the model, so it uses all of its rows.
+    """
+    # Without a model all rows are free, and fewer could be one idle weekend.
+    if not has_model or data.statistics.is_cold:
         return np.arange(len(data.rows))
     return np.flatnonzero(data.is_held_out)[-GUARD_ROW_COUNT:]
+
+
+def fit_sample_guard(data: TrainingSet, samples: Rows, errors: Floats) -> Guard:
+    """Return the guard for `errors[candidate, sample]`."""
+    if data.statistics.is_cold and len(errors) > LOCAL_CANDIDATE_COUNT:
+        return fit_cold_start_guard(errors, data.is_held_out[samples])
+    local_errors = compute_candidates(None, data.series, data.rows) - data.targets
+    return fit_guard(errors, data.rows[-1] - data.rows[samples], local_errors)
 
 
 def compute_candidates(network: Network | None, series: Series, origin_rows: Rows) -> Floats:
     """Return the standardized forecasts of persistence, the regression and each width."""
     candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
     if network is not None:
+        series = series.cold_start or series
         # A forecast during training sets the peak of a device's memory, so its batches are small.
         batches = np.split(origin_rows, range(BATCH_SIZE, len(origin_rows), BATCH_SIZE))
         outputs = np.hstack([network.compute_outputs(gather_batch(series, b)) for b in batches])

@@ -1,7 +1,8 @@
 """The network's inputs and training targets, and the local statistics that produce them."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,11 +17,19 @@ from sparsefed.forecasting.features import (
     fit_scaling,
 )
 from sparsefed.forecasting.inputs import InputGroup
-from sparsefed.forecasting.signals import Signals, Variability, fit_variability
+from sparsefed.forecasting.signals import (
+    Signals,
+    Variability,
+    compute_recent_variability,
+    fit_variability,
+)
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
 
 MINIMUM_TRAINING_ROW_COUNT = 16
+COLD_START_ROW_COUNT = 288
+"""With fewer rows, local statistics mislead the network, so it gets the cold-start inputs."""
+COLD_START_TRAINING_ROW_COUNT = 2016  # Bounds the time and memory of a second series.
 HALF_LIFE_DAYS = 14.0
 HOLDOUT_BLOCK_ROW_COUNT = 11
 HOLDOUT_PERIOD = 9
@@ -36,6 +45,7 @@ class LocalStatistics:
     scaling: Scaling
     variability: Variability
     coefficients: Floats
+    is_cold: bool
 
 
 @dataclass(frozen=True)
@@ -57,12 +67,15 @@ class Series:
     scaling: Scaling
     horizon_steps: int
     rows_per_day: float
+    cold_start: "Series | None" = None
+    """What the forecasting network reads instead, while the device has a short history."""
 
 
 @dataclass(frozen=True)
 class TrainingSet:
     """A series, and arrays over `rows`: the origin rows whose outcome is known."""
 
+    design: Design
     statistics: LocalStatistics
     series: Series
     rows: Rows
@@ -71,6 +84,29 @@ class TrainingSet:
     """Recent rows weigh more, so that a change in traffic patterns is followed."""
     is_held_out: NDArray[np.bool_]
     """The network has never trained on these rows, so they show its real error."""
+
+    @cached_property
+    def cold_start_set(self) -> "TrainingSet | None":
+        """The newest rows with the inputs of a new device, or None if the design has none."""
+        if not self.design.has_cold_start:
+            return None
+        series, stop = self.series, int(self.rows[~self.is_held_out][-1]) + 1
+        start = max(stop - COLD_START_TRAINING_ROW_COUNT, 0)
+        start_time, values = series.telemetry.timestamps[start], series.telemetry.values[start:stop]
+        telemetry = replace(series.telemetry, start_time=start_time, values=values)
+        signals = _create_signals(
+            telemetry, series.horizon_steps, series.scaling, self.statistics.variability
+        )
+        samples = slice(*np.searchsorted(self.rows, [start, stop]))
+        return TrainingSet(
+            self.design,
+            self.statistics,
+            _assemble_cold_series(self.design, telemetry, signals),
+            self.rows[samples] - start,
+            self.targets[samples],
+            self.weights[samples],
+            self.is_held_out[samples],
+        )
 
 
 def create_blank_series(design: Design, column_count: int) -> Series:
@@ -93,9 +129,15 @@ def create_training_set(
     half_life_rows = max(HALF_LIFE_DAYS * signals.rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
     weights = np.exp2((rows - rows[-1]).astype(np.float32) / half_life_rows)
     coefficients, forecasts = design.regression.fit_coefficients(signals, rows, weights)
+    is_cold = design.has_cold_start and len(rows) < COLD_START_ROW_COUNT
+    if is_cold:  # A regression on a few hours of rows is worse than persistence.
+        share = np.float32(len(rows) / COLD_START_ROW_COUNT)
+        coefficients *= share
+        forecasts = signals.target + share * (forecasts - signals.target)
     return TrainingSet(
-        LocalStatistics(scaling, signals.variability, coefficients),
-        _assemble_series(design, telemetry, signals, forecasts),
+        design,
+        LocalStatistics(scaling, signals.variability, coefficients, is_cold),
+        _assemble_series(design, telemetry, signals, forecasts, is_cold),
         rows,
         signals.target[rows + horizon_steps],
         weights,
@@ -109,7 +151,7 @@ def create_series(
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
     signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
     forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
-    return _assemble_series(design, telemetry, signals, forecasts)
+    return _assemble_series(design, telemetry, signals, forecasts, statistics.is_cold)
 
 
 def _create_signals(
@@ -124,8 +166,19 @@ def _create_signals(
     return Signals(features, scaling, variability, horizon_steps, rows_per_day)
 
 
+def _assemble_cold_series(design: Design, telemetry: Telemetry, signals: Signals) -> Series:
+    """Return a series from only the last hours before each row, with persistence as its base."""
+    variability = compute_recent_variability(signals.features, signals.horizon_steps)
+    signals = replace(signals, variability=variability, is_cold=True)
+    return _assemble_series(design, telemetry, signals, signals.target, needs_cold_start=False)
+
+
 def _assemble_series(
-    design: Design, telemetry: Telemetry, signals: Signals, forecasts: Floats
+    design: Design,
+    telemetry: Telemetry,
+    signals: Signals,
+    forecasts: Floats,
+    needs_cold_start: bool,
 ) -> Series:
     target, scales = signals.target, design.compute_scales(signals)
 
@@ -148,6 +201,7 @@ def _assemble_series(
         scaling=signals.scaling,
         horizon_steps=signals.horizon_steps,
         rows_per_day=signals.rows_per_day,
+        cold_start=_assemble_cold_series(design, telemetry, signals) if needs_cold_start else None,
     )
 
 

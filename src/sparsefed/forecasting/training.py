@@ -1,6 +1,6 @@
 """A device's local training of the shared network."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -9,6 +9,8 @@ from sparsefed.forecasting.network import Batch, Network, gather_windows
 from sparsefed.forecasting.series import Series, TrainingSet
 
 BATCH_SIZE = 32
+COLD_START_SHARE = 0.1
+"""The share of steps with the inputs of a new device, which is too rare to learn them alone."""
 PRIORITY_FLOOR = 0.3
 """A row's sampling priority is the error of its base plus this multiple of the mean error."""
 CONTEXT_NOISE = 0.2
@@ -48,19 +50,33 @@ def train_network(
     should_continue: Callable[[], bool],
 ) -> int:
     """Fit `network` to the errors of the base forecast, with SGD. Return the steps taken."""
+    generator = np.random.default_rng(seed)
+    batches = _generate_batches(data, generator)
+    cold_share = 1.0 if data.statistics.is_cold else COLD_START_SHARE
+    cold_step_count = int(cold_share * step_count + generator.random())
+    for step in range(step_count):
+        if not should_continue():
+            return step
+        if step == step_count - cold_step_count:
+            batches = _generate_batches(data.cold_start_set or data, generator)
+        batch, targets, rates = next(batches)
+        network.apply_gradient(batch, targets, learning_rate * rates)
+    return step_count
+
+
+def _generate_batches(
+    data: TrainingSet, generator: np.random.Generator
+) -> Iterator[tuple[Batch, Floats, Floats]]:
+    """Yield batches without end, each with its targets and the factors on its learning rate."""
     corrections, weights = compute_corrections(data)
     # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
     # which keeps the gradient's expectation and lowers its variance.
     magnitudes = np.abs(corrections)
     priorities = magnitudes + (PRIORITY_FLOOR * (weights @ magnitudes) + 1e-9)
     bounds = np.cumsum(weights * priorities, dtype=np.float64)
-    rates = learning_rate * float(bounds[-1]) / priorities
-    generator = np.random.default_rng(seed)
-    for step in range(step_count):
-        if not should_continue():
-            return step
+    rates = float(bounds[-1]) / priorities
+    while True:
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
         batch = gather_batch(data.series, data.rows[samples])
         factors = augment_batch(batch, data.series.distance_count, generator)
-        network.apply_gradient(batch, corrections[samples] / factors, rates[samples] * factors)
-    return step_count
+        yield batch, corrections[samples] / factors, rates[samples] * factors
