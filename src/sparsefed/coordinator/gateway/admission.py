@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 from typing import NamedTuple
 
 import structlog
@@ -10,18 +11,14 @@ from msgspec.structs import replace
 from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
-from sparsefed.coordinator.gateway.batching import Batcher, ItemT, Pacer
+from sparsefed.coordinator.gateway.batching import Batcher
 from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_identity
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.epoch_cache import EpochCache
+from sparsefed.coordinator.gateway.pacing import Pacer
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
-from sparsefed.coordinator.state.commits import (
-    RecordWrite,
-    UpdateWrite,
-    commit_records,
-    commit_updates,
-)
+from sparsefed.coordinator.state.commits import RecordWrite, UpdateWrite, Write, commit_writes
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
@@ -38,12 +35,15 @@ from sparsefed.protocol.framing import AuthenticationError
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
 from sparsefed.storage.metadata import Entry, FailoverError
 
-_RECORD_BATCH_SIZE = 256
-_SEGMENT_BATCH_SIZE = 128
+_READ_BATCH_SIZE = 128
+_WRITE_BATCH_SIZE = 256
+# A commit waits this long for the check-ins of its batch whose differences are being computed.
+_MAXIMUM_COMMIT_DELAY_SECONDS = 0.1
+_COMMIT_POLL_SECONDS = 0.005
 _MAXIMUM_ATTEMPT_COUNT = 16
 # Waiting for the next version is cheaper for a device than another contact.
 _PUBLISH_POLL_SECONDS = 0.1
-_PUBLISH_POLL_COUNT = 30
+_PUBLISH_TIMEOUT_SECONDS = 3.0
 
 _logger = structlog.get_logger()
 
@@ -73,13 +73,12 @@ class Admission:
         self._context = context
         self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
-        self.pacer = pacer = Pacer()
-        self._reads = Batcher(self._read_records, _RECORD_BATCH_SIZE, pacer)
-        self._record_writes = Batcher(
-            functools.partial(commit_records, context.metadata), _RECORD_BATCH_SIZE, pacer
-        )
-        self._update_writes = Batcher(
-            functools.partial(commit_updates, context), _SEGMENT_BATCH_SIZE, pacer, concurrency=2
+        self._deciding_count = 0
+        self._has_simulated_clock = False
+        self.pacer = Pacer()
+        self._reads = Batcher(self._read_records, _READ_BATCH_SIZE, self.pacer.choose_delay)
+        self._writes: Batcher[Write, bool] = Batcher(
+            functools.partial(commit_writes, context), _WRITE_BATCH_SIZE, self._get_commit_delay
         )
 
     async def handle_check_in(
@@ -88,18 +87,7 @@ class Admission:
         """Return the reply and the bytes of its parts, which the ledger has been charged for."""
         if not check_in.shells:
             raise DecodeError("the check-in names no shell")
-        device_number = sender.device_number
-        for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read_after_publish(sender, clock)
-            if identity := await read.cache.find_mismatch(read.context.view.head, check_in):
-                decision = refuse_identity(read.context, read.record, check_in, identity)
-            else:
-                decision = await decide_check_in(
-                    read.context, read.record, check_in, read.cache.differences.read_difference
-                )
-            if await self._commit_record(device_number, read, decision):
-                return decision.reply, await _read_parts(read.cache.differences, decision.reply)
-        raise RetryLaterError(f"the record of device {device_number} keeps changing")
+        return await self.pacer.track_call(self._admit_check_in(sender, check_in, clock))
 
     async def handle_upload(
         self,
@@ -111,9 +99,41 @@ class Admission:
         """Return the verdict. An acknowledged payload is durable on a write quorum."""
         if len(payload) != header.size or compute_digest(payload) != header.digest:
             raise DecodeError("the payload does not have the declared size and digest")
+        return await self.pacer.track_call(self._admit_upload(sender, header, payload, clock))
+
+    async def is_upload_size_allowed(self, size: int) -> bool:
+        """Return whether any device may upload `size` bytes under the current plan."""
+        if size > self._upload_limit:
+            self._update_upload_limit(await read_view(self._context))
+        return size <= self._upload_limit
+
+    async def _admit_check_in(
+        self, sender: Sender, check_in: CheckIn, clock: RequestClock
+    ) -> tuple[Reply, list[memoryview]]:
+        for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
+            read = await self._read_after_publish(sender, clock, is_retry=attempt_index > 0)
+            decision = await self._decide_check_in(read, check_in)
+            if await self._commit_record(sender.device_number, read, decision):
+                return decision.reply, await _read_parts(read.cache.differences, decision.reply)
+        raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")
+
+    async def _decide_check_in(self, read: _Read, check_in: CheckIn) -> Decision:
+        self._deciding_count += 1
+        try:
+            if identity := await read.cache.find_mismatch(read.context.view.head, check_in):
+                return refuse_identity(read.context, read.record, check_in, identity)
+            return await decide_check_in(
+                read.context, read.record, check_in, read.cache.differences.read_difference
+            )
+        finally:
+            self._deciding_count -= 1
+
+    async def _admit_upload(
+        self, sender: Sender, header: UpdateHeader, payload: bytes, clock: RequestClock
+    ) -> Reply:
         device_number = sender.device_number
-        for _ in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read(sender, clock)
+        for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
+            read = await self._read(sender, clock, is_retry=attempt_index > 0)
             if identity := await read.cache.find_mismatch(read.context.view.head, header):
                 return refuse_identity(read.context, read.record, header, identity).reply
             decision = decide_upload(read.context, read.record, header, payload, read.cache.screen)
@@ -122,7 +142,7 @@ class Admission:
                 head_revision = read.context.view.revisions[HEAD_KEY]
                 slot = _get_scheduled_slot(read)
                 update = UpdateWrite(write, head_revision, header, payload, slot)
-                is_committed = await _submit_write(self._update_writes, update)
+                is_committed = await self._commit_write(update)
             else:
                 is_committed = await self._commit_record(device_number, read, decision)
             if is_committed:
@@ -130,33 +150,44 @@ class Admission:
                 return decision.reply
         raise RetryLaterError(f"the update of device {device_number} keeps conflicting")
 
-    async def is_upload_size_allowed(self, size: int) -> bool:
-        """Return whether any device may upload `size` bytes under the current plan."""
-        if size > self._upload_limit:
-            self._update_upload_limit(await read_view(self._context))
-        return size <= self._upload_limit
-
     async def _commit_record(self, device_number: int, read: _Read, decision: Decision) -> bool:
         if decision.record is None:
             return True
-        write = RecordWrite(device_number, read.revision, decision.record)
-        return await _submit_write(self._record_writes, write)
+        return await self._commit_write(RecordWrite(device_number, read.revision, decision.record))
 
-    async def _read_after_publish(self, sender: Sender, clock: RequestClock) -> _Read:
-        for _ in range(_PUBLISH_POLL_COUNT):
-            read = await self._read(sender, clock)
-            if not read.context.view.head.sealed:
-                break
-            await asyncio.sleep(_PUBLISH_POLL_SECONDS)
+    async def _commit_write(self, write: Write) -> bool:
+        """Return False if the request must be decided again."""
+        try:
+            return await self._writes.submit(write)
+        except FailoverError:
+            # Like the device's own retry, but without its bytes. Both attempts compare the same
+            # record, so at most one of them commits.
+            return False
+
+    def _get_commit_delay(self, write_count: int, age_seconds: float) -> float:
+        is_incomplete = self._deciding_count and age_seconds < _MAXIMUM_COMMIT_DELAY_SECONDS
+        return _COMMIT_POLL_SECONDS if is_incomplete else 0
+
+    async def _read_after_publish(
+        self, sender: Sender, clock: RequestClock, is_retry: bool
+    ) -> _Read:
+        deadline = time.monotonic() + _PUBLISH_TIMEOUT_SECONDS
+        read = await self._read(sender, clock, is_retry)
+        while read.context.view.head.sealed and time.monotonic() < deadline:
+            # All waiting requests poll at the same times, and so in one batch.
+            await asyncio.sleep(_PUBLISH_POLL_SECONDS - time.monotonic() % _PUBLISH_POLL_SECONDS)
+            read = await self._read(sender, clock, is_retry=True)
         return read
 
-    async def _read(self, sender: Sender, clock: RequestClock) -> _Read:
-        view, cache, entry = await self._reads.submit(sender.device_number)
+    async def _read(self, sender: Sender, clock: RequestClock, is_retry: bool) -> _Read:
+        # A simulation runs its devices on a few threads, each of which waits for this response.
+        is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
+        view, cache, entry = await self._reads.submit(sender.device_number, is_urgent)
         record, revision = _decode_enrolled_record(view, sender, entry)
         record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
-        if (time := clock.find_time(view)) is None:
+        if (request_time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
-        context = RequestContext(self._context.manifest, view, time)
+        context = RequestContext(self._context.manifest, view, request_time)
         return _Read(context, record, revision, cache)
 
     async def _read_records(
@@ -171,6 +202,8 @@ class Admission:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
         await cache.record_head(view.head)
         self._update_upload_limit(view)
+        self.pacer.limit_delay(view.control.plan.round_seconds)
+        self._has_simulated_clock = view.clock.window is not None
         return [(view, cache, entry) for entry in entries]
 
     def _update_upload_limit(self, view: ClusterView) -> None:
@@ -200,16 +233,6 @@ async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memory
         payload, _ = await differences.read_difference(key)
         chunks.append(memoryview(payload)[part.offset : part.offset + part.length])
     return chunks
-
-
-async def _submit_write(batcher: Batcher[ItemT, bool], write: ItemT) -> bool:
-    """Return False if the request must be decided again."""
-    try:
-        return await batcher.submit(write)
-    except FailoverError:
-        # Like the device's own retry, but without its bytes. Both attempts compare the same
-        # record, so at most one of them commits.
-        return False
 
 
 def _get_scheduled_slot(read: _Read) -> int | None:

@@ -4,80 +4,89 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
-_MAXIMUM_INTERVAL_SECONDS = 0.12
-_SATURATED_CALL_COUNT = 64
+DelayFunction = Callable[[int, float], float]
+"""Takes the number of waiting calls and the age of the oldest. Returns the seconds after which to
+ask again, or 0 to start their batch."""
+
+# Batches overlap, so that a slow round trip does not also delay the next batch.
+_CONCURRENT_BATCH_COUNT = 3
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
-class Pacer:
-    """Spaces the batches of a process by the number of calls that are waiting in all of them.
-
-    A batch costs the cluster as much CPU as about a hundred of its items. The interval grows with
-    the square of the load, so a few concurrent calls are hardly delayed.
-    See journal/batch-pacing.md.
-    """
-
-    def __init__(self) -> None:
-        self.call_count = 0
-
-    def get_interval_seconds(self) -> float:
-        return _MAXIMUM_INTERVAL_SECONDS * min(self.call_count / _SATURATED_CALL_COUNT, 1) ** 2
+class _Call(NamedTuple, Generic[ItemT, ResultT]):
+    item: ItemT
+    future: asyncio.Future[ResultT]
+    arrival_time: float
+    is_urgent: bool
 
 
 class Batcher(Generic[ItemT, ResultT]):
-    """A batch is what has arrived since the previous one started."""
+    """`process` returns each item's result or exception."""
 
     def __init__(
         self,
-        process: Callable[[list[ItemT]], Awaitable[Sequence[ResultT]]],
+        process: Callable[[list[ItemT]], Awaitable[Sequence[ResultT | Exception]]],
         maximum_size: int,
-        pacer: Pacer,
-        concurrency: int = 1,
+        get_delay: DelayFunction,
     ) -> None:
         self._process = process
         self._maximum_size = maximum_size
-        self._pacer = pacer
-        self._concurrency = concurrency
-        self._queue: deque[tuple[ItemT, asyncio.Future[ResultT]]] = deque()
-        self._workers: set[asyncio.Task[None]] = set()
-        self._last_start_time = 0.0
+        self._get_delay = get_delay
+        self._queue: deque[_Call[ItemT, ResultT]] = deque()
+        self._urgent_count = 0
+        self._batches: set[asyncio.Task[None]] = set()
+        self._timer: asyncio.Handle | None = None
 
-    async def submit(self, item: ItemT) -> ResultT:
-        """Return the result for `item`, or raise the exception of its batch."""
+    def submit(self, item: ItemT, is_urgent: bool = False) -> asyncio.Future[ResultT]:
+        """Return the result for `item`. A batch with an urgent call has no delay."""
         future: asyncio.Future[ResultT] = asyncio.get_running_loop().create_future()
-        self._queue.append((item, future))
-        self._workers = {worker for worker in self._workers if not worker.done()}
-        if len(self._workers) < self._concurrency:
-            self._workers.add(asyncio.create_task(self._drain_queue()))
-        self._pacer.call_count += 1
-        try:
-            return await future
-        finally:
-            self._pacer.call_count -= 1
+        self._queue.append(_Call(item, future, time.monotonic(), is_urgent))
+        self._urgent_count += is_urgent
+        if is_urgent or len(self._queue) in (1, self._maximum_size):
+            self._schedule_start(0)
+        return future
 
-    async def _drain_queue(self) -> None:
-        while self._queue:
-            delay = self._last_start_time + self._pacer.get_interval_seconds() - time.monotonic()
-            if delay > _TIMER_RESOLUTION_SECONDS and len(self._queue) < self._maximum_size:
-                await asyncio.sleep(delay)
-            else:
-                self._last_start_time = time.monotonic()
-                size = min(len(self._queue), self._maximum_size)
-                await self._run_batch([self._queue.popleft() for _ in range(size)])
-
-    async def _run_batch(self, batch: list[tuple[ItemT, asyncio.Future[ResultT]]]) -> None:
-        try:
-            results = await self._process([item for item, _ in batch])
-        except Exception as error:
-            for _, future in batch:
-                if not future.cancelled():
-                    future.set_exception(error)
+    def _schedule_start(self, delay: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        loop = asyncio.get_running_loop()
+        if delay:
+            self._timer = loop.call_later(delay + _TIMER_RESOLUTION_SECONDS, self._start_batches)
         else:
-            for (_, future), result in zip(batch, results, strict=True):
-                if not future.cancelled():
-                    future.set_result(result)
+            self._timer = loop.call_soon(self._start_batches)
+
+    def _start_batches(self) -> None:
+        while self._queue and len(self._batches) < _CONCURRENT_BATCH_COUNT:
+            size = min(len(self._queue), self._maximum_size)
+            if size < self._maximum_size and not self._urgent_count:
+                delay = self._get_delay(size, time.monotonic() - self._queue[0].arrival_time)
+                if delay > 0:
+                    self._schedule_start(delay)
+                    return
+            calls = [self._queue.popleft() for _ in range(size)]
+            self._urgent_count -= sum(call.is_urgent for call in calls)
+            self._batches.add(batch := asyncio.create_task(self._run_batch(calls)))
+            batch.add_done_callback(self._finish_batch)
+
+    def _finish_batch(self, batch: asyncio.Task[None]) -> None:
+        self._batches.remove(batch)
+        if not batch.cancelled():
+            self._start_batches()
+
+    async def _run_batch(self, calls: list[_Call[ItemT, ResultT]]) -> None:
+        try:
+            results = await self._process([call.item for call in calls])
+        except Exception as error:
+            results = [error] * len(calls)
+        for call, result in zip(calls, results, strict=True):
+            if call.future.cancelled():
+                continue
+            if isinstance(result, Exception):
+                call.future.set_exception(result)
+            else:
+                call.future.set_result(result)

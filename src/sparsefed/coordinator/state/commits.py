@@ -15,7 +15,7 @@ from sparsefed.coordinator.state.records import (
 )
 from sparsefed.coordinator.state.versions import join_payloads, list_payload_offsets
 from sparsefed.protocol.messages import UpdateHeader
-from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
 from sparsefed.storage.metadata import MetadataStore
 
 SEGMENT_KIND = "segment"
@@ -37,47 +37,52 @@ class UpdateWrite(NamedTuple):
     scheduled_slot: int | None
 
 
-async def commit_records(metadata: MetadataStore, writes: Sequence[RecordWrite]) -> list[bool]:
-    """Return for each write whether it was committed. If not, its request is decided again."""
-    indices = _select_one_per_device(writes)
-    while indices:
-        selected = [writes[index] for index in indices]
-        if await metadata.transact(_get_comparisons(selected), _get_puts(selected)):
-            break
-        indices = await _drop_conflicts(metadata, writes, indices, {})
-    return _create_mask(indices, len(writes))
+Write = RecordWrite | UpdateWrite
 
 
-async def commit_updates(context: CoordinatorContext, updates: Sequence[UpdateWrite]) -> list[bool]:
-    """Make the payloads durable, then stage them and write their verdicts atomically."""
-    newest = max(updates, key=lambda update: update.head_revision)
-    base_version = newest.header.base_version
-    writes = [update.write for update in updates]
-    indices = [
-        index
-        for index in _select_one_per_device(writes)
-        if updates[index].head_revision == newest.head_revision
-    ]
-    payloads = [updates[index].payload for index in indices]
-    offsets = dict(zip(indices, list_payload_offsets(list(map(len, payloads))), strict=False))
-    blob = await context.blobs.write(SEGMENT_KIND, base_version, join_payloads(payloads))
-    shared_comparisons = {HEAD_KEY: newest.head_revision} | blob.get_comparisons()
-    while indices:
-        selected = [writes[index] for index in indices]
-        # A device has one acknowledged update per version, so its number makes the key unique.
-        key = f"{get_segment_prefix(base_version)}{selected[0].device_number}"
-        segment = _create_segment(blob, [(updates[index], offsets[index]) for index in indices])
-        comparisons = _get_comparisons(selected) | shared_comparisons | {key: 0}
-        puts = _get_puts(selected) | {key: encode_value(segment)}
-        if await context.metadata.transact(comparisons, puts):
-            break
-        indices = await _drop_conflicts(context.metadata, writes, indices, shared_comparisons)
-    return _create_mask(indices, len(updates))
+class _WrittenSegment(NamedTuple):
+    blob: BlobPointer
+    updates: dict[int, StagedUpdate]
+    """By device number."""
+    key_prefix: str
+    comparisons: dict[str, int]
 
 
-def _create_segment(blob: BlobPointer, updates: list[tuple[UpdateWrite, int]]) -> Segment:
-    staged = [
-        StagedUpdate(
+async def commit_writes(
+    context: CoordinatorContext, writes: Sequence[Write]
+) -> list[bool | BlobUnavailableError]:
+    """Make the payloads durable, then stage them and write all records atomically.
+
+    Return for each write whether it was committed. If not, its request is decided again.
+    """
+    selected = {_get_record_write(write).device_number: write for write in writes}
+    records = [write for write in selected.values() if isinstance(write, RecordWrite)]
+    updates = [write for write in selected.values() if isinstance(write, UpdateWrite)]
+    segment = None
+    results: dict[int, bool | BlobUnavailableError] = {}
+    if updates:
+        head_revision = max(update.head_revision for update in updates)
+        updates = [update for update in updates if update.head_revision == head_revision]
+        try:
+            segment = await _write_segment(context.blobs, updates)
+            records += [update.write for update in updates]
+        except BlobUnavailableError as error:
+            results = dict.fromkeys(map(id, updates), error)
+    for record in await _commit_records(context.metadata, records, segment):
+        results[id(selected[record.device_number])] = True
+    return [results.get(id(write), False) for write in writes]
+
+
+def _get_record_write(write: Write) -> RecordWrite:
+    return write.write if isinstance(write, UpdateWrite) else write
+
+
+async def _write_segment(blobs: BlobStore, updates: Sequence[UpdateWrite]) -> _WrittenSegment:
+    base_version, payloads = updates[0].header.base_version, [update.payload for update in updates]
+    blob = await blobs.write(SEGMENT_KIND, base_version, join_payloads(payloads))
+    offsets = list_payload_offsets(list(map(len, payloads)))
+    staged = {
+        update.write.device_number: StagedUpdate(
             device_number=update.write.device_number,
             sequence=update.header.sequence,
             digest=update.header.digest,
@@ -86,33 +91,45 @@ def _create_segment(blob: BlobPointer, updates: list[tuple[UpdateWrite, int]]) -
             offset=offset,
             size=len(update.payload),
         )
-        for update, offset in updates
-    ]
-    return Segment(blob, staged)
+        for update, offset in zip(updates, offsets, strict=False)
+    }
+    comparisons = {HEAD_KEY: updates[0].head_revision} | blob.get_comparisons()
+    return _WrittenSegment(blob, staged, get_segment_prefix(base_version), comparisons)
 
 
-def _select_one_per_device(writes: Sequence[RecordWrite]) -> list[int]:
-    return list({write.device_number: index for index, write in enumerate(writes)}.values())
+async def _commit_records(
+    metadata: MetadataStore, writes: list[RecordWrite], segment: _WrittenSegment | None
+) -> list[RecordWrite]:
+    """Return the `writes` that were committed, together with their updates in `segment`."""
+    while writes:
+        comparisons, puts = _get_comparisons(writes), _get_puts(writes)
+        numbers = [write.device_number for write in writes]
+        if segment and (staged := [segment.updates[n] for n in numbers if n in segment.updates]):
+            # A device has one acknowledged update per version, so its number makes the key unique.
+            key = f"{segment.key_prefix}{staged[0].device_number}"
+            comparisons |= segment.comparisons | {key: 0}
+            puts[key] = encode_value(Segment(segment.blob, staged))
+        if await metadata.transact(comparisons, puts):
+            break
+        writes = await _drop_conflicts(metadata, writes, segment)
+    return writes
 
 
 async def _drop_conflicts(
-    metadata: MetadataStore,
-    writes: Sequence[RecordWrite],
-    indices: list[int],
-    shared_comparisons: dict[str, int],
-) -> list[int]:
-    """Return the `indices` that can be tried again after a failed transaction: always fewer."""
-    keys = [get_device_key(writes[index].device_number) for index in indices]
-    entries = await metadata.read([*keys, *shared_comparisons])
+    metadata: MetadataStore, writes: list[RecordWrite], segment: _WrittenSegment | None
+) -> list[RecordWrite]:
+    """Return the `writes` that can be tried again after a failed transaction: always fewer."""
+    keys = [get_device_key(write.device_number) for write in writes]
+    entries = await metadata.read([*keys, *(segment.comparisons if segment else ())])
     revisions = [entry.revision if entry else 0 for entry in entries]
-    if revisions[len(keys) :] != list(shared_comparisons.values()):
-        return []
-    unchanged = [
-        index
-        for index, revision in zip(indices, revisions, strict=False)
-        if writes[index].revision == revision
+    remaining = [
+        write
+        for write, revision in zip(writes, revisions, strict=False)
+        if write.revision == revision
     ]
-    return unchanged if len(unchanged) < len(indices) else []
+    if segment and revisions[len(keys) :] != list(segment.comparisons.values()):
+        remaining = [write for write in remaining if write.device_number not in segment.updates]
+    return remaining if len(remaining) < len(writes) else []
 
 
 def _get_comparisons(writes: Sequence[RecordWrite]) -> dict[str, int]:
@@ -121,8 +138,3 @@ def _get_comparisons(writes: Sequence[RecordWrite]) -> dict[str, int]:
 
 def _get_puts(writes: Sequence[RecordWrite]) -> dict[str, bytes]:
     return {get_device_key(write.device_number): encode_value(write.record) for write in writes}
-
-
-def _create_mask(indices: list[int], size: int) -> list[bool]:
-    selected = set(indices)
-    return [index in selected for index in range(size)]
