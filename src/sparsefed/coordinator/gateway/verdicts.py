@@ -3,7 +3,8 @@
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
-from sparsefed.compression.codec import CodecError, inspect_update
+from sparsefed.aggregation.validation_kernel import compute_update_norm
+from sparsefed.compression.codec import CodecError
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.quarantine import screen_update
@@ -24,7 +25,7 @@ def decide_upload(
     if reason := _find_refusal(context, record, header):
         return _record_verdict(context, record, header, Verdict.REFUSED, reason)
     try:
-        norm = inspect_update(payload, context.manifest.shell_bounds[header.shell_count]).norm
+        norm = compute_update_norm(payload, context.manifest.shell_bounds[header.shell_count])
     except CodecError:
         return _record_verdict(context, record, header, Verdict.REFUSED, Reason.INVALID_PAYLOAD)
     norm_bound = context.view.control.plan.shells[header.shell_count - 1].norm_bound
