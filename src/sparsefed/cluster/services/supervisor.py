@@ -22,6 +22,7 @@ from typing import Any
 import structlog
 import uvloop
 
+from sparsefed.aggregation.validation_kernel import compile_validation
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
@@ -61,6 +62,7 @@ def supervise_node(node: Node) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     configure_allocator()
+    compile_validation(node.cluster_config.load_manifest().parameter_count)
     gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
     stages = _list_stages(node)
     logger.info("node_started", device_address=node.config.device_address)
