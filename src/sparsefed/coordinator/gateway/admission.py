@@ -1,6 +1,5 @@
 """Handles authenticated requests: read, decide, commit, and decide again after a conflict."""
 
-import asyncio
 import functools
 import time
 from typing import NamedTuple
@@ -16,19 +15,24 @@ from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_ident
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.epoch_cache import EpochCache
 from sparsefed.coordinator.gateway.pacing import Pacer
+from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
+from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.commits import RecordWrite, UpdateWrite, Write, commit_writes
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
     HEAD_KEY,
+    SECRETS_KEY,
+    ClusterSecrets,
     DeviceRecord,
     decode_value,
     get_device_key,
     get_version_key,
 )
+from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import AuthenticationError
@@ -41,9 +45,6 @@ _WRITE_BATCH_SIZE = 256
 _MAXIMUM_COMMIT_DELAY_SECONDS = 0.1
 _COMMIT_POLL_SECONDS = 0.005
 _MAXIMUM_ATTEMPT_COUNT = 16
-# Waiting for the next version is cheaper for a device than another contact.
-_PUBLISH_POLL_SECONDS = 0.1
-_PUBLISH_TIMEOUT_SECONDS = 3.0
 
 _logger = structlog.get_logger()
 
@@ -69,12 +70,17 @@ class _Read(NamedTuple):
 class Admission:
     """It holds only caches, so any number of instances may serve the same devices."""
 
-    def __init__(self, context: CoordinatorContext) -> None:
+    def __init__(
+        self, context: CoordinatorContext, secrets: SharedRead[ClusterSecrets] | None = None
+    ) -> None:
+        """Each batch refreshes `secrets`, which then needs no read of its own."""
         self._context = context
+        self._secrets = secrets
         self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
         self._deciding_count = 0
         self._has_simulated_clock = False
+        self._publication = PublicationWait(context)
         self.pacer = Pacer()
         self._reads = Batcher(self._read_records, _READ_BATCH_SIZE, self.pacer.choose_delay)
         self._writes: Batcher[Write, bool] = Batcher(
@@ -171,11 +177,9 @@ class Admission:
     async def _read_after_publish(
         self, sender: Sender, clock: RequestClock, is_retry: bool
     ) -> _Read:
-        deadline = time.monotonic() + _PUBLISH_TIMEOUT_SECONDS
         read = await self._read(sender, clock, is_retry)
-        while read.context.view.head.sealed and time.monotonic() < deadline:
-            # All waiting requests poll at the same times, and so in one batch.
-            await asyncio.sleep(_PUBLISH_POLL_SECONDS - time.monotonic() % _PUBLISH_POLL_SECONDS)
+        if (view := read.context.view).head.sealed:
+            await self._publication.wait_for_new_head(view.revisions[HEAD_KEY])
             read = await self._read(sender, clock, is_retry=True)
         return read
 
@@ -195,8 +199,12 @@ class Admission:
     ) -> list[tuple[ClusterView, EpochCache, Entry | None]]:
         cache = self._epoch_cache
         version_key = get_version_key(cache.newest_version if cache else 0)
-        keys = [EPOCH_KEY, version_key, *map(get_device_key, numbers)]
-        view, (epoch_entry, version_entry, *entries) = await read_view_with(self._context, keys)
+        keys = [SECRETS_KEY, EPOCH_KEY, version_key, *map(get_device_key, numbers)]
+        start_time = time.monotonic()
+        view, all_entries = await read_view_with(self._context, keys)
+        secrets_entry, epoch_entry, version_entry, *entries = all_entries
+        if self._secrets is not None:
+            self._secrets.record_read(decode_secrets(self._context, secrets_entry), start_time)
         epoch = decode_epoch(epoch_entry)
         if cache is None or not cache.is_valid(epoch, version_entry):
             cache = self._epoch_cache = EpochCache(self._context, epoch)

@@ -65,7 +65,7 @@ class _Read(NamedTuple):
 class DeviceCredentials:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        self._secrets = SharedRead(partial(read_secrets, context))
+        self.secrets = SharedRead(partial(read_secrets, context))
 
     async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
         """Decode the message `data`, or raise AuthenticationError."""
@@ -75,7 +75,7 @@ class DeviceCredentials:
             )
         # Another gateway may have issued a secret that is newer than the cached ones.
         for maximum_age_seconds in (MAXIMUM_CACHE_SECONDS, 0.0):
-            secrets = await self._secrets.read(maximum_age_seconds)
+            secrets = await self.secrets.read(maximum_age_seconds)
             if signed := _decode_signed_message(secrets, prefix, data):
                 return signed
         raise AuthenticationError(f"the signature is not that of device {prefix.device_number}")

@@ -11,7 +11,7 @@ ValueT = TypeVar("ValueT")
 class SharedRead(Generic[ValueT]):
     def __init__(self, read_value: Callable[[], Coroutine[Any, Any, ValueT]]) -> None:
         self._read_value = read_value
-        self._task: asyncio.Task[ValueT] | None = None
+        self._task: asyncio.Future[ValueT] | None = None
         self._start_time = 0.0
 
     async def read(self, maximum_age_seconds: float = 0.0) -> ValueT:
@@ -25,6 +25,12 @@ class SharedRead(Generic[ValueT]):
             self._task.add_done_callback(self._discard_failure)
         return await asyncio.shield(self._task)
 
-    def _discard_failure(self, task: asyncio.Task[ValueT]) -> None:
+    def record_read(self, value: ValueT, start_time: float) -> None:
+        """Adopt the result of another read, which began at the monotonic `start_time`."""
+        if start_time > self._start_time and (self._task is None or self._task.done()):
+            self._start_time, self._task = start_time, asyncio.Future()
+            self._task.set_result(value)
+
+    def _discard_failure(self, task: asyncio.Future[ValueT]) -> None:
         if (task.cancelled() or task.exception()) and task is self._task:
             self._task = None

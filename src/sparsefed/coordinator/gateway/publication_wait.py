@@ -1,0 +1,42 @@
+"""One watch of a sealed head, for all the check-ins that wait for the next version."""
+
+import asyncio
+import contextlib
+
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import HEAD_KEY
+from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.watches import watch_keys
+
+# Waiting for the next version is cheaper for a device than another contact.
+_TIMEOUT_SECONDS = 2.0
+_POLL_SECONDS = 0.5
+
+
+class PublicationWait:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._metadata = context.metadata
+        self._task: asyncio.Task[None] | None = None
+        self._waiting_count = 0
+
+    async def wait_for_new_head(self, sealed_revision: int) -> None:
+        """Return once the head has changed, or after a timeout or a failure."""
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._watch_head(sealed_revision))
+        self._waiting_count += 1
+        try:
+            await asyncio.wait([self._task], timeout=_TIMEOUT_SECONDS)
+        finally:
+            self._waiting_count -= 1
+            if not self._waiting_count:
+                self._task.cancel()
+                self._task = None
+
+    async def _watch_head(self, sealed_revision: int) -> None:
+        with contextlib.suppress(MetadataUnavailableError):
+            async with watch_keys(self._metadata, [HEAD_KEY]) as watch:
+                while True:
+                    [entry] = await self._metadata.read([HEAD_KEY])
+                    if entry is None or entry.revision != sealed_revision:
+                        return
+                    await watch.wait_for_change(_POLL_SECONDS)
