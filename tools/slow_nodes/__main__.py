@@ -45,7 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in (local, attach):
         command.add_argument("--agent-count", type=int, default=120)
         command.add_argument("--contacts-per-second", type=int, default=280)
-        command.add_argument("--round-seconds", type=int, default=7, choices=range(2, 21))
+        command.add_argument("--round-seconds", type=int, default=14, choices=range(2, 21))
         command.add_argument("--duration-seconds", type=float, default=60)
     local.add_argument("--parameter-count", type=int, default=1_625_000)
     conditions = local.add_mutually_exclusive_group()

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from sparsefed.benchmark.paced_fleet import FleetBenchmark
+from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.tiers import TIERS
@@ -46,6 +47,8 @@ class MixedFleet(FleetBenchmark):
             schedule = self._start_schedule()
             rows = [(f"agent-{i}", f"site-{i}", TIERS[i % len(TIERS)]) for i in range(agent_count)]
             credentials = list(fleet.client.enroll_devices(rows))
+            fleet.client.update_settings(cohort_size=len(fleet.devices) + agent_count)
+            schedule = fleet.read_schedule()
             end_time = schedule.get_slot_start(round_count)
             groups = [
                 AgentGroup(
@@ -73,3 +76,9 @@ class MixedFleet(FleetBenchmark):
         return Recording(
             schedule.origin, round_seconds, counts, contacts, applied_count, fault_times
         )
+
+    def _choose_settings(self) -> Settings:
+        """Every device is in every round, whose length the agents' enrollment must not change."""
+        settings = super()._choose_settings()
+        round_seconds = settings.get_recipe().shortest_round_seconds
+        return msgspec.structs.replace(settings, round_seconds=round_seconds)

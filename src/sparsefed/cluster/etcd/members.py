@@ -75,7 +75,9 @@ async def fetch_cluster_version(session: aiohttp.ClientSession, node: NodeConfig
     return parse_version(response.etcdcluster if response else "")
 
 
-async def transfer_leadership(client: EtcdClient, source: NodeConfig, target: NodeConfig) -> bool:
+async def transfer_leadership(
+    client: EtcdClient, source: NodeConfig, target: NodeConfig, timeout_seconds: float
+) -> bool:
     """Make the member of `target` the leader. Return False unless that of `source` was."""
     address = source.get_peer_address(PeerService.ETCD_CLIENT)
     endpoint = next((item for item in client.list_endpoints() if item.address == address), None)
@@ -89,7 +91,7 @@ async def transfer_leadership(client: EtcdClient, source: NodeConfig, target: No
     for member in response.members:
         if member.peerURLs[0] == get_peer_url(target):
             request = rpc_pb2.MoveLeaderRequest(targetID=member.ID)
-            await endpoint.call("MoveLeader", request, READ_TIMEOUT_SECONDS)
+            await endpoint.call("MoveLeader", request, timeout_seconds)
             return True
     return False
 

@@ -145,9 +145,11 @@ class HealthMonitor:
             logger.warning("node_is_slow", cause=anomaly.description)
 
     async def _transfer_leadership(self, target: NodeConfig, anomaly: Anomaly) -> None:
+        # etcd abandons a transfer after one election timeout, and does not report that.
+        seconds = 2 * self._node.cluster_config.election_timeout_seconds
+        client = self._stores.etcd_client
         try:
-            if await transfer_leadership(self._stores.etcd_client, self._node.config, target):
+            if await transfer_leadership(client, self._node.config, target, seconds):
                 logger.info("etcd_leadership_moved", target=target.name, cause=anomaly.description)
         except MetadataUnavailableError as error:
             logger.warning("etcd_leadership_transfer_failed", error=str(error))
-            await asyncio.sleep(IDLE_POLL_SECONDS)
