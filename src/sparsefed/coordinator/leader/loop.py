@@ -9,6 +9,7 @@ from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
+from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
@@ -70,6 +71,7 @@ class Leader:
         time = self._clock.get_round_time(view)
         if time is not None and (
             await self._participation.update_plan(view, publisher, time.now)
+            or await update_pace(self._context, view, time.now)
             or await advance_round(self._context, publisher, view, *time)
         ):
             return

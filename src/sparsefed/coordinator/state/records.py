@@ -10,6 +10,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from sparsefed.budget.plan import Plan
+from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.unknown_fields import decode_struct
@@ -141,6 +142,7 @@ class Control(Record, frozen=True):
     """The start of slot 0."""
     participant_counts: dict[int, int] | None = None
     """By tier, the devices that `plan` expects updates from. None: all enrolled devices."""
+    progress: Progress = msgspec.field(default_factory=Progress)
 
 
 class Window(Record, frozen=True):
