@@ -10,7 +10,7 @@ import json
 
 import numpy as np
 
-from sparsefed.budget.recipe import PRESETS
+from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.training import train_network
@@ -18,7 +18,7 @@ from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
 from tools.learning.dataset import Dataset
 
-SESSION_COUNT = round(4 * PRESETS["local"].maximum_daily_contacts)
+SESSION_COUNT = round(4 * NORMAL_DAILY_CONTACTS)
 
 
 def main() -> None:
