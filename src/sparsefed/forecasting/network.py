@@ -23,13 +23,15 @@ from sparsefed.forecasting.architecture import (
     get_kernel_name,
 )
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.process.threads import process_parts
 
 GRADIENT_CHUNK_SIZE = 1 << 17
-"""The most elements of a kernel's gradient that exist at a time."""
+"""The most elements of a kernel's gradient that exist at a time, in each thread."""
 ERROR_LIMIT = 4.0
 """The error, in scales of its row, above which the loss is linear."""
 STEP_NORM_LIMIT = 0.1
 """The largest change of one tensor in one step. Without it, outliers make SGD diverge."""
+_MINIMUM_PRODUCT_ROW_COUNT = 100  # BLAS copies the right factor for each part of a product.
 
 
 @dataclass(frozen=True)
@@ -106,7 +108,7 @@ class Network:
             outputs = np.empty((blocks[-1].outputs.stop, patches.shape[1]), patches.dtype)
             for block in blocks:
                 block_outputs = outputs[block.outputs]
-                np.matmul(block.kernel, patches[: block.kernel.shape[1]], out=block_outputs)
+                _multiply_matrices(block.kernel, patches[: block.kernel.shape[1]], block_outputs)
                 if block.context_kernel is not None:
                     newest = np.s_[-batch.context.shape[1] :]
                     block_outputs[:, newest] += block.context_kernel @ batch.context
@@ -143,15 +145,33 @@ class Network:
                 _subtract_clipped(block.context_kernel, change, 1.0)
             if layer > 0:
                 own = slice(own_start, fan_in)
-                np.matmul(block.kernel[:, own].T, steps, out=input_steps[own])
+                _multiply_matrices(block.kernel[:, own].T, steps, input_steps[own])
                 own_start = fan_in
-            chunk_row_count = max(GRADIENT_CHUNK_SIZE // fan_in, 1)
-            for start in range(0, len(steps), chunk_row_count):
-                chunk = slice(start, start + chunk_row_count)
-                change = steps[chunk] @ patches[:fan_in].T
-                _subtract_clipped(block.kernel[chunk], change, len(change) / len(steps))
-                del change  # Otherwise two chunks would exist during the next product.
+            _update_kernel(block.kernel, steps, patches[:fan_in])
         return input_steps.reshape(inputs.shape)
+
+
+def _list_row_chunks(matrix: Floats, minimum_row_count: int) -> list[slice]:
+    row_count = max(GRADIENT_CHUNK_SIZE // matrix.shape[1], minimum_row_count)
+    return [slice(start, start + row_count) for start in range(0, len(matrix), row_count)]
+
+
+def _multiply_matrices(left: Floats, right: Floats, product: Floats) -> None:
+    if left.size <= GRADIENT_CHUNK_SIZE:
+        np.matmul(left, right, out=product)
+    else:
+        process_parts(
+            lambda rows: np.matmul(left[rows], right, out=product[rows]),
+            _list_row_chunks(left, _MINIMUM_PRODUCT_ROW_COUNT),
+        )
+
+
+def _update_kernel(kernel: Floats, output_steps: Floats, inputs: Floats) -> None:
+    def update_rows(rows: slice) -> None:
+        change = output_steps[rows] @ inputs.T
+        _subtract_clipped(kernel[rows], change, len(change) / len(kernel))
+
+    process_parts(update_rows, _list_row_chunks(kernel, 1))
 
 
 def _subtract_clipped(weights: Floats, change: Floats, tensor_share: float) -> None:

@@ -22,6 +22,7 @@ from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.setup import RunSetup, create_setup
 
 _MINIMUM_DEVICES_PER_PROCESS = 25
+_MINIMUM_PARAMETERS_PER_PROCESS = 2_000_000
 _SHARDS_PER_GATEWAY = 3
 
 
@@ -86,8 +87,18 @@ def _choose_shard_count(scenario: Scenario, options: RunOptions) -> int:
     device_count = scenario.fleet.device_count
     if options.process_count is not None:
         return min(options.process_count, device_count)
-    useful_count = max(device_count // _MINIMUM_DEVICES_PER_PROCESS, 1)
-    return min(len(os.sched_getaffinity(0)), useful_count)
+    useful_count = max(
+        device_count // _MINIMUM_DEVICES_PER_PROCESS,
+        device_count * scenario.model.parameter_count // _MINIMUM_PARAMETERS_PER_PROCESS,
+        1,
+    )
+    return min(len(os.sched_getaffinity(0)), useful_count, device_count)
+
+
+def _choose_gateway_count(scenario: Scenario, shard_count: int) -> int:
+    """Return the count for each node. The shards of a small fleet send few requests."""
+    busy_count = min(shard_count, scenario.fleet.device_count // _MINIMUM_DEVICES_PER_PROCESS)
+    return max(busy_count // (_SHARDS_PER_GATEWAY * scenario.cluster.node_count), 1)
 
 
 def _remove_previous_output(output_directory: Path) -> None:
@@ -115,7 +126,7 @@ def _run_cluster(setup: RunSetup, options: RunOptions, shard_count: int) -> Iter
             setup.manifest,
             setup.settings,
             simulated_start_time=setup.start_time,
-            gateway_count=max(shard_count // (_SHARDS_PER_GATEWAY * section.node_count), 1),
+            gateway_count=_choose_gateway_count(setup.scenario, shard_count),
             partitionable=any(fault.kind == "partition" for fault in section.faults),
         )
         for node in cluster.nodes.values():

@@ -1,13 +1,26 @@
 """Shards in child processes."""
 
+import ctypes
 import math
+import os
 from collections.abc import Sequence
 from operator import methodcaller
 from typing import Any
 
 from sparsefed.audit.collector import HistoryRecorder
+from sparsefed.process.threads import set_thread_count
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
+
+_MAXIMUM_THREAD_COUNT = 12  # More would mostly wait for the GIL.
+_M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4  # From glibc's malloc.h.
+
+
+def _retain_freed_memory() -> None:
+    """Keep glibc from unmapping arrays, whose pages the next contact would fault in again."""
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_MMAP_MAX, 0)
+        set_option(_M_TRIM_THRESHOLD, 1 << 29)
 
 
 class _ShardServer:
@@ -15,18 +28,30 @@ class _ShardServer:
 
     _shard: Shard
 
+    def __init__(self, shard_count: int) -> None:
+        self._shard_count = shard_count
+
     def __call__(self, request: "ShardAssignment | methodcaller") -> Any:
         if isinstance(request, ShardAssignment):
+            _retain_freed_memory()
+            set_thread_count(self._choose_thread_count(request))
             self._shard = Shard(request)
             return None
         return request(self._shard)
+
+    def _choose_thread_count(self, assignment: ShardAssignment) -> int:
+        """Share the cores among the shards that train at once. The widest device finishes last."""
+        busy_share = min(assignment.plan.cohort_size / assignment.shard_count, 1)
+        core_count = len(os.sched_getaffinity(0))
+        thread_count = math.ceil(2 * core_count / max(busy_share * self._shard_count, 2)) - 1
+        return min(max(thread_count, 1), _MAXIMUM_THREAD_COUNT)
 
 
 class ShardPool(WorkerPool):
     """Drives several shards like one. They import their modules while the caller continues."""
 
     def __init__(self, shard_count: int) -> None:
-        super().__init__(shard_count, "shard", _ShardServer())
+        super().__init__(shard_count, "shard", _ShardServer(shard_count))
         self._progress = dict.fromkeys(range(shard_count), ShardProgress(-math.inf, 0))
 
     def assign_shards(self, assignments: Sequence[ShardAssignment]) -> None:
