@@ -11,6 +11,7 @@ import numpy as np
 
 from sparsefed.aggregation.optimizer import apply_sums, create_state
 from sparsefed.aggregation.publication import select_moves
+from sparsefed.budget import pace
 from sparsefed.budget.costs import compute_contact_bytes
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Downlink
@@ -40,14 +41,15 @@ class Federation:
     def __init__(self, dataset, manifest, settings, device_count, seed, faulty_share=0.0) -> None:
         self.dataset, self.manifest = dataset, manifest
         counts = {t: round(device_count * s) for t, s in zip(TIERS, TIER_SHARES, strict=True)}
-        self.plan = create_plan(manifest, settings, counts)
+        self.normal_plan = create_plan(manifest, settings, counts)
+        self._set_plan(create_plan(manifest, settings, counts, pace=pace.Pace.FAST), 0.0)
         self.state = create_state(manifest)
         self.generator = np.random.default_rng(seed)
         self.order = self.generator.permutation(len(dataset.training_sets))
         self.examples = [create_examples(data.series) for data in dataset.training_sets]
         self.multipliers = ForecasterConfig.from_manifest(manifest).multipliers
         self.faulty_share = faulty_share
-        self.slot = self.version = 0
+        self.version = 0
         self.lattices = {0: self.state.lattice.copy()}
         self.chain_bytes = [np.zeros(manifest.shell_count)]
         self.held_versions = {tier: np.zeros(count, int) for tier, count in counts.items()}
@@ -59,9 +61,8 @@ class Federation:
         self.sampled_bytes = dict.fromkeys(TIERS, 0.0)
 
     def run_until(self, day: float) -> None:
-        schedule = Schedule(self.plan, 0.0)
-        while schedule.get_slot_start(self.slot + 1) <= day * SECONDS_PER_DAY + 1e-3:
-            weights = compute_weights(self.manifest, self.state.lattice)
+        while (end := self.schedule.get_slot_start(self.slot + 1)) <= day * SECONDS_PER_DAY + 1e-3:
+            weights = self._compute_weights(self.version)
             for tier, tier_plan in self.plan.tiers.items():
                 rate = tier_plan.device_count / tier_plan.period_slots
                 for position in range(int(self.slot * rate), int((self.slot + 1) * rate)):
@@ -70,13 +71,16 @@ class Federation:
             if self.update_counts[0] >= self.plan.quorum:
                 self._publish()
             self.slot += 1
+            training_seconds = self.version * self.plan.round_seconds
+            if self.plan.pace == pace.Pace.FAST and training_seconds >= pace.FAST_PACE_SECONDS:
+                self._set_plan(self.normal_plan, end)
 
     def evaluate(self, tiers=TIERS, is_guarded: bool = True) -> dict:
         """Return the quality of the devices of `tiers`, as if spread over the test series."""
-        networks = [
+        networks = (
             self.create_network(tier, version) if version else None
             for tier, version in self._list_held_versions(tiers)
-        ]
+        )
         pairs = zip(self.dataset.test_sets, networks, strict=True)
         return self.dataset.summarize([test.compute_forecasts(n, is_guarded) for test, n in pairs])
 
@@ -96,6 +100,12 @@ class Federation:
             for tier, version in self._list_held_versions(TIERS)
         ]
 
+    def _set_plan(self, plan, time: float) -> None:
+        self.plan, self.schedule, self.slot = plan, Schedule(plan, time), 0
+
+    def _compute_weights(self, version: int) -> np.ndarray:
+        return compute_weights(self.manifest, self.lattices[version])
+
     def _list_held_versions(self, tiers) -> list[tuple[int, int]]:
         """Return the tier and version of each test series."""
         held = [(tier, version) for tier in tiers for version in self.held_versions[tier]]
@@ -110,15 +120,21 @@ class Federation:
     def _get_shell_count(self, tier: int) -> int:
         return min(TIERS.index(tier) + 1, self.plan.maximum_shell_count)
 
+    def _count_trained_shells(self, tier: int) -> int:
+        return min(self._get_shell_count(tier), self.plan.count_trained_shells(self.version))
+
     def _get_size(self, tier: int) -> int:
         return self.manifest.shell_bounds[self._get_shell_count(tier)]
 
     def _run_contact(self, tier: int, rank: int, published: np.ndarray) -> None:
-        recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
-        size, shell_plan = self._get_size(tier), self.plan.shells[shell_count - 1]
-        residual = self.residuals.get((tier, rank))
-        if residual is None:
-            residual = self.residuals[tier, rank] = np.zeros(size, np.int32)
+        recipe, shell_count = self.plan.recipe, self._count_trained_shells(tier)
+        size, shell_plan = (
+            self.manifest.shell_bounds[shell_count],
+            self.plan.shells[shell_count - 1],
+        )
+        if (tier, rank) not in self.residuals:
+            self.residuals[tier, rank] = np.zeros(self._get_size(tier), np.int32)
+        residual = self.residuals[tier, rank][:size]
         if rank * GOLDEN_RATIO % 1 >= 1 - self.faulty_share:
             residual[:] = self.generator.integers(-(2**29), 2**29, size)
         else:
@@ -140,19 +156,23 @@ class Federation:
             self.sampled_bytes[tier] += compute_contact_bytes(len(payload) + download_bytes)
         self.held_versions[tier][rank] = self.version
 
-    def _train(self, tier: int, rank: int, published: np.ndarray) -> np.ndarray:
-        recipe, shell_count = self.plan.recipe, self._get_shell_count(tier)
-        training_sets = self.dataset.training_sets
+    def _draw_assignment(self, tier: int, rank: int) -> tuple[int, int, float, int]:
+        """Return the device's series index, step count, learning rate and seed."""
+        recipe = self.plan.recipe
         earlier_count = sum(len(self.held_versions[other]) for other in TIERS if other < tier)
-        index = self.order[(earlier_count + rank) % len(training_sets)]
+        index = self.order[(earlier_count + rank) % len(self.order)]
         # A slow device stops at the deadline.
         seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
         share = min(0.8 * self.plan.round_seconds / seconds, 1)
+        rate = recipe.learning_rate * self.dataset.config.design.rate_factor
+        return index, math.ceil(share * recipe.step_count), rate, self.generator.integers(2**32)
+
+    def _train(self, tier: int, rank: int, published: np.ndarray) -> np.ndarray:
+        index, step_count, rate, seed = self._draw_assignment(tier, rank)
+        training_sets, shell_count = self.dataset.training_sets, self._count_trained_shells(tier)
         weights = published.copy()
         tensors = unflatten_slice(self.manifest, weights, shell_count)
         network = Network(tensors, shell_count, self.multipliers)
-        step_count, seed = math.ceil(share * recipe.step_count), self.generator.integers(2**32)
-        rate = recipe.learning_rate * self.dataset.config.design.rate_factor
         train_network(network, training_sets[index], step_count, rate, seed, lambda: True)
         if surge_network := SurgeNetwork.from_tensors(tensors):
             surge_network.apply_gradient(self.examples[index], rate * step_count, seed)
@@ -165,16 +185,21 @@ class Federation:
         difference = self.state.lattice - self.lattices[held_version]
         return len(encode_dense(difference[: self._get_size(tier)]))
 
-    def _publish(self) -> None:
+    def _apply_sums(self) -> np.ndarray:
+        """Return the lattice of the next version."""
         state, manifest = self.state, self.manifest
         apply_sums(state, manifest, self.plan.recipe, self.version, self.sums, self.update_counts)
         payloads = select_moves(state, manifest, self.plan, self.version)
         for start, payload in zip(manifest.shell_bounds, payloads, strict=False):
             add_payload(state.lattice[start:], payload)
         self.chain_bytes.append(self.chain_bytes[-1] + [len(payload) for payload in payloads])
-        self.sums.fill(0)
-        self.update_counts = [0] * manifest.shell_count
+        return state.lattice.copy()
+
+    def _publish(self) -> None:
+        published = self._apply_sums()
+        self.sums[:] = 0
+        self.update_counts = [0] * self.manifest.shell_count
         self.version += 1
         held = set(np.concatenate(list(self.held_versions.values())).tolist())
         self.lattices = {v: lattice for v, lattice in self.lattices.items() if v in held}
-        self.lattices[self.version] = state.lattice.copy()
+        self.lattices[self.version] = published

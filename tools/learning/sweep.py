@@ -3,7 +3,7 @@
     echo 'days=0.25 server_rate=0.5,1 seed=1,2' | python -m tools.learning.sweep
 
 A trial is a list of `name=value`, and comma-separated values form a grid. A name is a key of
-`DEFAULTS`, a field of `Recipe` or `Settings`, or an upper-case constant of the forecaster.
+`DEFAULTS`, a field of `Recipe` or `Settings`, or an upper-case constant of one of `MODULES`.
 """
 
 import argparse
@@ -18,6 +18,7 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from sparsefed.budget import pace
 from sparsefed.budget.recipe import PRESETS, Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.forecasting import (
@@ -51,6 +52,7 @@ DEFAULTS = {
     "faulty_share": 0.0,
     "days": 1.0,
     "evaluation_count": 4,
+    "evaluation_power": 1,  # Above 1, early evaluations are closer together.
     "central_steps": 0,  # If positive, train centrally instead.
     "central_shell_count": 1,
 }
@@ -70,6 +72,7 @@ MODULES = (
     examples,
     flag,
     shared_network,
+    pace,
     dataset_module,
 )
 
@@ -133,12 +136,14 @@ def run_federated_trial(dataset, manifest, settings, options) -> dict:
         dataset, manifest, settings, options.device_count, options.seed, options.faulty_share
     )
     curve = []
-    for day in np.linspace(0, options.days, options.evaluation_count + 1)[1:]:
+    shares = np.linspace(0, 1, options.evaluation_count + 1)[1:] ** options.evaluation_power
+    for day in options.days * shares:
         federation.run_until(day)
         curve.append({"day": day, **federation.evaluate()})
     plan = federation.plan
     return {
         "curve": curve,
+        "tier_gains": [federation.evaluate((tier,))["gain"] for tier in federation.held_versions],
         "unguarded": federation.evaluate(is_guarded=False),
         "surges": federation.evaluate_surges(),
         "versions": federation.version,

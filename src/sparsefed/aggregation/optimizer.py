@@ -62,22 +62,29 @@ def apply_sums(
     update_counts: Sequence[int],
 ) -> None:
     """Apply the sum of the updates to `version`. A shell without updates does not change."""
-    decay = max(1 / (1 + version / recipe.rate_decay_versions), recipe.rate_floor)
     for shell, update_count in enumerate(update_counts):
         if update_count == 0:
             continue
-        confidence = math.sqrt(min(update_count / recipe.full_rate_update_count, 1))
-        rate = recipe.server_rate * decay * confidence
+        rate = compute_rate(recipe, version, update_count)
         mean_factor = 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
         if recipe.server_optimizer == ServerOptimizer.RMS:
-            # The mean of many updates has little noise to enlarge its root mean square, so every
-            # weight would take a full step at once and overshoot.
-            rate *= min(max(_LARGE_COHORT_SIZE / update_count, _LARGE_COHORT_RATE_FLOOR), 1)
             _apply_rms_step(state, manifest, recipe, shell, sums, mean_factor, rate)
         else:
             for chunk, lattice_step in _iterate_chunks(manifest, shell):
                 steps = sums[chunk].astype(np.float32) * (rate * mean_factor / lattice_step)
                 _move_master(state.master[chunk], steps, manifest.index_limit)
+
+
+def compute_rate(recipe: Recipe, version: int, update_count: int) -> float:
+    """Return the server rate of a shell that has `update_count` updates to `version`."""
+    decay = max(1 / (1 + version / recipe.rate_decay_versions), recipe.rate_floor)
+    confidence = math.sqrt(min(update_count / recipe.full_rate_update_count, 1))
+    rate = recipe.server_rate * decay * confidence
+    if recipe.server_optimizer == ServerOptimizer.RMS:
+        # The mean of many updates has little noise to enlarge its root mean square, so every
+        # weight would take a full step at once and overshoot.
+        rate *= min(max(_LARGE_COHORT_SIZE / update_count, _LARGE_COHORT_RATE_FLOOR), 1)
+    return rate
 
 
 def _iterate_chunks(manifest: Manifest, shell: int) -> Iterator[tuple[slice, float]]:

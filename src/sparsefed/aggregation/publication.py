@@ -22,9 +22,11 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
     """Return each shell's encoded delta, indexed from the shell's start. `state` is unchanged."""
     payloads = []
     for shell, (start, stop) in enumerate(pairwise(manifest.shell_bounds)):
+        if (move_limit := plan.compute_move_limit(shell, version)) == 0:
+            payloads.append(b"")
+            continue
         lattice = state.lattice[start:stop]
         gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
-        move_limit = plan.compute_move_limit(shell, version)
         match plan.recipe.downlink:
             case Downlink.LATTICE:
                 payloads.append(_encode_unit_moves(gaps, move_limit, plan.recipe.dead_zone))

@@ -2,7 +2,11 @@
 
 import msgspec
 
-from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
+from sparsefed.budget.costs import (
+    compute_contact_bytes,
+    compute_mean_upload_bytes,
+    estimate_download_bytes,
+)
 from sparsefed.budget.plan import Plan
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import get_shell_count
@@ -35,7 +39,9 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
     shell_count = min(get_shell_count(tier, manifest), plan.maximum_shell_count)
     shells, period = plan.shells[:shell_count], plan.tiers[tier].period_slots
     contacts = plan.rounds_per_day / period
-    upload_bytes = plan.recipe.upload_size_share * shells[-1].upload_bytes
+    upload_bytes = plan.recipe.upload_size_share * compute_mean_upload_bytes(
+        shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
+    )
     download_bytes = period * sum(shell.version_bytes for shell in shells)
     scheduled_bytes = contacts * compute_contact_bytes(upload_bytes + download_bytes)
 

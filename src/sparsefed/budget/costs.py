@@ -24,6 +24,11 @@ def compute_contact_bytes(payload_bytes: float) -> float:
     return CONTACT_OVERHEAD_BYTES + PAYLOAD_EXPANSION * payload_bytes
 
 
+def compute_mean_upload_bytes(narrow_bytes: int, wide_bytes: int, wide_round_share: float) -> float:
+    """Return the mean bound on an upload, over the rounds with and without outer shells."""
+    return narrow_bytes + wide_round_share * (wide_bytes - narrow_bytes)
+
+
 def get_shell_size(manifest: Manifest, shell: int) -> int:
     return manifest.shell_bounds[shell + 1] - manifest.shell_bounds[shell]
 

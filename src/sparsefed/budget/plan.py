@@ -4,11 +4,13 @@ import math
 
 import msgspec
 
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.units import SECONDS_PER_DAY
 
 BOOST_SECONDS = 3_600
 """The time constant of `Recipe.initial_move_boost`."""
+_GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
 class TierPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -23,7 +25,7 @@ class ShellPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The limits of one shell's delta, and of an update whose widest shell is this one."""
 
     move_limit: float
-    """The most indices of the shell that a version changes. A fraction is spread over versions."""
+    """The most indices of the shell that a version changes, as a mean over versions."""
     version_bytes: float
     """The expected download per version, for a device that synchronizes on schedule."""
     nonzero_count: int
@@ -44,6 +46,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     tiers: dict[int, TierPlan]
     shells: list[ShellPlan]
     recipe: Recipe
+    pace: Pace = Pace.NORMAL
+    wide_round_share: float = 1.0
+    """The share of the rounds in which devices train their outer shells too."""
 
     @property
     def rounds_per_day(self) -> float:
@@ -54,17 +59,26 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         """The mean number of devices selected per round."""
         return sum(tier.device_count / tier.period_slots for tier in self.tiers.values())
 
+    def count_trained_shells(self, version: int) -> int:
+        """Return the widest slice that devices train in the step from `version`."""
+        # A fixed interval could be a multiple of a tier's period, and select the same devices.
+        is_wide = version * _GOLDEN_RATIO % 1 < self.wide_round_share
+        return self.maximum_shell_count if is_wide else 1
+
     def compute_move_limit(self, shell: int, version: int) -> int:
         """Return the most indices of `shell` that the step from `version` may change.
 
         Learning is limited by the downlink only at first, so the first versions get more moves.
         The reserve pays for them: in all, they equal `initial_move_boost` hours of deltas.
         """
+        if shell >= self.count_trained_shells(version):
+            return 0
+        move_limit = self.shells[shell].move_limit / (self.wide_round_share if shell else 1)
         boost_versions = BOOST_SECONDS / self.round_seconds
 
         def count_moves_before(end: int) -> int:
             extra_versions = -boost_versions * math.expm1(-end / boost_versions)
             total_versions = end + self.recipe.initial_move_boost * extra_versions
-            return int(self.shells[shell].move_limit * total_versions)
+            return int(move_limit * total_versions)
 
         return count_moves_before(version + 1) - count_moves_before(version)

@@ -10,9 +10,17 @@ from sparsefed.budget.costs import (
     CONTACT_OVERHEAD_BYTES,
     PAYLOAD_EXPANSION,
     compute_contact_bytes,
+    compute_mean_upload_bytes,
     compute_scheduled_bytes,
     estimate_download_bytes,
     get_shell_size,
+)
+from sparsefed.budget.pace import (
+    NORMAL_DAILY_CONTACTS,
+    SLOW_PACE_FACTOR,
+    Pace,
+    is_pace_automatic,
+    limit_daily_contacts,
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
@@ -36,6 +44,9 @@ MINIMUM_DAILY_CONTACTS = 4
 QUORUM_SHARE = 0.4
 FLEET_WEIGHT_DECAY = 0.6
 """Divided by the number of devices: a small fleet has few rows, and overfits them."""
+WIDE_ROUND_SHARE = 0.25
+"""Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
+_LARGE_PARAMETER_COUNT = 1_000_000  # Below this, a contact's overhead outweighs the outer shells.
 _MOVE_RESOLUTION = 2.0**-10
 
 
@@ -44,18 +55,21 @@ def create_plan(
     settings: Settings,
     device_counts: Mapping[int, int],
     participant_counts: Mapping[int, int] | None = None,
+    pace: Pace = Pace.NORMAL,
 ) -> Plan:
     """Return the plan for a fleet with `device_counts[tier]` devices. Raises InputError.
 
     If only `participant_counts` of them send updates, the automatic quorum and pace follow those.
     """
     settings.check_ranges()
-    plan = _plan_fleet(manifest, settings, device_counts)
+    pace = pace if is_pace_automatic(settings) else Pace.NORMAL
+    plan = _plan_fleet(manifest, settings, device_counts, pace)
     if participant_counts is None:
         return plan
     if settings.round_seconds is None:
         # A small fleet's weight decay would erase the model during an outage of a large one.
-        return replace(_plan_fleet(manifest, settings, participant_counts), recipe=plan.recipe)
+        reduced_plan = _plan_fleet(manifest, settings, participant_counts, pace)
+        return replace(reduced_plan, recipe=plan.recipe)
     cohort_size = sum(
         count / plan.tiers[tier].period_slots for tier, count in participant_counts.items()
     )
@@ -66,13 +80,21 @@ def _choose_quorum(settings: Settings, cohort_size: float) -> int:
     return settings.quorum or max(math.floor(QUORUM_SHARE * cohort_size), 1)
 
 
-def _plan_fleet(manifest: Manifest, settings: Settings, device_counts: Mapping[int, int]) -> Plan:
-    planner = _Planner(manifest, settings, device_counts)
+def _plan_fleet(
+    manifest: Manifest, settings: Settings, device_counts: Mapping[int, int], pace: Pace
+) -> Plan:
+    planner = _Planner(manifest, settings, device_counts, pace)
     round_count, cohort_size = planner.choose_rounds()
     periods = planner.choose_periods(round_count, cohort_size)
+    round_seconds = settings.round_seconds or SECONDS_PER_DAY / round_count
+    if pace == Pace.FAST and round(round_count / min(periods.values())) <= NORMAL_DAILY_CONTACTS:
+        pace = Pace.NORMAL
+    if pace == Pace.SLOW:
+        contact_count = round_count / max(periods.values())
+        round_seconds *= min(max(contact_count / MINIMUM_DAILY_CONTACTS, 1), SLOW_PACE_FACTOR)
     return Plan(
         daily_bytes=planner.daily_bytes,
-        round_seconds=settings.round_seconds or SECONDS_PER_DAY / round_count,
+        round_seconds=round_seconds,
         quorum=_choose_quorum(settings, cohort_size),
         contact_overhead_bytes=CONTACT_OVERHEAD_BYTES,
         maximum_shell_count=max(planner.shell_counts.values()),
@@ -84,6 +106,8 @@ def _plan_fleet(manifest: Manifest, settings: Settings, device_counts: Mapping[i
             planner.plan_shell(shell, round_count, periods) for shell in range(manifest.shell_count)
         ],
         recipe=planner.complete_recipe(),
+        pace=pace,
+        wide_round_share=planner.wide_round_share,
     )
 
 
@@ -106,7 +130,7 @@ class _Planner:
     """The arithmetic for one configuration. Counts of rounds and contacts are per day."""
 
     def __init__(
-        self, manifest: Manifest, settings: Settings, device_counts: Mapping[int, int]
+        self, manifest: Manifest, settings: Settings, device_counts: Mapping[int, int], pace: Pace
     ) -> None:
         self._manifest = manifest
         self._settings = settings
@@ -119,8 +143,16 @@ class _Planner:
             tier: min(get_shell_count(tier, manifest), self.recipe.maximum_shell_count)
             for tier in TIERS
         }
+        is_large = manifest.parameter_count >= _LARGE_PARAMETER_COUNT
+        has_few_outer_moves = is_large and self.recipe.downlink != Downlink.EXACT
+        self.wide_round_share = (
+            WIDE_ROUND_SHARE if has_few_outer_moves and is_pace_automatic(settings) else 1.0
+        )
         self._fleet_size = sum(self.device_counts.values())
-        self._contact_limits = {tier: self._count_affordable_contacts(tier) for tier in TIERS}
+        self._contact_limits = {
+            tier: limit_daily_contacts(settings, pace, self._count_affordable_contacts(tier))
+            for tier in TIERS
+        }
 
     def choose_rounds(self) -> tuple[float, float]:
         """Return the most rounds that keep the cohort large enough, and the cohort's size."""
@@ -177,9 +209,11 @@ class _Planner:
         )
 
     def complete_recipe(self) -> Recipe:
-        if self.recipe.weight_decay is not None:
-            return self.recipe
-        return replace(self.recipe, weight_decay=FLEET_WEIGHT_DECAY / max(self._fleet_size, 10))
+        recipe = self.recipe
+        if recipe.weight_decay is None:
+            recipe = replace(recipe, weight_decay=FLEET_WEIGHT_DECAY / max(self._fleet_size, 10))
+        contact_limit = recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
+        return replace(recipe, maximum_daily_contacts=contact_limit)
 
     def _count_nonzeros(self, shell_count: int) -> int:
         return math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])
@@ -197,7 +231,11 @@ class _Planner:
     def _count_affordable_contacts(self, tier: int) -> float:
         shell_count = self.shell_counts[tier]
         downlink_bytes = sum(map(self._get_downlink_bytes, range(shell_count)))
-        upload_bytes = self._bound_upload_bytes(shell_count)
+        upload_bytes = compute_mean_upload_bytes(
+            self._bound_upload_bytes(1),
+            self._bound_upload_bytes(shell_count),
+            self.wide_round_share,
+        )
         # The ledger charges the bound, and the wire carries the expected size.
         expected_bytes = self.recipe.upload_size_share * upload_bytes
         contact_bytes = max(compute_contact_bytes(expected_bytes), PAYLOAD_EXPANSION * upload_bytes)
@@ -213,9 +251,7 @@ class _Planner:
                 f"{downlink_bytes:,.0f} of downloads + {reserve_bytes:,.0f} of reserve = "
                 f"{contact_bytes + downlink_bytes + reserve_bytes:,.0f}"
             )
-        if self._settings.round_seconds is not None:
-            return contact_count  # The operator has chosen the pace.
-        return min(contact_count, self.recipe.maximum_daily_contacts)
+        return contact_count
 
     def _compute_cohort_size(self, round_count: float) -> float:
         """Return the largest cohort that the fleet can supply for `round_count` rounds."""

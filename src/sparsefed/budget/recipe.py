@@ -66,8 +66,8 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     maximum_shell_count: Annotated[int, msgspec.Meta(ge=1, le=3)] = 3
     shortest_round_seconds: Positive = 180.0
-    maximum_daily_contacts: Positive = 32.0
-    """Bounds a device's training time and flash writes when the budget would pay for more."""
+    maximum_daily_contacts: Positive | None = None
+    """Bounds a device's training time and flash writes. `None`: the pace follows the learning."""
     minimum_cohort_size: Positive = 8.0
     """Rounds get longer until the cohort has this size, or is a quarter of the fleet."""
 
@@ -95,7 +95,7 @@ PRESETS: dict[Preset, Recipe] = {
     ),
     "naive": Recipe(server_rate=230.0, downlink=Downlink.EXACT),
     "narrowest": Recipe(maximum_shell_count=1),
-    "local": Recipe(),
+    "local": Recipe(step_count=2, learning_rate=1.0),  # More steps overfit one device.
     "uncompressed": Recipe(
         compression=Compression.EXACT,
         uplink_density=1.0,

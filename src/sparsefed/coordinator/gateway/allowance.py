@@ -2,7 +2,8 @@
 
 import math
 
-from sparsefed.budget.costs import PAYLOAD_EXPANSION
+from sparsefed.budget.costs import PAYLOAD_EXPANSION, compute_mean_upload_bytes
+from sparsefed.budget.pace import PEAK_DAY_CONTACT_COUNT, Pace
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
@@ -33,6 +34,8 @@ def compute_payload_limits(
     period_seconds = context.view.schedule.get_period_seconds(record.tier)
     seconds_left = min(context.day_end - context.get_next_check_in(record), SECONDS_PER_DAY)
     later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
+    if plan.pace == Pace.FAST:
+        later_contact_count = min(later_contact_count, math.ceil(PEAK_DAY_CONTACT_COUNT))
     reserves = [
         later_contact_count * _estimate_contact_bytes(context, record, shell) if shell else 0
         for shell in range(shell_count)
@@ -49,5 +52,8 @@ def _estimate_contact_bytes(
     plan = context.view.control.plan
     shells = plan.shells[:shell_count]
     version_count = plan.tiers[record.tier].period_slots
-    payload = version_count * sum(shell.version_bytes for shell in shells) + shells[-1].upload_bytes
+    upload_bytes = compute_mean_upload_bytes(
+        shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
+    )
+    payload = version_count * sum(shell.version_bytes for shell in shells) + upload_bytes
     return plan.contact_overhead_bytes + PAYLOAD_EXPANSION * payload

@@ -65,6 +65,7 @@ def advance_due_time(
 
 def create_assignment(context: RequestContext, shell_count: int) -> Assignment:
     plan = context.view.control.plan
+    shell_count = min(shell_count, plan.count_trained_shells(context.view.head.version))
     shell = plan.shells[shell_count - 1]
     return Assignment(
         shell_count=shell_count,

@@ -6,7 +6,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
+from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.head_transitions import request_rollback
@@ -38,10 +40,11 @@ async def initialize_cluster(
     start = time.time() if simulated_start_time is None else simulated_start_time
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
-    plan = create_plan(context.manifest, settings, device_counts)
+    plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
+    control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST))
     puts = {
         HEAD_KEY: encode_value(Head()),
-        CONTROL_KEY: encode_value(Control(settings, device_counts, plan, start)),
+        CONTROL_KEY: encode_value(control),
         CLOCK_KEY: encode_value(Clock(int(start // SECONDS_PER_DAY), window=window)),
     }
     await context.metadata.transact({HEAD_KEY: 0}, puts)
@@ -55,7 +58,9 @@ def replan_control(
     Check-in times that devices already have stay valid: a device is selected once it is due.
     """
     control = view.control
-    plan = create_plan(manifest, settings, device_counts, control.participant_counts)
+    plan = create_plan(
+        manifest, settings, device_counts, control.participant_counts, control.progress.pace
+    )
     has_same_rounds = plan.round_seconds == control.plan.round_seconds
     origin = control.schedule_origin if has_same_rounds else view.time
     return replace(

@@ -110,6 +110,8 @@ class RoundsSection(_Section, frozen=True):
 
 class TrainingSection(_Section, frozen=True):
     preset: Preset = "default"
+    daily_bytes: Annotated[int, Meta(ge=1, le=10_000_000)] | None = None
+    """`None`: the budget that is to the model as 10 MB a day is to 65 MB."""
     recipe: dict[str, Any] = {}
     """Replaces single hyperparameters of the preset."""
 

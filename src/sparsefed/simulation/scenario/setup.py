@@ -35,7 +35,7 @@ class RunSetup:
 
     @property
     def daily_bytes(self) -> int:
-        return get_default_daily_bytes(self.scenario.model.parameter_count)
+        return _get_daily_bytes(self.scenario)
 
     def get_time(self, day: float) -> float:
         """Return the Unix time that is `day` days after the run's start."""
@@ -74,7 +74,7 @@ def create_setup(scenario: Scenario) -> RunSetup:
     preset = scenario.training.preset
     settings = Settings(
         preset=preset,
-        daily_bytes=get_default_daily_bytes(scenario.model.parameter_count),
+        daily_bytes=_get_daily_bytes(scenario),
         cohort_size=scenario.rounds.cohort_size,
         quorum=scenario.rounds.quorum,
         round_seconds=scenario.rounds.round_seconds,
@@ -83,6 +83,10 @@ def create_setup(scenario: Scenario) -> RunSetup:
     )
     manifest = create_recipe_manifest(config, scenario.seed, settings.get_recipe())
     return RunSetup(scenario, telemetry, manifest, settings)
+
+
+def _get_daily_bytes(scenario: Scenario) -> int:
+    return scenario.training.daily_bytes or get_default_daily_bytes(scenario.model.parameter_count)
 
 
 def create_recipe_manifest(config: ForecasterConfig, seed: int, recipe: Recipe) -> Manifest:

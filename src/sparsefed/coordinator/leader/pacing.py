@@ -1,0 +1,73 @@
+"""Ends the fast pace, and then makes the pace follow the errors that devices report."""
+
+import dataclasses
+
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.budget.pace import FAST_PACE_SECONDS, NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
+from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
+    DEVICE_PREFIX,
+    DeviceRecord,
+    decode_value,
+    encode_value,
+)
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.storage.metadata import scan_prefix
+from sparsefed.units import SECONDS_PER_DAY
+
+_logger = structlog.get_logger()
+
+
+async def update_pace(context: CoordinatorContext, view: ClusterView, now: float) -> bool:
+    """Return True if the control record in `view` is out of date, and must be read again."""
+    progress = await _measure_progress(context, view, now)
+    if progress is None:
+        return False
+    control = replace(view.control, progress=progress)
+    changed_view = dataclasses.replace(view, control=control, time=now)
+    control = replan_control(
+        context.manifest, changed_view, control.settings, control.device_counts
+    )
+    puts = {CONTROL_KEY: encode_value(control)}
+    is_written = await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts)
+    if is_written and control.plan.pace != view.control.plan.pace:
+        plan = control.plan
+        _logger.info(
+            "pace_changed",
+            pace=plan.pace.value,
+            version=view.head.version,
+            round_seconds=plan.round_seconds,
+        )
+    return True
+
+
+async def _measure_progress(
+    context: CoordinatorContext, view: ClusterView, now: float
+) -> Progress | None:
+    """Return None if no sample is due."""
+    control, version = view.control, view.head.version
+    plan, progress = control.plan, control.progress
+    is_training = version != progress.sample_version and not control.settings.paused
+    if view.head.sealed or not is_training or not is_pace_automatic(control.settings):
+        return None
+    sampled = replace(progress, sample_time=now, sample_version=version)
+    if progress.pace == Pace.FAST:
+        # Versions measure the time, because a cluster can wait days for its first devices.
+        is_over = version * plan.round_seconds >= FAST_PACE_SECONDS
+        return replace(sampled, pace=Pace.NORMAL) if is_over else None
+    if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
+        return None
+    percents = []
+    async for entry in scan_prefix(context.metadata, DEVICE_PREFIX):
+        record = decode_value(DeviceRecord, entry.value)
+        is_active = record.contact is not None and record.contact.time > now - SECONDS_PER_DAY
+        if record.error_report and is_active and not record.revoked:
+            percents.append(record.error_report.percent)
+    contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
+    is_budget_limited = plan.pace == Pace.NORMAL and round(contact_count) < NORMAL_DAILY_CONTACTS
+    return advance_progress(sampled, percents, is_budget_limited)

@@ -1,0 +1,107 @@
+import numpy as np
+import pytest
+
+from sparsefed.budget.breakdown import compute_breakdown
+from sparsefed.budget.pace import FAST_PACE_SECONDS, Pace
+from sparsefed.budget.planner import create_plan
+from sparsefed.budget.progress import Progress, advance_progress
+from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.settings import Settings
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.tiers import TIERS
+from sparsefed.units import SECONDS_PER_DAY
+
+FLEET = {128: 40, 256: 35, 512: 25}
+SMALL_MANIFEST = create_manifest(ForecasterConfig(162_500))
+LARGE_MANIFEST = create_manifest(ForecasterConfig(16_250_000))
+
+
+def compute_daily_rates(manifest, settings, pace, tier):
+    plan = create_plan(manifest, settings, FLEET, pace=pace)
+    breakdown = compute_breakdown(manifest, plan, tier)
+    return np.array([breakdown.daily_contacts, plan.daily_bytes - breakdown.daily_reserve_bytes])
+
+
+def list_paces(mean_percents, device_count=400, is_budget_limited=False):
+    generator, progress, paces = np.random.default_rng(1), Progress(), []
+    for mean_percent in mean_percents:
+        percents = generator.normal(mean_percent, 15, device_count).astype(int)
+        progress = advance_progress(progress, percents, is_budget_limited)
+        paces.append(progress.pace)
+    return paces
+
+
+@pytest.mark.parametrize("tier", TIERS)
+@pytest.mark.parametrize("daily_bytes", [1_000_000, 4_000_000, 10_000_000])
+def test_day_with_the_fast_pace_fits_the_budget(tier, daily_bytes):
+    settings, share = Settings(daily_bytes=daily_bytes), FAST_PACE_SECONDS / SECONDS_PER_DAY
+    fast = compute_daily_rates(LARGE_MANIFEST, settings, Pace.FAST, tier)
+    normal = compute_daily_rates(LARGE_MANIFEST, settings, Pace.NORMAL, tier)
+    contact_count, byte_count = share * fast + (1 - share) * normal
+    assert contact_count <= 48
+    assert byte_count < 0.95 * daily_bytes
+    if daily_bytes == 10_000_000:
+        assert fast[0] >= 4 * normal[0]
+
+
+@pytest.mark.parametrize("tier", TIERS)
+@pytest.mark.parametrize("manifest", [SMALL_MANIFEST, LARGE_MANIFEST])
+def test_slow_pace_spends_a_quarter(manifest, tier):
+    normal = compute_daily_rates(manifest, Settings(), Pace.NORMAL, tier)
+    assert compute_daily_rates(manifest, Settings(), Pace.SLOW, tier) == pytest.approx(normal / 4)
+
+
+def test_fast_pace_needs_a_surplus_of_budget():
+    fast_plan = create_plan(SMALL_MANIFEST, Settings(), FLEET, pace=Pace.FAST)
+    assert fast_plan == create_plan(SMALL_MANIFEST, Settings(), FLEET)
+
+
+@pytest.mark.parametrize("pace", Pace)
+@pytest.mark.parametrize(
+    "settings", [Settings(round_seconds=600), Settings(recipe=Recipe(maximum_daily_contacts=20))]
+)
+def test_pace_of_the_operator_is_constant_and_always_at_full_width(settings, pace):
+    plan = create_plan(LARGE_MANIFEST, settings, FLEET, pace=pace)
+    assert plan == create_plan(LARGE_MANIFEST, settings, FLEET)
+    assert {plan.count_trained_shells(version) for version in range(20)} == {3}
+
+
+@pytest.mark.parametrize("period", [1, 2, 3, 4, 5, 8, 12, 15])
+def test_device_with_any_period_trains_outer_shells_in_a_quarter_of_its_rounds(period):
+    plan = create_plan(LARGE_MANIFEST, Settings(), FLEET)
+    counts = [plan.count_trained_shells(1 + period * turn) for turn in range(200)]
+    assert counts.count(3) == pytest.approx(50, abs=8)
+
+
+def test_outer_shells_keep_their_mean_move_limit():
+    plan = create_plan(LARGE_MANIFEST, Settings(), FLEET)
+    limits = [plan.compute_move_limit(2, version) for version in range(1000, 2000)]
+    assert np.mean(limits) == pytest.approx(plan.shells[2].move_limit, rel=0.02)
+
+
+def test_pace_is_normal_while_the_error_falls():
+    paces = list_paces([*np.linspace(100, 80, 20), *[80] * 12])
+    assert set(paces[:20]) == {Pace.NORMAL}
+    assert paces[-1] == Pace.SLOW
+
+
+@pytest.mark.parametrize("device_count", [24, 400, 40_000])
+def test_noise_keeps_the_slow_pace_and_a_shift_ends_it(device_count):
+    paces = list_paces([80] * 40 + [92] * 20, device_count)
+    assert set(paces[12:40]) == {Pace.SLOW}
+    assert (paces[43], paces[-1]) == (Pace.NORMAL, Pace.SLOW)
+
+
+def test_budget_limited_fleet_keeps_its_pace_for_five_days():
+    assert list_paces([80] * 24, is_budget_limited=True).index(Pace.SLOW) == 19
+
+
+@pytest.mark.parametrize(
+    ("percents", "expected_pace"),
+    [([80] * 97 + [1000] * 3, Pace.SLOW), ([80] * 200, Pace.NORMAL), ([], Pace.NORMAL)],
+)
+def test_slow_pace_ignores_outliers_but_not_new_devices(percents, expected_pace):
+    progress = Progress()
+    for _ in range(8):
+        progress = advance_progress(progress, [80] * 100, is_budget_limited=False)
+    assert advance_progress(progress, percents, is_budget_limited=False).pace == expected_pace

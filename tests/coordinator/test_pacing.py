@@ -1,0 +1,59 @@
+import pytest
+
+from sparsefed.budget.pace import FAST_PACE_SECONDS, Pace
+from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
+from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.leader.pacing import update_pace
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.messages import Action
+from tests.support.coordinator_harness import CoordinatorHarness
+
+
+@pytest.fixture
+async def harness(tmp_path):
+    manifest = create_manifest(ForecasterConfig(1_100_000))
+    settings = Settings(daily_bytes=10_000_000)
+    harness = await CoordinatorHarness.create(tmp_path, (512,) * 6, settings, manifest)
+    yield harness
+    await harness.context.metadata.close()
+
+
+async def run_round(harness, error_percent, seconds):
+    """Return the shell counts of the round's assignments, and the plan afterwards."""
+    shell_counts = set()
+    for device in harness.devices:
+        reply = await device.check_in(error_percent=error_percent)
+        assert {shell.version for shell in device.progress} == {reply.head_version}
+        if reply.action == Action.TRAIN:
+            shell_counts.add(reply.assignment.shell_count)
+            await device.upload(*device.create_update(reply, magnitude=500))
+    view = await harness.read_view()
+    end_time = view.schedule.get_deadline(view.time + seconds)
+    await harness.advance_time(end_time - view.time)
+    await update_pace(harness.context, await harness.read_view(), end_time)
+    return shell_counts, (await harness.read_view()).control.plan
+
+
+async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(harness):
+    plan = (await harness.read_view()).control.plan
+    rounds = []
+    while (await harness.read_view()).head.version * plan.round_seconds < FAST_PACE_SECONDS:
+        rounds.append(await run_round(harness, 80, 0))
+    assert [plan.pace for _, plan in rounds[-2:]] == [Pace.FAST, Pace.NORMAL]
+    shell_counts = [count for counts, _ in rounds for count in counts]
+    assert shell_counts == [plan.count_trained_shells(version) for version in range(40)]
+    assert set(shell_counts) == {1, 3}
+
+    normal_plan = rounds[-1][1]
+    plans = [
+        (await run_round(harness, percent, SAMPLE_INTERVAL_SECONDS))[1]
+        for percent in [80] * 6 + [100]
+    ]
+    assert plans[:4] + plans[6:] == [normal_plan] * 5
+    assert plans[5].round_seconds == 4 * normal_plan.round_seconds
+
+
+async def test_fast_pace_waits_for_the_first_devices(harness):
+    await harness.advance_time(10 * SAMPLE_INTERVAL_SECONDS)
+    _, plan = await run_round(harness, 80, 0)
+    assert plan.pace == Pace.FAST
