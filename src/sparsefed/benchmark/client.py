@@ -58,6 +58,7 @@ class ContactResult:
     download_digest: int = 0
     parts: tuple[Part, ...] = ()
     """Of the last download, which has `download_digest`."""
+    download: bytes = b""
     base_version: int = 0
 
 
@@ -81,10 +82,12 @@ class Contact:
         get_payload: Callable[[Assignment], bytes],
         training_seconds: float = 0.0,
         reconnects: bool = False,
+        keeps_download: bool = False,
     ) -> None:
         """With `reconnects`, the first connection is lost during the training."""
         self._training_seconds = training_seconds
         self._reconnects = reconnects
+        self._keeps_download = keeps_download
         self._device = device
         self._endpoints = endpoints
         self._get_payload = get_payload
@@ -184,12 +187,12 @@ class Contact:
         device = self._device
         body = framing.encode_request(device.number, device.secret, message) + payload
         self._result.uplink_bytes += len(payload)
-        response = await connection.post(body)
+        response = await connection.post(body, self._keeps_download)
         self._result.downlink_bytes += response.download_bytes
         reply = framing.decode_reply(response.message)
         if reply.parts:
             self._result.download_digest = response.download_digest
-            self._result.parts = reply.parts
+            self._result.parts, self._result.download = reply.parts, response.download
         device.day, device.charged_bytes = reply.day, reply.charged_bytes
         device.next_check_in = reply.next_check_in
         return reply

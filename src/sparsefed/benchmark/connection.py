@@ -33,12 +33,16 @@ class Response(NamedTuple):
     message: bytes
     download_bytes: int
     download_digest: int
+    download: bytes
+    """Empty unless the caller has asked to keep it."""
 
 
 class _ResponseParser:
     """The methods named `on_...` are the callbacks of httptools."""
 
-    def __init__(self) -> None:
+    def __init__(self, keeps_download: bool) -> None:
+        self._keeps_download = keeps_download
+        self._chunks: list[bytes] = []
         self.response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
         self.http_parser = httptools.HttpResponseParser(self)
         self._retry_seconds = 0
@@ -61,6 +65,8 @@ class _ResponseParser:
             self._message, data = self._start[len(prefix) : stop], self._start[stop:]
         self._download_bytes += len(data)
         self._digest.update(data)
+        if self._keeps_download:
+            self._chunks.append(data)
 
     def on_message_complete(self) -> None:
         if (status := self.http_parser.get_status_code()) < HTTPStatus.OK:
@@ -68,8 +74,10 @@ class _ResponseParser:
         if status != HTTPStatus.OK:
             self.fail(StatusError(status, self._retry_seconds))
         elif not self.response.done():
-            digest = self._digest.intdigest()
-            self.response.set_result(Response(self._message or b"", self._download_bytes, digest))
+            digest, download = self._digest.intdigest(), b"".join(self._chunks)
+            self.response.set_result(
+                Response(self._message or b"", self._download_bytes, digest, download)
+            )
 
     def fail(self, error: Exception) -> None:
         if not self.response.done():
@@ -82,11 +90,11 @@ class Connection(asyncio.BufferedProtocol):
         self._parser: _ResponseParser | None = None
         self._progress_time = 0.0
 
-    async def post(self, body: bytes) -> Response:
+    async def post(self, body: bytes, keeps_download: bool = False) -> Response:
         """Raise StatusError, or OSError if the gateway fails or is silent for the timeout."""
         if self._transport.is_closing():
             raise ConnectionError("the gateway closed the connection")
-        self._parser = parser = _ResponseParser()
+        self._parser = parser = _ResponseParser(keeps_download)
         head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n\r\n" % len(body)
         self._transport.write(head + body)
         self._progress_time = time.monotonic()

@@ -4,6 +4,7 @@ On a simulated clock, which the benchmark advances, a round's deadline comes as 
 contact ends. Everything that is measured runs in real time.
 """
 
+import io
 import itertools
 import math
 import tempfile
@@ -22,7 +23,7 @@ from sparsefed.benchmark.load import LoadGenerator, Workload
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
-from sparsefed.compression.codec import encode_dense
+from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -172,13 +173,16 @@ class Fleet:
 
     def verify_download(self, result: ContactResult) -> bool:
         """Return whether the contact received the differences that its reply named."""
-        digest = xxhash.xxh3_64()
+        download = io.BytesIO(result.download)
         for part in result.parts:
-            shell = slice(*self.manifest.shell_bounds[part.shell : part.shell + 2])
-            difference = self.client.download_lattice(part.to_version)[shell].astype(np.int32)
-            difference -= self.client.download_lattice(part.from_version)[shell]
-            digest.update(encode_dense(difference)[part.offset : part.offset + part.length])
-        return not result.parts or digest.intdigest() == result.download_digest
+            payload = download.read(part.length)
+            if part.length == part.size:  # The budget can cut a difference short.
+                shell = slice(*self.manifest.shell_bounds[part.shell : part.shell + 2])
+                lattice = self.client.download_lattice(part.from_version)[shell].astype(np.int32)
+                add_payload(lattice, payload)
+                if (lattice != self.client.download_lattice(part.to_version)[shell]).any():
+                    return False
+        return True
 
     def wait_until_open(self) -> None:
         while self.client.get_status().is_sealed:

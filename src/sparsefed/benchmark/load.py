@@ -69,6 +69,7 @@ class Arrival(NamedTuple):
     """On the monotonic clock."""
     training_seconds: float = 0.0
     reconnects: bool = False
+    keeps_download: bool = False
 
 
 def select_payload(payloads: Payloads, index: int, shell_count: int) -> bytes:
@@ -160,14 +161,16 @@ class _Worker:
         endpoints = workload.create_endpoints(self._options.timeout_seconds, has_agent_options=True)
 
         async def run_contact(arrival: Arrival) -> ContactResult:
-            device, arrival_time, training_seconds, reconnects = arrival
+            device, arrival_time, training_seconds, reconnects, keeps_download = arrival
 
             def get_payload(assignment: Assignment) -> bytes:
                 index = device.number + device.sequence + 1
                 return select_payload(self._payloads, index, assignment.shell_count)
 
             await asyncio.sleep(arrival_time - time.monotonic())
-            contact = Contact(device, endpoints, get_payload, training_seconds, reconnects)
+            contact = Contact(
+                device, endpoints, get_payload, training_seconds, reconnects, keeps_download
+            )
             return await contact.run(arrival_time)
 
         async def run_all_contacts() -> list[ContactResult]:

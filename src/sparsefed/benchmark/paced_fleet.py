@@ -37,6 +37,7 @@ _CHECK_IN_WINDOW = (0.03, 0.47)
 _TRAINING_SHARES = (0.01, 0.026, 0.09)
 _MISSED_SLOT_SHARE = 0.1
 _RECONNECTING_SHARE = 0.05
+_KEPT_DOWNLOAD_COUNT = 4  # Per round.
 _VERIFIED_DOWNLOAD_COUNT = 8
 
 
@@ -209,6 +210,7 @@ class FleetBenchmark:
             _convert_to_monotonic(arrival_time),
             training_share * round_seconds,
             reconnects=self._generator.random() < _RECONNECTING_SHARE,
+            keeps_download=self._generator.random() < _KEPT_DOWNLOAD_COUNT / self._plan.cohort_size,
         )
 
     def _verify_results(self, acknowledged: Sequence[ContactResult]) -> bool:
@@ -227,8 +229,9 @@ class FleetBenchmark:
             total = sum_payloads(payloads, fleet.manifest.parameter_count)
             shell_counts = [result.acknowledged_shell_count for result in results]
             is_verified &= fleet.verify_sum(version + 1, total, shell_counts)
-        step = math.ceil(len(acknowledged) / _VERIFIED_DOWNLOAD_COUNT)
-        return is_verified and all(map(fleet.verify_download, acknowledged[::step]))
+        sampled = [result for result in acknowledged if result.download]
+        step = len(sampled) // _VERIFIED_DOWNLOAD_COUNT + 1
+        return is_verified and all(map(fleet.verify_download, sampled[::step]))
 
 
 def _convert_to_monotonic(unix_time: float) -> float:
