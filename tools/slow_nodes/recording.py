@@ -7,16 +7,20 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from sparsefed.benchmark.paced_fleet import FleetBenchmark
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.units import SECONDS_PER_DAY
 from tools.slow_nodes.agents import AgentGroup, ContactRecord, run_agents
 
 # Agents of one process wait for each other's compression, which separate devices would not.
 _AGENTS_PER_PROCESS = 4
+# Lets the widest tier afford every round too.
+_BUDGET_FACTOR = 4
 
 FaultTimes = dict[str, list[float]]
 """Unix times, by a label."""
@@ -80,5 +84,10 @@ class MixedFleet(FleetBenchmark):
     def _choose_settings(self) -> Settings:
         """Every device is in every round, whose length the agents' enrollment must not change."""
         settings = super()._choose_settings()
-        round_seconds = settings.get_recipe().shortest_round_seconds
-        return msgspec.structs.replace(settings, round_seconds=round_seconds)
+        recipe = replace(settings.get_recipe(), maximum_daily_contacts=SECONDS_PER_DAY)
+        return replace(
+            settings,
+            daily_bytes=math.ceil(_BUDGET_FACTOR * settings.daily_bytes),
+            round_seconds=recipe.shortest_round_seconds,
+            recipe=recipe,
+        )
