@@ -31,7 +31,7 @@ EVIDENCE_RATE = 1.5
 """The strength's logarithm falls by this for each standard error by which the prior loses."""
 NOISE_FLOOR = 3.0
 """In mean squared errors of the whole history, so that idle rows are no evidence."""
-COLD_START_MODEL_SHARE = 0.85
+COLD_START_MODEL_SHARE = 0.75
 COLD_START_TOLERANCE = 18.0
 """The model's excess squared error that chance explains, in mean rows of the regression."""
 _ERROR_LIMIT = 1e4  # In standard deviations of the target. It keeps the equations well conditioned.
