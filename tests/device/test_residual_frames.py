@@ -18,7 +18,7 @@ def test_round_trip_is_exact(size, typical, outlier):
     residual = np.random.default_rng(0).integers(-typical, typical, size, np.int32, endpoint=True)
     residual[::-1000] = outlier
     target = np.full(size, 5, np.int32)
-    add_frames(target, encode_frames(residual))
+    add_frames(target, encode_frames(residual), size)
     np.testing.assert_array_equal(target, residual + 5)
 
 
@@ -26,7 +26,7 @@ def test_round_trip_is_exact(size, typical, outlier):
 def test_plain_frames_of_a_large_residual_are_read(dtype):
     residual = np.random.default_rng(0).integers(-127, 128, LARGE_SIZE).astype(dtype)
     target = np.zeros(LARGE_SIZE, np.int32)
-    add_frames(target, (chunk.tobytes() for chunk in np.split(residual, 16)))
+    add_frames(target, (chunk.tobytes() for chunk in np.split(residual, 16)), LARGE_SIZE)
     np.testing.assert_array_equal(target, residual)
 
 

@@ -3,7 +3,6 @@
 import argparse
 import dataclasses
 import json
-import mmap
 import subprocess
 import sys
 import tempfile
@@ -12,7 +11,6 @@ from pathlib import Path
 import msgspec
 
 from sparsefed.benchmark.device_process import Measurements
-from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.device.schedule import SCHEDULE_FILE_NAME
@@ -30,12 +28,8 @@ from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.credentials import STATE_DIRECTORY_NAME
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
-from sparsefed.units import HOURS_PER_DAY, SECONDS_PER_HOUR
+from sparsefed.units import SECONDS_PER_HOUR
 
-# The contacts a day, and so the flash writes, are those that the planner gives this fleet.
-_REFERENCE_FLEET = {128: 16_000, 256: 14_000, 512: 10_000}
-# While it waits, an agent saves its meter and its schedule once an hour.
-_IDLE_FLASH_BYTES_PER_DAY = HOURS_PER_DAY * 2 * mmap.PAGESIZE
 _EARLIER_VERSION_COUNT = 2
 _FUTURE_ROW_COUNT = 128
 # Long rounds and a high server rate make a few single-update versions a large catch-up.
@@ -78,14 +72,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         launcher = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', str(process_list), *launcher]
     with tempfile.TemporaryDirectory(prefix="sparsefed-bench-") as directory:
         measurements = measure_device(Path(directory), manifest, arguments.tier, launcher)
-    plan = create_plan(manifest, Settings(), _REFERENCE_FLEET)
-    contact_count = plan.rounds_per_day / plan.tiers[arguments.tier].period_slots
-    flash_bytes = contact_count * measurements.flash_bytes_per_contact + _IDLE_FLASH_BYTES_PER_DAY
     result = dataclasses.asdict(measurements) | {
         "tier": arguments.tier,
         "parameter_count": manifest.parameter_count,
-        "contacts_per_day": round(contact_count, 2),
-        "flash_bytes_per_day": round(flash_bytes),
     }
     if arguments.json:
         print(json.dumps(result))

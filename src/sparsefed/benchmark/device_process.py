@@ -39,6 +39,7 @@ class Measurements:
     """The refit of the upper forecast and the surge threshold."""
     forecast_seconds: float = 0.0
     flash_bytes_per_contact: int = 0
+    """Without the file system's journal, and without the rare rewrites of whole files."""
     forecast_source: str = ""
     """The most advanced source that the timed forecast computed, whatever its share was."""
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.state_files import load_record, overwrite_record
 from sparsefed.device.storage import StateStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.updates import UpdateStore
@@ -112,7 +112,7 @@ class Agent:
     def finish_transfer(self, reply: Reply) -> None:
         """Advance the transfer number, once `model` has all parts of a check-in's reply."""
         record = _TransferRecord(max(reply.transfer_number + 1, self._transfer_number))
-        write_state(self.storage, _TRANSFER_FILE_NAME, record)
+        overwrite_record(self.storage, _TRANSFER_FILE_NAME, record)
         self._transfer_number = record.number
         self.model.confirm_digest()
 
@@ -138,7 +138,7 @@ class Agent:
         if assignment is None or not self.is_ready_for(reply):
             return
         shell_count, step_count = assignment.shell_count, assignment.step_count
-        workspace = self.updates.allocate_workspace(shell_count)
+        workspace = self.updates.allocate_workspace(assignment)
         weights = workspace[: self.manifest.shell_bounds[shell_count]]
         seed = self.credential.device_number << 32 | self.updates.sequence
         with self.model.track_change(weights, shell_count):

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.state_files import load_record, overwrite_record
 from sparsefed.device.storage import StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
@@ -58,7 +58,7 @@ class _MeterState:
 
 def write_first_meter(storage: StateStorage, credential: Credential) -> None:
     """Give a newly enrolled device its empty meter. A device without one treats today as spent."""
-    write_state(storage, METER_FILE_NAME, _MeterState(credential.day, credential.daily_bytes))
+    overwrite_record(storage, METER_FILE_NAME, _MeterState(credential.day, credential.daily_bytes))
 
 
 def has_meter(storage: StateStorage, observer: Observer) -> bool:
@@ -193,7 +193,9 @@ class WireMeter:
         self._save_reservation(self._reserved_bytes)
 
     def _save_reservation(self, size: int) -> None:
-        write_state(self._storage, METER_FILE_NAME, self._add_usage(size, _RESERVATION_SECONDS))
+        overwrite_record(
+            self._storage, METER_FILE_NAME, self._add_usage(size, _RESERVATION_SECONDS)
+        )
         self._reserved_bytes = size
 
     def _add_usage(self, size: int, duration_seconds: float) -> _MeterState:

@@ -3,6 +3,7 @@
 A frame of n, 2n or 4n bytes is an array of little-endian integers. A frame of between n and 2n
 bytes is each value's low byte, as an int8, and then a zlib stream of such an array, which holds
 `(value - low_byte) / 256`. The low bytes are close to noise, and the rest is mostly zero.
+A frame of fewer than n bytes is a payload of `compression.codec`.
 """
 
 import zlib
@@ -11,10 +12,12 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.compression.codec import add_payload, encode_dense
+
 _CHUNK_SIZE = 1 << 16
 _ITEM_SIZES = (1, 2, 4)
 # A smaller residual wears no flash, and a simulator would pay the time for each of its devices.
-_MINIMUM_DEFLATED_SIZE = 1 << 20
+_MINIMUM_COMPRESSED_SIZE = 1 << 18
 
 
 def list_chunks(size: int) -> list[slice]:
@@ -27,24 +30,35 @@ def find_peak(values: NDArray[np.int32]) -> int:
 
 
 def encode_frames(residual: NDArray[np.int32]) -> Iterator[bytes]:
-    for chunk in list_chunks(len(residual)):
-        values = residual[chunk]
-        frame = _encode_array(values)
-        if len(frame) > len(values) and len(residual) >= _MINIMUM_DEFLATED_SIZE:
-            frame = _encode_deflated(values) or frame
-        yield frame
+    encode = _encode_compressed if len(residual) >= _MINIMUM_COMPRESSED_SIZE else _encode_array
+    return (encode(residual[chunk]) for chunk in list_chunks(len(residual)))
 
 
-def add_frames(target: NDArray[np.int32], frames: Iterator[bytes]) -> None:
-    """Add a residual of the size of `target` to it."""
-    for chunk in list_chunks(len(target)):
+def add_frames(target: NDArray[np.int32], frames: Iterator[bytes], size: int) -> None:
+    """Add a residual of `size` values to `target`, or as many of them as it holds."""
+    for chunk in list_chunks(size):
         values, frame = target[chunk], next(frames)
-        count = len(values)
-        if count < len(frame) < 2 * count:
-            high_parts = _decode_array(zlib.decompress(frame[count:]), count).astype(np.int32)
-            values += 256 * high_parts + np.frombuffer(frame, np.int8, count)
-        else:
-            values += _decode_array(frame, count)
+        if len(values) and frame:
+            values += _decode_frame(frame, chunk.stop - chunk.start)[: len(values)]
+
+
+def _decode_frame(frame: bytes, count: int) -> NDArray[np.signedinteger]:
+    if len(frame) < count:
+        values = np.zeros(count, np.int32)
+        add_payload(values, frame)
+        return values
+    if count < len(frame) < 2 * count:
+        high_parts = _decode_array(zlib.decompress(frame[count:]), count).astype(np.int32)
+        return 256 * high_parts + np.frombuffer(frame, np.int8, count)
+    return _decode_array(frame, count)
+
+
+def _encode_compressed(values: NDArray[np.int32]) -> bytes:
+    count = len(values)
+    if 2 * np.count_nonzero(values) < count and len(frame := encode_dense(values)) < count:
+        return frame
+    frame = _encode_array(values)
+    return frame if len(frame) == count else _encode_deflated(values) or frame
 
 
 def _encode_deflated(values: NDArray[np.int32]) -> bytes | None:

@@ -4,6 +4,7 @@ The file `shell-N` is a snapshot of the lattice followed by a log of differences
 writes about as many bytes as it downloads.
 """
 
+import zlib
 from dataclasses import dataclass
 
 import numpy as np
@@ -20,14 +21,15 @@ from sparsefed.protocol.messages import Part, ShellProgress
 
 Lattice = NDArray[np.signedinteger]
 
-# Bounds the replay at boot. The log also ends when it is a quarter of the snapshot's size.
+# Bounds the replay at boot. The log also ends when it is twice the snapshot's size.
 _MAXIMUM_LOG_LENGTH = 64
-_MAXIMUM_LOG_SHARE = 0.25
+_MAXIMUM_LOG_SHARE = 2
 
 
 @dataclass(frozen=True, slots=True)
 class _SnapshotRecord:
     version: int
+    is_deflated: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,8 +118,10 @@ class Shell:
             or len(log_sizes) >= _MAXIMUM_LOG_LENGTH
             or sum(log_sizes) + len(difference) > _MAXIMUM_LOG_SHARE * lattice.nbytes
         ):
-            record = _SnapshotRecord(part.to_version)
-            write_state(self._storage, self._file_name, record, [lattice.data.cast("B")])
+            record = _SnapshotRecord(part.to_version, is_deflated=True)
+            compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+            snapshot = compressor.compress(lattice.data) + compressor.flush()
+            write_state(self._storage, self._file_name, record, [snapshot])
             self._log_sizes = []
         else:
             entry = encode_record(_LogEntry(part.to_version, difference))
@@ -141,6 +145,8 @@ class Shell:
         if record is None:
             return []
         snapshot = next(frames, b"")
+        if snapshot and record.is_deflated:
+            snapshot = zlib.decompress(snapshot, bufsize=self._lattice.nbytes)
         if len(snapshot) != self._lattice.nbytes:
             raise DecodeError(f"the shell has {len(snapshot)} bytes, not {self._lattice.nbytes}")
         self._lattice[:] = np.frombuffer(snapshot, self._lattice.dtype)

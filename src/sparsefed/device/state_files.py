@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from typing import BinaryIO, TypeVar
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.storage import COPY_OFFSET, StateStorage
 from sparsefed.protocol.binary import (
     DecodeError,
     decode_record,
@@ -38,10 +38,7 @@ def write_state(
     """Atomically replace the file `name` with `record` and the byte strings `frames`."""
 
     def generate_chunks() -> Iterator[bytes | memoryview]:
-        encoded = encode_record(record)
-        yield (
-            bytes([_FORMAT_VERSION]) + _encode_frame_header(encoded, _FORMAT_VERSION - 1) + encoded
-        )
+        yield _encode_first_frame(record)
         for frame in frames:
             yield _encode_frame_header(frame)
             yield frame
@@ -49,18 +46,23 @@ def write_state(
     storage.replace(name, generate_chunks())
 
 
+def overwrite_record(storage: StateStorage, name: str, record: object) -> None:
+    """Atomically replace a small record that changes often. Read it with `load_record`."""
+    storage.overwrite(name, _encode_first_frame(record))
+
+
 def append_frame(storage: StateStorage, name: str, frame: bytes) -> None:
     storage.append(name, _encode_frame_header(frame) + frame)
 
 
 def read_state(
-    storage: StateStorage, name: str, record_type: type[RecordT]
+    storage: StateStorage, name: str, record_type: type[RecordT], start: int = 0
 ) -> tuple[RecordT | None, Iterator[bytes]]:
     """Return the record of the file `name` (None if there is no file) and its other frames.
 
     Both this call and the iterator raise DecodeError at a corrupt frame.
     """
-    frames = _read_frames(storage, name)
+    frames = _read_frames(storage, name, start)
     if (prefix := next(frames, None)) is None:
         return None, frames
     first_frame, version = next(frames), int.from_bytes(prefix)
@@ -75,6 +77,8 @@ def load_record(
     try:
         return read_state(storage, name, record_type)[0]
     except DecodeError as error:
+        with contextlib.suppress(DecodeError):
+            return read_state(storage, name, record_type, COPY_OFFSET)[0]
         observer.record_state_loss(name, str(error))
         return None
 
@@ -85,18 +89,23 @@ def check_format(storage: StateStorage, name: str) -> None:
         next(_read_frames(storage, name), None)
 
 
+def _encode_first_frame(record: object) -> bytes:
+    encoded = encode_record(record)
+    return bytes([_FORMAT_VERSION]) + _encode_frame_header(encoded, _FORMAT_VERSION - 1) + encoded
+
+
 def _encode_frame_header(frame: bytes | memoryview, initial_checksum: int = 0) -> bytes:
     return _FRAME_HEADER.pack(len(frame), zlib.crc32(frame, initial_checksum))
 
 
-def _read_frames(storage: StateStorage, name: str) -> Iterator[bytes]:
+def _read_frames(storage: StateStorage, name: str, start: int = 0) -> Iterator[bytes]:
     """Yield the byte of the format version, and then each frame."""
     file = storage.open(name)
     if file is None:
         return
     with file:
         file_size = file.seek(0, io.SEEK_END)
-        file.seek(0)
+        file.seek(start)
         # The checksum identifies a known version even if its byte is corrupt.
         versions = [*range(1, _FORMAT_VERSION + 1), *file.read(1)]
         frame, checksum = _read_frame(file, file_size)

@@ -1,5 +1,6 @@
 """Named state files, in a directory on flash or in memory."""
 
+import contextlib
 import io
 import os
 from collections.abc import Iterable
@@ -7,6 +8,9 @@ from pathlib import Path
 from typing import BinaryIO, Protocol
 
 from sparsefed.files import sync_directory, write_atomically
+
+COPY_OFFSET = 4096
+"""A file system's block. One interrupted write cannot tear two copies that are this far apart."""
 
 
 class StateStorage(Protocol):
@@ -21,6 +25,12 @@ class StateStorage(Protocol):
     def replace(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
         """Replace a file atomically. Readers that are already open keep the old content."""
 
+    def overwrite(self, name: str, data: bytes) -> None:
+        """Replace a file with at most COPY_OFFSET bytes, more cheaply than `replace`.
+
+        A second copy may follow at COPY_OFFSET. A crash can then tear one of the two.
+        """
+
     def append(self, name: str, data: bytes) -> None:
         """Append to an existing file. A crash may leave any prefix of `data`."""
 
@@ -34,6 +44,8 @@ class DirectoryStorage:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self._is_prepared = False
+        # Files whose directory entry and two copies are known to be durable.
+        self._intact_names: set[str] = set()
 
     def open(self, name: str) -> BinaryIO | None:
         try:
@@ -43,13 +55,36 @@ class DirectoryStorage:
 
     def replace(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
         self._prepare_directory()
+        self._intact_names.discard(name)
         write_atomically(self.directory / name, chunks)
 
+    def overwrite(self, name: str, data: bytes) -> None:
+        if len(data) > COPY_OFFSET:
+            raise ValueError(f"the file {name!r} has {len(data)} bytes, more than {COPY_OFFSET}")
+        path, block = self.directory / name, data.ljust(COPY_OFFSET, b"\0")
+        if name in self._intact_names and path.exists():
+            self._intact_names.remove(name)
+            # Without a rename or a new size, the file system's journal needs no commit.
+            with path.open("r+b") as file:
+                for _ in range(2):
+                    file.write(block)
+                    file.flush()
+                    os.fdatasync(file.fileno())
+        else:
+            self.replace(name, [block, block])
+        self._intact_names.add(name)
+
     def append(self, name: str, data: bytes) -> None:
-        with (self.directory / name).open("ab") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
+        path = self.directory / name
+        size = path.stat().st_size
+        try:
+            with path.open("ab") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError:
+            os.truncate(path, size)  # The page cache would otherwise serve undurable data.
+            raise
 
     def delete(self, name: str) -> None:
         (self.directory / name).unlink(missing_ok=True)
@@ -66,6 +101,10 @@ class DirectoryStorage:
         # A power loss during `replace` leaves a temporary file that can be as large as the model.
         for path in self.directory.glob(".*.tmp"):
             path.unlink()
+        # A killed agent leaves writes that are readable, but that a power loss would undo.
+        for name in self.list_names():
+            with contextlib.suppress(OSError), (self.directory / name).open("rb") as file:
+                os.fsync(file.fileno())
         self._is_prepared = True
 
 
@@ -80,6 +119,9 @@ class MemoryStorage:
 
     def replace(self, name: str, chunks: Iterable[bytes | memoryview]) -> None:
         self.files[name] = b"".join(chunks)
+
+    def overwrite(self, name: str, data: bytes) -> None:
+        self.replace(name, [data])
 
     def append(self, name: str, data: bytes) -> None:
         self.files[name] = self.files.get(name, b"") + data

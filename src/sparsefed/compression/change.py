@@ -1,0 +1,70 @@
+"""Unbiased rounding of a large local change to a few nonzero values, which are cheap to store."""
+
+import bisect
+import zlib
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.compression.codec import encode_sparse
+
+MAXIMUM_STEP = 1 << 20
+NONZERO_FACTOR = 3
+"""The nonzero values that a change keeps, as a multiple of those in an update."""
+MINIMUM_NONZERO_COUNT = 45_000
+
+_MINIMUM_SPARSITY_FACTOR = 4  # A smaller saving is not worth the rounding noise.
+_CHUNK_SIZE = 1 << 17
+_SAMPLE_SIZE = 1 << 14
+
+
+@dataclass(frozen=True, slots=True)
+class RoundedChange:
+    """The change is `step` times the vector of the payload `multiples`."""
+
+    step: int
+    multiples: bytes
+
+
+def is_rounded(size: int, update_nonzero_count: int) -> bool:
+    """Return whether `round_change` rounds a change of `size` values."""
+    return size > _MINIMUM_SPARSITY_FACTOR * _count_kept_values(update_nonzero_count)
+
+
+def round_change(change: NDArray[np.int32], update_nonzero_count: int) -> RoundedChange | None:
+    """Round `change` in place, or return None and leave it exact if it is small.
+
+    Each value moves to one of the two nearest multiples of a step, and keeps its expectation. A
+    weight with small changes therefore still accumulates them in the residual.
+    """
+    if not is_rounded(len(change), update_nonzero_count):
+        return None
+    # Random positions cannot alias with the dimensions of a tensor.
+    sample = change[np.random.default_rng(0).integers(len(change), size=_SAMPLE_SIZE)]
+    step = _choose_step(np.abs(sample), _count_kept_values(update_nonzero_count) / len(change))
+    generator = np.random.default_rng(zlib.crc32(sample.data))
+    thresholds = generator.integers(step, size=_CHUNK_SIZE, dtype=np.int32)
+    blocks = []
+    for start in range(0, len(change), _CHUNK_SIZE):
+        chunk = change[start : start + _CHUNK_SIZE]
+        indices = np.flatnonzero(np.abs(chunk) > thresholds[: len(chunk)])
+        values = chunk[indices]
+        multiples = np.sign(values) * ((np.abs(values) - thresholds[indices] - 1) // step + 1)
+        chunk.fill(0)
+        chunk[indices] = step * multiples
+        blocks.append(encode_sparse(indices + start, multiples))
+    return RoundedChange(step, b"".join(blocks))
+
+
+def _count_kept_values(update_nonzero_count: int) -> int:
+    return max(NONZERO_FACTOR * update_nonzero_count, MINIMUM_NONZERO_COUNT)
+
+
+def _choose_step(magnitudes: NDArray[np.int32], density: float) -> int:
+    """Return the smallest step that is expected to leave the share `density` nonzero."""
+
+    def is_sparse(step: int) -> bool:
+        return bool(np.minimum(magnitudes, step).mean() <= density * step)
+
+    return 1 + bisect.bisect_left(range(1, MAXIMUM_STEP), True, key=is_sparse)
