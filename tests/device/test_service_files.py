@@ -1,9 +1,12 @@
-"""The example services append their output, so that its reader can truncate the file."""
+"""The example services keep only the newest forecast, so that no file in memory grows."""
 
+import argparse
 import configparser
 import os
 import subprocess
 from pathlib import Path
+
+from sparsefed.cli.device import add_arguments
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy" / "device"
 # Stands in for procd: it runs the instance's command.
@@ -26,10 +29,16 @@ def start_procd_service(directory, agent_script):
     subprocess.run(["sh", "-c", PROCD_SCRIPT, directory / "init"], check=True)
 
 
-def test_procd_output_restarts_at_offset_0_after_a_truncation(tmp_path):
-    output_path = tmp_path / "sparsefed-forecasts.jsonl"
-    start_procd_service(tmp_path, f'echo first\n: > {output_path}\necho "$1"')
-    assert output_path.read_text() == "device\n"
+def parse_device_arguments(command):
+    parser = argparse.ArgumentParser()
+    add_arguments(parser)
+    return parser.parse_args(command.replace("\\\n", "").partition("device ")[2].split())
+
+
+def test_procd_service_keeps_the_forecast_in_memory(tmp_path):
+    start_procd_service(tmp_path, f'echo "$@" > {tmp_path}/arguments')
+    arguments = parse_device_arguments((tmp_path / "arguments").read_text())
+    assert arguments.forecast_file == tmp_path / "sparsefed-forecast.json"
 
 
 def test_procd_service_keeps_the_enrollment_across_a_sysupgrade(tmp_path):
@@ -38,8 +47,11 @@ def test_procd_service_keeps_the_enrollment_across_a_sysupgrade(tmp_path):
     assert (tmp_path / "keep.d" / "sparsefed").read_text() == "/etc/sparsefed/\n"
 
 
-def test_systemd_opens_the_output_for_appending():
+def test_systemd_service_can_write_its_forecast_file():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read_string((DEPLOY_DIRECTORY / "sparsefed-device.service").read_text())
-    # With `file:` or `truncate:`, the offset survives a truncation and the file keeps its size.
-    assert unit["Service"]["StandardOutput"].startswith("append:")
+    service = unit["Service"]
+    forecast_path = parse_device_arguments(service["ExecStart"]).forecast_file
+    # ProtectSystem makes the rest of /run read-only.
+    assert forecast_path.parent == Path("/run", service["RuntimeDirectory"])
+    assert service["StandardOutput"] == "null"
