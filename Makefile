@@ -2,12 +2,14 @@ PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
 	--constraint requirements.lock
+EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
 .PHONY: install install-development demo lint test test-lowest-versions lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
-install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool
+install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool \
+		$(EMULATED_PYTHONS)
 	@command -v chromium >/dev/null || scripts/install_system_packages.sh chromium fonts-dejavu-core
 
 demo: install
@@ -52,3 +54,6 @@ $(BIN)/prometheus: | $(BIN)/pip
 # Debian 13 has a separate package for promtool.
 $(BIN)/promtool: | $(BIN)/pip
 	scripts/unpack_debian_program.sh $@ promtool prometheus
+
+.venv/emulated/%/python: | $(BIN)/pip
+	scripts/unpack_emulated_python.sh $(@D) $*

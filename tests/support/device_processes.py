@@ -28,8 +28,10 @@ def enroll_device(cluster, directory, tier):
 
 
 @contextmanager
-def start_process(*command, stdout=subprocess.PIPE):
-    with subprocess.Popen(list(map(str, command)), stdout=stdout, text=True) as process:
+def start_process(*command, stdout=subprocess.PIPE, stdin=None):
+    with subprocess.Popen(
+        list(map(str, command)), stdin=stdin, stdout=stdout, text=True
+    ) as process:
         try:
             yield process
         finally:
