@@ -3,6 +3,8 @@ import itertools
 import numpy as np
 import pytest
 
+from sparsefed.compression.codec import encode_dense
+from sparsefed.coordinator.downloads import differences
 from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.leader import retention
@@ -73,3 +75,16 @@ async def test_device_older_than_the_retention_window_catches_up(harness, monkey
     watermarks, _ = await retention.list_live_blobs(harness.context.metadata)
     assert watermarks["moves"] == watermarks["snapshot"] == 128
     assert watermarks["segment"] == watermarks["checkpoint"] > 160
+
+
+@pytest.mark.parametrize("index_count", [3, 5000, 16_000_000])
+@pytest.mark.parametrize(("dtype", "magnitude"), [(np.int8, 1), (np.int16, 4000)])
+def test_sorted_sum_of_moves_has_the_bytes_of_the_dense_sum(index_count, dtype, magnitude):
+    generator, expected, moves = np.random.default_rng(0), np.zeros(index_count, dtype), []
+    for _ in range(8):
+        indices = np.unique(generator.integers(index_count, size=900, dtype=np.int32))
+        values = generator.choice([-magnitude, -1, 1, magnitude], len(indices)).astype(dtype)
+        expected[indices] += values
+        moves.append(differences._ShellMoves(b"", indices, values))
+    assert differences._encode_sorted_sum(moves) == encode_dense(expected)
+    assert differences._encode_sorted_sum([moves[-1], moves[-1]._replace(values=-values)]) == b""

@@ -17,6 +17,7 @@ from sparsefed.coordinator.gateway.admission import RetryLaterError
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
     find_node_time,
+    get_day_end,
     get_day_start,
     read_local_clocks,
 )
@@ -53,7 +54,12 @@ class Machines:
 
     def run_for(self, seconds):
         for _ in range(round(seconds / 600)):
-            self.time += 600
+            end_time = self.time + 600
+            # Like a real leader, do not skip a day that is shorter than one step.
+            while self.time < get_day_end(self.clock) < end_time:
+                self.time = get_day_end(self.clock)
+                self.synchronize()
+            self.time = end_time
             self.synchronize()
 
     def set_error(self, names, seconds):
@@ -100,6 +106,7 @@ def test_corrected_jump_of_all_clocks_leaves_no_trace(seconds, names):
 
 
 @example(0, 60, 24)
+@example(0, 61, 24)
 @given(st.integers(0, 23), st.integers(-(10**8), 10**8), st.integers(0, 60))
 def test_jump_of_any_duration_adds_at_most_one_day_and_days_return_to_midnight(
     hour, seconds, duration_hours

@@ -28,6 +28,9 @@ from sparsefed.storage.scrubbing import repeat_check
 # As a key, the lowest one. As the end of a range, no limit.
 _UNBOUNDED = b"\0"
 _CATCH_UP_POLL_SECONDS = 0.02
+# Small pages need less memory, but etcd walks its index of all later keys for each page.
+_MINIMUM_PAGE_SIZE = 2048
+_TARGET_PAGE_COUNT = 20
 
 # A member's value and revision of one key, or None if it lacks the key.
 Copy = tuple[bytes, int] | None
@@ -87,12 +90,13 @@ async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
     if (member := endpoints.pop(address, None)) is None:
         raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
     peers: Iterable[Endpoint] = endpoints.values()
-    start, key_count = _UNBOUNDED, 0
+    start, key_count, page_size = _UNBOUNDED, 0, _MINIMUM_PAGE_SIZE
     disputed_keys = []
     while True:
         # Each page has its own revision, because etcd compacts the old ones.
         probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
-        request = rpc_pb2.RangeRequest(key=start, range_end=_UNBOUNDED, limit=SCAN_PAGE_SIZE)
+        request = rpc_pb2.RangeRequest(key=start, range_end=_UNBOUNDED)
+        request.limit = min(page_size, SCAN_PAGE_SIZE)
         request.revision = min(probe.header.revision for probe in probes.values())
         request.serializable = True  # A learner serves no other reads.
         await _check_progress(member, probes, request.revision)
@@ -104,6 +108,7 @@ async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
         if not page.more:
             break
         start = page.kvs[-1].key + b"\0"
+        page_size = max(page_size, page.count // _TARGET_PAGE_COUNT)
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if role is not _Role.LEARNER:

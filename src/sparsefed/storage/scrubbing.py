@@ -17,8 +17,8 @@ MINIMUM_INTERVAL_SECONDS = 15.0
 """Of every background check. Even that of an empty store costs tens of milliseconds."""
 _RETRY_SECONDS = 2.0
 _MAXIMUM_INTERVAL_SECONDS = 600.0
-# A check costs about 10 microseconds per key, so the checks use about 1% of a core.
-_INTERVAL_SECONDS_PER_KEY = 1e-3
+# A check costs a cluster about 20 microseconds per key, so a node's checks use 0.5% of a core.
+_INTERVAL_SECONDS_PER_KEY = 4e-3
 
 
 async def read_all_entries(store: MetadataStore) -> int:

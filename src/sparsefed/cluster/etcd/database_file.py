@@ -19,7 +19,7 @@ _BRANCH_FLAG = 1
 REVISION_BUCKET = b"key"
 # Two revision numbers, and a mark for a deletion.
 _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
-# A larger file cannot be read between two of etcd's commits, which are 100 ms apart.
+# A larger file cannot be read between two of etcd's commits under load.
 _MAXIMUM_FILE_BYTES = 128 << 20
 
 
@@ -46,7 +46,7 @@ def check_database_file(data_directory: Path) -> None:
         if os.pread(file.fileno(), len(meta_pages), 0) != meta_pages:
             return
     previous_key = b""
-    for _, bucket, key in list_spans(data):
+    for _, bucket, key in _iterate_spans(data):
         if bucket == REVISION_BUCKET and key is not None:
             if key <= previous_key or not _REVISION_PATTERN.fullmatch(key):
                 raise CorruptDatabaseError(f"the record {key[:18].hex()} is out of order")
@@ -55,11 +55,15 @@ def check_database_file(data_directory: Path) -> None:
 
 def list_spans(data: bytes) -> list[Span]:
     """Return all that is in use in the file `data`, with each bucket's records in order."""
+    return list(_iterate_spans(data))
+
+
+def _iterate_spans(data: bytes) -> Iterator[Span]:
     try:
         page_size = _META.unpack_from(data)[0]
         metas = [_META.unpack_from(data, offset) for offset in (0, page_size)]
         _, root_page, _ = max(metas, key=lambda meta: meta[2])
-        return list(_walk_tree(data, page_size, root_page, bucket=b""))
+        yield from _walk_tree(data, page_size, root_page, bucket=b"")
     except (struct.error, OverflowError, RecursionError) as error:
         raise CorruptDatabaseError("a page number or an element count is invalid") from error
 

@@ -14,7 +14,7 @@ from sparsefed.storage.etcd_verification import CorruptMemberError
 from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
 
 RECHECK_SECONDS = 2.0
-CORE_SHARE = 0.01
+CORE_SHARE = 0.003
 
 
 async def scrub_log(node: Node) -> NoReturn:

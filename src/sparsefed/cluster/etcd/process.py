@@ -29,7 +29,7 @@ HEARTBEATS_PER_ELECTION_TIMEOUT = 5  # The fewest that etcd accepts.
 CANCELLED_REQUEST_WARNING = b"failed to write status"
 
 # Requests are few and batched, so a second thread would mostly be woken and put back to sleep.
-GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "1", "GOGC": "200"}
+GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "1", "GOGC": "60"}
 
 # After each wakeup, Go's runtime polls with sleeps of 20 microseconds, which this lengthens.
 TIMER_SLACK_NANOSECONDS = 1_000_000
@@ -42,7 +42,7 @@ FIXED_OPTIONS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "30s",
     # Entries stay in memory until the next snapshot, and each may be a large batch.
-    "snapshot-count": 5000,
+    "snapshot-count": 1000,
     "max-wals": 2,
     # The log makes a write durable. Each read copies the writes that the database file lacks.
     "backend-batch-interval": "2s",

@@ -25,6 +25,7 @@ _MAXIMUM_SCRUB_INTERVAL_SECONDS = 6 * SECONDS_PER_HOUR
 # On average. Together they cost less than 1% of a core.
 _SCRUBBED_BYTES_PER_SECOND = 1_000_000
 _SCRUBBED_BLOBS_PER_SECOND = 30
+_LISTED_BLOBS_PER_SECOND = 100
 _RETRY_SECONDS = 0.5
 
 _logger = structlog.get_logger()
@@ -98,4 +99,5 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
         await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
         if missing_count == 0 and node.membership.load().revision == membership_revision:
-            await watch.wait_for_change(MINIMUM_INTERVAL_SECONDS - _REPAIR_INTERVAL_SECONDS)
+            seconds = len(await asyncio.to_thread(directory.list_keys)) / _LISTED_BLOBS_PER_SECOND
+            await watch.wait_for_change(max(seconds, MINIMUM_INTERVAL_SECONDS))

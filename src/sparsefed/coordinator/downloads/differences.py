@@ -18,14 +18,15 @@ from sparsefed.coordinator.state.versions import read_payloads, read_snapshots
 
 SNAPSHOT_INTERVAL = 64
 
-_DIFFERENCE_CACHE_BYTES = 64 << 20
-_MOVES_CACHE_BYTES = 48 << 20
+_DIFFERENCE_CACHE_BYTES = 24 << 20
+_MOVES_CACHE_BYTES = 24 << 20
 _RECORD_CACHE_COUNT = 2048
-_CACHE_ENTRY_OVERHEAD_BYTES = 2048
+# Far above the true overhead, so that a small model does not keep thousands of obsolete entries.
+_CACHE_ENTRY_OVERHEAD_BYTES = 12 << 10
 # For smaller shells, recomputing a difference is cheaper than sharing it through a file.
 _MINIMUM_SHARED_SHELL_SIZE = 1 << 18
 # Sorting one move costs about as much as scanning this many elements of a dense shell.
-_ELEMENTS_PER_SORTED_MOVE = 64
+_ELEMENTS_PER_SORTED_MOVE = 24
 
 Lattice = NDArray[np.signedinteger[Any]]
 
@@ -161,11 +162,18 @@ def _encode_sorted_sum(moves: Sequence[_ShellMoves]) -> bytes:
     """Encode the sum of `moves` in a time that does not depend on the shell's size."""
     indices = np.concatenate([item.indices for item in moves])
     values = np.concatenate([item.values for item in moves])
-    order = np.argsort(indices)
-    indices = indices[order]
-    starts = np.flatnonzero(np.diff(indices, prepend=-1))
-    sums = np.add.reduceat(values[order], starts, dtype=values.dtype)
-    return encode_sparse(indices[starts][sums != 0], sums[sums != 0])
+    # Sorting packed keys is vectorized, and several times faster than `argsort`.
+    offset = int(values.min())
+    bit_count = (int(values.max()) - offset).bit_length()
+    key_dtype: Any = np.int32 if int(indices.max() + 1) << bit_count < 2**31 else np.int64
+    keys = indices.astype(key_dtype) << bit_count | (values.astype(key_dtype) - offset)
+    keys.sort()
+    indices = keys >> bit_count
+    ends = np.append(np.flatnonzero(indices[1:] != indices[:-1]), len(keys) - 1)
+    totals = np.cumsum((keys & (1 << bit_count) - 1) + offset, dtype=key_dtype)
+    sums = np.diff(totals.take(ends), prepend=key_dtype(0))
+    nonzero = np.flatnonzero(sums != 0)
+    return encode_sparse(indices.take(ends.take(nonzero)), sums.take(nonzero))
 
 
 def _measure_moves(shells: list[_ShellMoves]) -> int:

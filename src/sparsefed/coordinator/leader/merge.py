@@ -21,6 +21,7 @@ _PASS_BYTES_PER_PARAMETER = 1.5
 _GROUP_BYTES = 40 << 20
 # More reads would queue on the link until they are hedged, which multiplies the traffic.
 _CONCURRENT_READ_COUNT = 12
+_CONCURRENT_READ_BYTES = 8 << 20
 # Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.
 _KERNEL_UPDATE_COUNT = 1000
 
@@ -54,6 +55,9 @@ class Merge:
             payloads = await self._read_payloads(blobs, group)
             await asyncio.to_thread(_add_payloads, self.sums, payloads, update_count)
             self.segments |= group
+
+    def release_buffer(self) -> None:
+        self._buffer = memoryview(b"")
 
     async def add_partial_sum(self, partial_sum: PartialSum, segments: Segments) -> None:
         """Add `partial_sum` if it is the sum of exactly `segments`, and all of them are missing."""
@@ -89,7 +93,11 @@ class Merge:
                     self._buffer[size : size + update.size] = payload
                     size += update.size
 
-        readers = [asyncio.create_task(read_remaining()) for _ in range(_CONCURRENT_READ_COUNT)]
+        largest_size = max(segment.blob.size for segment in segments.values())
+        reader_count = min(
+            2 + _CONCURRENT_READ_BYTES // max(largest_size, 1), _CONCURRENT_READ_COUNT
+        )
+        readers = [asyncio.create_task(read_remaining()) for _ in range(reader_count)]
         try:
             await asyncio.gather(*readers)
         finally:

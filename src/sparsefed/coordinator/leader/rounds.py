@@ -51,7 +51,7 @@ async def advance_round(
     segments = await publisher.read_segments(view.head.version)
     head = decide_round(view, segments, now, can_seal_early)
     # A new leader replays before it seals, because no device gets an assignment after the seal.
-    if head == view.head or (head.sealed and not publisher.has_model(head.version)):
+    if head == view.head or (head.sealed and not publisher.is_prepared(head.version)):
         await publisher.prepare_version(head.version, segments)
         return head.sealed
     if await write_head(context, view, head):
