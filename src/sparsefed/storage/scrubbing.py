@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import NoReturn
 
 from sparsefed.storage.metadata import (
@@ -15,7 +14,7 @@ from sparsefed.storage.metadata import (
 
 MINIMUM_INTERVAL_SECONDS = 15.0
 """Of every background check. Even that of an empty store costs tens of milliseconds."""
-_RETRY_SECONDS = 2.0
+_FIRST_RETRY_SECONDS = 2.0
 _MAXIMUM_INTERVAL_SECONDS = 600.0
 # A check costs a cluster about 20 microseconds per key, so a node's checks use 0.5% of a core.
 _INTERVAL_SECONDS_PER_KEY = 4e-3
@@ -28,10 +27,11 @@ async def read_all_entries(store: MetadataStore) -> int:
 
 async def repeat_check(check: Callable[[], Awaitable[int]]) -> NoReturn:
     """Call `check`, which returns its key count, until it raises an error that is not transient."""
-    key_count = 0
+    key_count, minimum_seconds = 0, _FIRST_RETRY_SECONDS / 2
     while True:
-        minimum_seconds = _RETRY_SECONDS
-        with suppress(MetadataUnavailableError):
+        try:
             key_count, minimum_seconds = await check(), MINIMUM_INTERVAL_SECONDS
+        except MetadataUnavailableError:  # Quick retries would add to an overload.
+            minimum_seconds = min(2 * minimum_seconds, MINIMUM_INTERVAL_SECONDS)
         seconds = max(key_count * _INTERVAL_SECONDS_PER_KEY, minimum_seconds)
         await asyncio.sleep(min(seconds, _MAXIMUM_INTERVAL_SECONDS))
