@@ -7,7 +7,6 @@ import asyncio
 import tempfile
 from pathlib import Path
 
-import numpy as np
 import psutil
 import xxhash
 

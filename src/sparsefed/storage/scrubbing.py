@@ -15,7 +15,7 @@ from sparsefed.storage.metadata import (
 MINIMUM_INTERVAL_SECONDS = 15.0
 """Of every background check. Even that of an empty store costs tens of milliseconds."""
 _FIRST_RETRY_SECONDS = 2.0
-_MAXIMUM_INTERVAL_SECONDS = 600.0
+_MAXIMUM_INTERVAL_SECONDS = 3600.0
 # A check costs a cluster about 20 microseconds per key, so a node's checks use 0.5% of a core.
 _INTERVAL_SECONDS_PER_KEY = 4e-3
 
