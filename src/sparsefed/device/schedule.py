@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
+from sparsefed.device.state_files import load_record, overwrite_record
 from sparsefed.device.storage import StateStorage
 from sparsefed.protocol.framing import PROTOCOL_VERSION
 from sparsefed.protocol.messages import Reply
@@ -130,7 +130,7 @@ class ContactSchedule:
             self._failure_count,
             PROTOCOL_VERSION,
         )
-        write_state(self._storage, SCHEDULE_FILE_NAME, record)
+        overwrite_record(self._storage, SCHEDULE_FILE_NAME, record)
 
     def _wait_for_round(self, earliest: float) -> None:
         """Choose the first future time from `earliest` on at this device's offset in a round."""
