@@ -4,6 +4,7 @@ gRPC's own load balancing does not do that: it keeps sending to a paused member.
 """
 
 import asyncio
+import os
 from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -24,12 +25,18 @@ CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
+    # A fixed window saves a ping and a timer after each response.
+    ("grpc.http2.bdp_probe", 0),
+    ("grpc.http2.lookahead_bytes", 8 << 20),
     ("grpc.max_reconnect_backoff_ms", 200),
     ("grpc.min_reconnect_backoff_ms", 3000),  # gRPC uses this one as the connection timeout.
     ("grpc.keepalive_time_ms", 10_000),
     ("grpc.keepalive_timeout_ms", 5000),
     ("grpc.max_receive_message_length", -1),
 )
+# gRPC's newer transport hands each event to a thread pool, which adds half to a call's CPU time
+# (journal/idle-cost.md). gRPC reads this variable when it creates its first channel.
+os.environ.setdefault("GRPC_EXPERIMENTS", "-event_engine_client")
 
 
 class _InterruptedError(MetadataUnavailableError):
