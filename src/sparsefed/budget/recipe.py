@@ -41,7 +41,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     server_optimizer: ServerOptimizer = ServerOptimizer.RMS
     server_rate: Positive = 0.9
-    rate_decay_versions: Positive = 200.0
+    rate_decay_versions: Positive = 130.0
     """The version at which the server rate has halved."""
     rate_floor: Share = 0.1
     """The share of the server rate that remains, so that the model follows drift."""

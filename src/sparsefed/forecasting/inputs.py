@@ -94,8 +94,7 @@ def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator
     roughness = compute_rolling_means(np.abs(compute_changes(target, 1)), 24)
     yield np.log(2 * (roughness / scales + 0.1))
     logs = np.abs(features.columns * scaling.deviations + scaling.means)
-    # `scales` is in standard deviations of the history, which a new device cannot estimate.
-    yield np.arcsinh(logs[0] / scales / (scaling.deviations[0] if signals.is_cold else 1)) - 1
+    yield np.arcsinh(logs[0] / scales / scaling.deviations[0]) - 1
     curvatures = 1 - 2 * np.exp(-logs)  # Whether log1p is linear or logarithmic at this load.
     yield curvatures[0]
     yield signals.mask_long_term(curvatures[1:])

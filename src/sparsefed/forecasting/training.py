@@ -15,7 +15,7 @@ PRIORITY_FLOOR = 0.3
 """A row's sampling priority is the error of its base plus this multiple of the mean error."""
 CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
-SCALE_NOISE = 0.5
+SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
 
 

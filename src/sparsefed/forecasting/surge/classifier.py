@@ -11,7 +11,7 @@ from sparsefed.forecasting.surge.examples import Examples
 from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
 
 LOCAL_PENALTY = 25.0
-CORRECTION_PENALTY = 120.0
+CORRECTION_PENALTY = 250.0
 """The ridge penalty with a shared network, which leaves less to learn."""
 
 _FOLD_COUNT = 5
