@@ -38,7 +38,6 @@ from sparsefed.storage.etcd_verification import replace_leader
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
-EXIT_POLL_SECONDS = 0.25
 RESTART_DELAY_SECONDS = 0.5
 # etcd admits one learner at a time.
 LEARNER_WAIT_SECONDS = 3.0
@@ -256,9 +255,9 @@ class MemberService:
             node.cluster_config, node.config, node.etcd_directory, start
         ) as process:
             task = asyncio.create_task(monitor.run())
+            process_exit = asyncio.create_task(asyncio.to_thread(process.wait))
             try:
-                while process.poll() is None and not task.done():
-                    await asyncio.wait([task], timeout=EXIT_POLL_SECONDS)
+                await asyncio.wait([task, process_exit], return_when=asyncio.FIRST_COMPLETED)
             finally:
                 task.cancel()
             if monitor.has_voted:
