@@ -129,7 +129,11 @@ class Contact:
             address, endpoints.tls_context, endpoints.timeout_seconds, endpoints.has_agent_options
         )
         with closing(connection):
-            reply = await self._check_in(connection)
+            if self._reconnects and self._pending is not None:
+                self._reconnects = False
+                reply = await self._send_request(connection, self._pending, self._payload)
+            else:
+                reply = await self._check_in(connection)
             while reply.verdict is None and reply.action != Action.WAIT:
                 if reply.assignment is not None:
                     await asyncio.sleep(self._training_seconds)

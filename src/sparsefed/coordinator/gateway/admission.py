@@ -117,7 +117,9 @@ class Admission:
         self, sender: Sender, check_in: CheckIn, clock: RequestClock
     ) -> tuple[Reply, list[memoryview]]:
         for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
-            read = await self._read_after_publish(sender, clock, is_retry=attempt_index > 0)
+            # A device that asks for a verdict has already waited for a failed attempt.
+            is_retry = attempt_index > 0 or check_in.pending is not None
+            read = await self._read_after_publish(sender, clock, is_retry)
             decision = await self._decide_check_in(read, check_in)
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
