@@ -2,7 +2,7 @@ import asyncio
 import errno
 import socket
 
-from sparsefed.network.listening import accept_connections
+from sparsefed.network.listening import accept_connections, create_server_socket
 
 
 async def test_accepting_pauses_while_no_descriptor_is_free():
@@ -28,3 +28,14 @@ async def test_accepting_pauses_while_no_descriptor_is_free():
         assert connection.getpeername() == client.getsockname()
     first_time, second_time = failure_times
     assert second_time - first_time > 0.05
+
+
+async def test_connection_that_arrives_during_a_pause_is_accepted_after_it():
+    server_socket, accepted = create_server_socket("127.0.0.1", 0), asyncio.Queue()
+    with accept_connections(server_socket, accepted.put_nowait, lambda: 0.05):
+        for _ in range(3):
+            with (
+                socket.create_connection(server_socket.getsockname()) as client,
+                await accepted.get() as connection,
+            ):
+                assert connection.getpeername() == client.getsockname()

@@ -23,24 +23,33 @@ def create_server_socket(host: str, port: int, is_shared: bool = False) -> socke
 
 @contextlib.contextmanager
 def accept_connections(
-    server_socket: socket.socket, on_accept: Callable[[socket.socket], None]
+    server_socket: socket.socket,
+    on_accept: Callable[[socket.socket], None],
+    get_pause_seconds: Callable[[], float] = float,
 ) -> Iterator[None]:
-    """Pass each connection to `on_accept` until the context exits and closes `server_socket`."""
+    """Pass each connection to `on_accept` until the context exits and closes `server_socket`.
+
+    After each burst, new connections wait in the kernel for `get_pause_seconds`.
+    """
     loop, descriptor = asyncio.get_running_loop(), server_socket.fileno()
 
     def start_accepting() -> None:
         if server_socket.fileno() == descriptor:
             loop.add_reader(descriptor, accept_waiting_connections)
 
+    def pause_accepting(seconds: float) -> None:
+        loop.remove_reader(descriptor)
+        loop.call_later(seconds, start_accepting)
+
     def accept_waiting_connections() -> None:
         try:
             for _ in range(_ACCEPTS_PER_LOOP_ITERATION):
                 on_accept(server_socket.accept()[0])
         except BlockingIOError:
-            pass
+            if seconds := get_pause_seconds():
+                pause_accepting(seconds)
         except OSError:  # Without a free descriptor, the socket would stay readable.
-            loop.remove_reader(descriptor)
-            loop.call_later(_RETRY_SECONDS, start_accepting)
+            pause_accepting(_RETRY_SECONDS)
 
     with server_socket:
         start_accepting()

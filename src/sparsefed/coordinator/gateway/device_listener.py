@@ -31,6 +31,9 @@ _MAXIMUM_BACKLOG_COUNT = 320
 # A stalled handshake holds up the queue for no longer.
 _HANDSHAKE_SECONDS = 1.0
 _CAPACITY_POLL_SECONDS = 0.005
+# Under load, handshakes run in bursts, which saves wakeups and cache misses.
+_BUSY_REQUEST_COUNT = 16
+_ACCEPT_PAUSE_SECONDS = 0.1
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -48,7 +51,7 @@ async def serve_devices(
     """
     listener = Listener(gateway, tls_context, on_activity)
     try:
-        with accept_connections(server_socket, listener.enqueue_connection):
+        with accept_connections(server_socket, listener.enqueue_connection, listener.choose_pause):
             yield listener
     finally:
         await listener.stop()
@@ -100,6 +103,11 @@ class Listener:
                 return
             self._close_longest_idle()
         self._queue.put_nowait(connected_socket)
+
+    def choose_pause(self) -> float:
+        """Return the seconds for which no connection is accepted."""
+        is_busy = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
+        return _ACCEPT_PAUSE_SECONDS if is_busy else 0
 
     def _close_longest_idle(self) -> None:
         stream, _ = self._idle_streams.popitem(last=False)

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 ResultT = TypeVar("ResultT")
 
-MAXIMUM_DELAY_SECONDS = 0.5
+MAXIMUM_DELAY_SECONDS = 0.45
 
 _MAXIMUM_ROUND_SHARE = 0.05
 # Arrivals have stopped after this many mean gaps without one, within the two limits.
