@@ -33,7 +33,8 @@ statistics of 36 rows, so an old device computes them for 2,016 rows in one pass
 
 The fleet's own gain after 0.5, 1, 2 and 3 days was 7.7, 8.1, 8.4 and 8.4 without cold-start steps;
 7.4, 7.9, 8.4 and 8.7 with 10%; and 7.4, 7.9, 8.4 and 8.6 with 20% (means of 2 seeds, which differ by
-up to 1). So they may slow the first day a little, and do not lower the final gain.
+up to 1). So they may slow the first day a little. Two seeds show no loss of final gain, but cannot
+exclude one of a few tenths.
 
 **Failure:** a 1.65 times larger scale at inference added 0.3 inside the training period, with one model.
 It was not adopted, and on the test period it would have cost 0.5.
