@@ -21,6 +21,7 @@ import numpy as np
 from sparsefed.budget import pace
 from sparsefed.budget.recipe import PRESETS, Recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.compression import change
 from sparsefed.forecasting import (
     architecture,
     autoregression,
@@ -73,6 +74,7 @@ MODULES = (
     flag,
     shared_network,
     pace,
+    change,
     dataset_module,
 )
 
