@@ -105,3 +105,16 @@ def test_slow_pace_ignores_outliers_but_not_new_devices(percents, expected_pace)
     for _ in range(8):
         progress = advance_progress(progress, [80] * 100, is_budget_limited=False)
     assert advance_progress(progress, percents, is_budget_limited=False).pace == expected_pace
+
+
+def test_only_a_small_fleet_with_a_large_budget_and_default_rates_gets_lower_ones():
+    def get_decay_versions(manifest=LARGE_MANIFEST, recipe=None, fleet=FLEET):
+        return create_plan(manifest, Settings(recipe=recipe), fleet).recipe.rate_decay_versions
+
+    default = Recipe().rate_decay_versions
+    assert get_decay_versions() == default / 8
+    assert get_decay_versions(SMALL_MANIFEST) == default
+    assert get_decay_versions(fleet={128: 40_000}) == default
+    assert get_decay_versions(recipe=Recipe(learning_rate=0.01)) == default
+    released_manifest = create_manifest(ForecasterConfig(16_250_000, forecaster_format=1))
+    assert get_decay_versions(released_manifest) == default

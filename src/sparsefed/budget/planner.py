@@ -24,6 +24,7 @@ from sparsefed.budget.pace import (
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
+from sparsefed.budget.regularization import regularize_recipe
 from sparsefed.budget.settings import (
     MAXIMUM_DAILY_BYTES,
     Settings,
@@ -42,8 +43,6 @@ MAXIMUM_COHORT_SIZE = 2_000
 MINIMUM_DAILY_CONTACTS = 4
 """A device synchronizes only when selected, so a huge fleet exceeds the maximum cohort size."""
 QUORUM_SHARE = 0.4
-FLEET_WEIGHT_DECAY = 0.6
-"""Divided by the number of devices: a small fleet has few rows, and overfits them."""
 WIDE_ROUND_SHARE = 0.25
 """Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
 _LARGE_PARAMETER_COUNT = 1_000_000  # Below this, a contact's overhead outweighs the outer shells.
@@ -209,9 +208,7 @@ class _Planner:
         )
 
     def complete_recipe(self) -> Recipe:
-        recipe = self.recipe
-        if recipe.weight_decay is None:
-            recipe = replace(recipe, weight_decay=FLEET_WEIGHT_DECAY / max(self._fleet_size, 10))
+        recipe = regularize_recipe(self.recipe, self._manifest, self.daily_bytes, self._fleet_size)
         contact_limit = recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
         return replace(recipe, maximum_daily_contacts=contact_limit)
 
