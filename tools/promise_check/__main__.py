@@ -2,13 +2,13 @@
 
 import argparse
 import asyncio
-import os
 import re
 import subprocess
 import sys
-import threading
 from collections import Counter
 from pathlib import Path
+
+import msgspec
 
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
@@ -16,9 +16,12 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.process.parent_death import tie_to_this_process
 
+from .clocks import set_source_directory
 from .defects import DEFECTS, copy_defective_product
 from .faults import FaultInjector
-from .recorder import Load, record_history
+from .lifecycle.checks import check_lifecycle
+from .lifecycle.steps import STEP_NAMES, Deployment
+from .recorder import LINEAR_RECIPE, Load, record_history
 from .report import check_history
 
 
@@ -28,12 +31,14 @@ def run_locally(arguments: argparse.Namespace) -> int:
     directory.mkdir(parents=True)
     if arguments.defect:
         copy_defective_product(directory / "defective", arguments.defect)
-        os.environ["PYTHONPATH"] = str(directory / "defective")
+    set_source_directory(directory / "defective" if arguments.defect else None)
     cluster = LocalCluster.create(
         directory / "cluster",
         arguments.node_count,
         create_manifest(ForecasterConfig(arguments.parameter_count), arguments.seed),
-        Settings(),
+        msgspec.convert(
+            {"recipe": LINEAR_RECIPE} if arguments.recipe == "linear" else {}, Settings
+        ),
         gateway_count=2,
         voter_count=arguments.voter_count,
         partitionable=arguments.node_count > 1,
@@ -43,11 +48,8 @@ def run_locally(arguments: argparse.Namespace) -> int:
     command += [f"--config={cluster.config.directory}", f"--recipe={arguments.recipe}"]
     command += [f"--seed={arguments.seed}", f"--seconds={arguments.seconds}"]
     command += ["--dense"] * arguments.dense + ["--flash-errors"] * arguments.flash_errors
-    command += [f"--upgrade-from={arguments.upgrade_from}"] * bool(arguments.upgrade_from)
-    recorder_environment = dict(os.environ)
-    _start_with_old_source(arguments)
     with cluster:
-        recorder = subprocess.Popen(tie_to_this_process(command), env=recorder_environment)
+        recorder = subprocess.Popen(tie_to_this_process(command))
         injector = FaultInjector(cluster, arguments.seed, arguments.faults)
         counts = injector.inject_faults(arguments.seconds)
         if status := recorder.wait():
@@ -62,16 +64,6 @@ def run_locally(arguments: argparse.Namespace) -> int:
     return bool(missed)
 
 
-def _start_with_old_source(arguments: argparse.Namespace) -> None:
-    """Nodes and agents that start in the first third of the run import the earlier release."""
-    if arguments.upgrade_from:
-        current = {"PYTHONPATH": os.environ.get("PYTHONPATH", "")}
-        os.environ["PYTHONPATH"] = str(arguments.upgrade_from)
-        timer = threading.Timer(arguments.seconds / 3, os.environ.update, [current])
-        timer.daemon = True
-        timer.start()
-
-
 def _print_log_events(cluster: LocalCluster) -> None:
     """Show which mechanisms the run has reached. No check depends on the logs."""
     text = "".join(node.log_path.read_text("utf-8") for node in cluster.nodes.values())
@@ -83,7 +75,6 @@ def record_cluster(arguments: argparse.Namespace) -> int:
     """Record a new cluster that runs elsewhere. Inject the faults by other means."""
     config, is_linear = load_config(arguments.config), arguments.recipe == "linear"
     load = Load(arguments.seconds, is_linear, arguments.dense, arguments.flash_errors)
-    _start_with_old_source(arguments)
     asyncio.run(record_history(config, arguments.output_directory, arguments.seed, load))
     return 0
 
@@ -91,6 +82,31 @@ def record_cluster(arguments: argparse.Namespace) -> int:
 def check_record(arguments: argparse.Namespace) -> int:
     """Check the history that `record` wrote."""
     return bool(check_history(arguments.output_directory))
+
+
+def run_lifecycle(arguments: argparse.Namespace) -> int:
+    """Take unmodified agents through an operator's steps, and check what they recorded."""
+    directory = arguments.output_directory.absolute()
+    with Deployment(directory, arguments.config, arguments.seed, arguments.seconds) as deployment:
+        if arguments.config is None:
+            options = arguments.init_options.split()
+            deployment.start_cluster(arguments.node_count, options, arguments.upgrade_from)
+        deployment.run_steps(arguments.agent_count, arguments.steps)
+    return bool(check_lifecycle(directory))
+
+
+def _add_lifecycle_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--steps", nargs="+", choices=STEP_NAMES, required=True)
+    parser.add_argument("--seconds", type=float, default=30.0, help="of each step 'faults'")
+    parser.add_argument("--agent-count", type=int, default=9)
+    parser.add_argument("--config", type=Path, help="of a new cluster that runs elsewhere")
+    parser.add_argument("--node-count", type=int, default=3)
+    parser.add_argument("--upgrade-from", type=Path, help="an earlier release's src/")
+    parser.add_argument(
+        "--init-options",
+        default="--gateway-count=2 --round-seconds=3 --daily-bytes=10000000000 --quorum=3",
+    )
 
 
 def main() -> int:
@@ -101,6 +117,7 @@ def main() -> int:
         "local": run_locally,
         "record": record_cluster,
         "check": check_record,
+        "lifecycle": run_lifecycle,
     }.items():
         commands[name] = subparsers.add_parser(name, help=run.__doc__)
         commands[name].set_defaults(run=run)
@@ -111,13 +128,13 @@ def main() -> int:
         commands[name].add_argument("--recipe", choices=["linear", "default"], default="linear")
         commands[name].add_argument("--dense", action="store_true", help="uncompressed updates")
         commands[name].add_argument("--flash-errors", action="store_true", help="on real agents")
-        commands[name].add_argument("--upgrade-from", type=Path, help="an earlier release's src/")
     commands["local"].add_argument("--node-count", type=int, default=3)
     commands["local"].add_argument("--voter-count", type=int, choices=[3, 5])
     commands["local"].add_argument("--faults", default="", help="a pattern for the faults' names")
     commands["local"].add_argument("--parameter-count", type=int, default=30_000)
     commands["local"].add_argument("--defect", nargs="+", choices=DEFECTS, help="plant these")
     commands["record"].add_argument("--config", type=Path, required=True)
+    _add_lifecycle_arguments(commands["lifecycle"])
     arguments = parser.parse_args()
     return int(arguments.run(arguments))
 

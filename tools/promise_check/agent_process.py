@@ -20,13 +20,14 @@ from numpy.typing import NDArray
 from sparsefed import open_agent, run_agent
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
-from sparsefed.device.local_model import LocalModel
+from sparsefed.device.observer import LoggingObserver
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.telemetry.read_options import ReadOptions
 
 TELEMETRY_FILE_NAME = "telemetry.csv"
 ACTIVATIONS_FILE_NAME = "activations.txt"
 _FIXED_POINT_SCALE = 2.0**20
+_MAXIMUM_EXACT_SIZE = 180_000
 _REBOOT_SECONDS = 0.2
 _FLASH_ERROR_PROBABILITY = 0.02
 
@@ -40,9 +41,19 @@ class _RebootError(Exception):
     pass
 
 
-class _FlashState:
-    is_unread = False
-    """Whether an injected error has kept this process from reading the whole model so far."""
+class _RoundingObserver(LoggingObserver):
+    """A large change becomes produced mass only after its rounding, which must be unbiased."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
+        path = get_change_path(self._directory, sequence)
+        exact = np.load(path).astype(np.float64)
+        if len(exact) > _MAXIMUM_EXACT_SIZE:
+            if abs(change[: len(exact)] @ exact - exact @ exact) > 0.02 * (exact @ exact):
+                raise SystemExit(f"the rounding of change {sequence} is biased")
+            np.save(path, change)
 
 
 class _RecordingHost(ForecastHost):
@@ -59,8 +70,8 @@ class _RecordingHost(ForecastHost):
     def poll(self) -> None:
         model = self._agent.model
         checksum = zlib.crc32(model.get_lattice().data)
-        activation = f"{model.version} {model.shell_count} {checksum} {_FlashState.is_unread:d}\n"
-        if activation != self._activation:
+        activation = f"{model.version} {model.shell_count} {checksum}\n"
+        if model.is_loaded and activation != self._activation:
             self._activation = activation
             with (self._directory / ACTIVATIONS_FILE_NAME).open("a") as file:
                 file.write(activation)
@@ -95,12 +106,7 @@ class _RecordingHost(ForecastHost):
 
 def _inject_flash_errors() -> None:
     """Fail reads, and writes both before and after their rename."""
-    sync_file, open_file, load_model = os.fsync, DirectoryStorage.open, LocalModel.load
-    _FlashState.is_unread = True
-
-    def load_and_record(model: LocalModel) -> None:
-        load_model(model)
-        _FlashState.is_unread = False
+    sync_file, open_file = os.fsync, DirectoryStorage.open
 
     def fail_at_random() -> None:
         if random.random() < _FLASH_ERROR_PROBABILITY:
@@ -114,7 +120,7 @@ def _inject_flash_errors() -> None:
         fail_at_random()
         return open_file(storage, name)
 
-    mock.patch.object(LocalModel, "load", load_and_record).start()
+    mock.patch("os.fdatasync", sync_unreliably).start()
     mock.patch("os.fsync", sync_unreliably).start()
     mock.patch.object(DirectoryStorage, "open", open_unreliably).start()
     mock.patch("sparsefed.device.service._RETRY_SECONDS", 0.2).start()
@@ -134,8 +140,9 @@ def main() -> None:
         _inject_flash_errors()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     state_directory = arguments.directory / "state"
+    observer = _RoundingObserver(arguments.directory)
     while True:
-        with open_agent(arguments.directory) as agent, suppress(_RebootError):
+        with open_agent(arguments.directory, observer) as agent, suppress(_RebootError):
             host = _RecordingHost(agent, arguments.directory, arguments.rebooting)
             run_agent(agent, host, host)
         for path in itertools.chain(*map(state_directory.glob, ["schedule", "shell-*"])):

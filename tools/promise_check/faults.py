@@ -15,6 +15,8 @@ from sparsefed.cluster.etcd.administration import add_node, remove_node
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 from sparsefed.local_cluster.local_node import LocalNode
 
+from .clocks import set_clock_offset
+
 _RECOVERY_TIMEOUT_SECONDS = 180
 _ROLES = ("etcd", "member", "storage", "controller", "gateway")
 _CORRUPTED_PATTERNS = (
@@ -27,6 +29,9 @@ _CORRUPTED_PATTERNS = (
 )
 # etcd preallocates its log, and only the start of it holds records.
 _MAXIMUM_CORRUPTED_BYTES = 1 << 23
+_CLOCK_OFFSETS_SECONDS = (-1.7e9, -86_400, -3_600, 45, 8 * 3_600, 365 * 86_400)
+_FLIPPED_PATTERNS = ("etcd/member/snap/db", "etcd/member/wal/*.wal", "blobs/**/*", "**/*")
+_FLIP_COUNT = 20
 
 Nodes = list[LocalNode]
 
@@ -41,10 +46,14 @@ class FaultInjector:
         self._nodes = list(cluster.nodes.values())
         self._voters = [cluster.nodes[node.name] for node in cluster.config.nodes if node.voter]
         self._faults: list[Callable[[Nodes], None]] = [self._kill_all, self._kill_process]
-        self._faults += [self._kill, self._pause]
+        self._faults += [self._kill, self._pause, self._jump_clocks, self._jump_all_clocks]
         if len(self._nodes) > 1:
             self._faults += [
                 self._partition,
+                self._delay_traffic,
+                self._throttle_processes,
+                self._flip_bits,
+                self._restart_beside_dead_voters,
                 self._wipe,
                 self._restore_old_disk,
                 self._corrupt_blobs,
@@ -130,6 +139,56 @@ class FaultInjector:
         self._hold()
         self._cluster.heal()
 
+    def _jump_clocks(self, victims: Nodes) -> None:
+        """One node restarts while the clocks are wrong."""
+        offset_seconds = self._generator.choice(_CLOCK_OFFSETS_SECONDS)
+        for node in victims:
+            set_clock_offset(self._cluster.config, node.name, offset_seconds)
+        self._kill([self._generator.choice(self._nodes)])
+        self._cluster.start()
+        self._cluster.wait_until_ready(_RECOVERY_TIMEOUT_SECONDS)
+        self._hold()
+        for node in victims:
+            set_clock_offset(self._cluster.config, node.name, 0)
+
+    def _jump_all_clocks(self, _victims: Nodes) -> None:
+        self._jump_clocks(self._nodes)
+
+    def _delay_traffic(self, victims: Nodes) -> None:
+        pairs = [(a.name, b.name) for a in victims for b in self._nodes if a is not b]
+        self._cluster.set_delays(dict.fromkeys(pairs, self._generator.uniform(0.1, 0.6)))
+        time.sleep(12)
+        self._cluster.set_delays({})
+
+    def _throttle_processes(self, victims: Nodes) -> None:
+        for _ in range(25):
+            for node in victims:
+                node.pause()
+            time.sleep(0.35)
+            for node in victims:
+                node.resume()
+            time.sleep(0.05)
+
+    def _flip_bits(self, victims: Nodes) -> None:
+        """The victims run with the damage. A restart then ends it, before the next fault."""
+        pattern = self._generator.choice(_FLIPPED_PATTERNS)
+        for node in victims:
+            node.pause()
+            node.wait_until_paused()
+            paths = list(filter(Path.is_file, sorted(node.data_directory.glob(pattern))))
+            for path in self._generator.choices(paths, k=_FLIP_COUNT) if paths else ():
+                self._overwrite_file(path, "flip")
+            node.resume()
+        time.sleep(8)
+        self._kill(victims)
+
+    def _restart_beside_dead_voters(self, victims: Nodes) -> None:
+        self._kill(victims)
+        node = self._generator.choice(self._list_others(victims))
+        node.drain()
+        node.start()
+        self._cluster.wait_until_ready(_RECOVERY_TIMEOUT_SECONDS, [node.name])
+
     def _wipe(self, victims: Nodes) -> None:
         for node in victims:
             node.wipe_disk()
@@ -141,7 +200,7 @@ class FaultInjector:
     def _corrupt_blobs(self, victims: Nodes) -> None:
         self._kill(victims)
         for node in victims:
-            for path in (node.data_directory / "blobs").iterdir():
+            for path in filter(Path.is_file, (node.data_directory / "blobs").rglob("*")):
                 path.write_bytes(path.read_bytes()[:-1])
 
     def _corrupt_files(self, victims: Nodes) -> None:
@@ -158,9 +217,7 @@ class FaultInjector:
             mode = self._generator.choice(["empty", "truncate", "zero", "randomize", "flip"])
             print(f"{node.name}: {mode} {pattern}", flush=True)
             for path in filter(Path.is_file, sorted(node.data_directory.glob(pattern))):
-                # The guarantees assume intact values in a database that etcd can open.
-                if not (mode == "flip" and path.name == "db"):
-                    self._overwrite_file(path, mode)
+                self._overwrite_file(path, mode)
 
     def _overwrite_file(self, path: Path, mode: str) -> None:
         with path.open("r+b") as file:

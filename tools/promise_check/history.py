@@ -78,8 +78,8 @@ class AgentResult(Event, frozen=True):
     kill_count: int
     wire_bytes: dict[int, int]
     """From the interface counters, by UTC day."""
-    activations: list[tuple[int, int, int, int]]
-    """The version, the shell count, the lattice's CRC-32, and 1 while a shell is still unread."""
+    activations: list[tuple[int, int, int]]
+    """The version, the shell count and the lattice's CRC-32."""
     produced: bytes
     residual: bytes
     sequence: int

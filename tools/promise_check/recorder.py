@@ -35,7 +35,7 @@ _MAXIMUM_REVOKED_COUNT = 4
 _QUORUMS = (1, 5, 10, 15, 22, 1000)
 _ROUND_SECONDS = (1.0, 1.5, 2.0)
 # With this recipe the published weights follow from the updates by a formula of one line.
-_LINEAR_RECIPE = {
+LINEAR_RECIPE = {
     "server_optimizer": "sgd",
     "downlink": "exact",
     "server_rate": 30.0,
@@ -94,7 +94,7 @@ class _Recorder:
     async def run(self, load: Load) -> None:
         end_time, operator = time.monotonic() + load.seconds, self._operator
         self._history.write_event(Model(self._manifest.to_json()))
-        recipe = _LINEAR_RECIPE if load.is_linear else {}
+        recipe = LINEAR_RECIPE if load.is_linear else {}
         await operator.change_settings(
             daily_bytes=_AMPLE_DAILY_BYTES,
             quorum=5,

@@ -1,6 +1,7 @@
 """Runs every check on a history, and prints the result with what the load covered."""
 
 from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from sparsefed.protocol.messages import Verdict
@@ -39,9 +40,14 @@ def check_history(directory: Path) -> set[str]:
     """Print the report, and return the names of the checks that failed."""
     timeline = Timeline(read_events(directory))
     _print_coverage(timeline)
+    return run_checks(_CHECKS, timeline)
+
+
+def run_checks(checks: Iterable[Callable[..., Iterator[str]]], *records: object) -> set[str]:
+    """Print each check's result, and return the names of those that failed."""
     failed_names = set()
-    for check in _CHECKS:
-        violations = list(check(timeline))
+    for check in checks:
+        violations = list(check(*records))
         print(f"{f'FAIL ({len(violations)})' if violations else 'pass':11} {check.__doc__}")
         for violation in violations[:_EXAMPLE_COUNT]:
             print(f"{'':13} {violation}")

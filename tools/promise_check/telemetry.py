@@ -18,3 +18,9 @@ def write_telemetry(path: Path, generator: random.Random) -> None:
         load = MARKER if row % 5 == 4 else load
         lines.append(f"{start + row * _INTERVAL_SECONDS},{load:.5f},{load // 3:.0f}")
     path.write_text("\n".join(lines) + "\n")
+
+
+def append_row(path: Path) -> None:
+    timestamp = int(path.read_text().splitlines()[-1].partition(",")[0])
+    with path.open("a") as file:
+        file.write(f"{timestamp + _INTERVAL_SECONDS},{30 + timestamp % 7},10\n")

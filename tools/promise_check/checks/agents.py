@@ -41,7 +41,9 @@ def check_privacy(timeline: Timeline) -> Iterator[str]:
         expected_size = 0 if isinstance(message, CheckIn) else message.size
         if not _HEAD_PATTERN.fullmatch(request.head) or len(payload) != expected_size:
             yield f"{name} has bytes outside the protocol's fields"
-        if isinstance(message, CheckIn) and (message.error_percent or 0) % 5:
-            yield f"{name} has the error_percent {message.error_percent}"
+        if isinstance(message, CheckIn):
+            percents = message.error_percent, message.regression_percent
+            if any((percent or 0) % 5 for percent in percents):
+                yield f"{name} has the error percentages {percents}"
         if any(marker in request.body for marker in _MARKERS):
             yield f"{name} contains a telemetry value"

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from http import HTTPStatus
 
+from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_DAY
 
 from ..history import Enrollment, Exchange, Operation
@@ -11,6 +12,7 @@ from .timeline import Timeline, decode_request
 
 # No response, a reply, and "no quorum".
 _EXPECTED_STATUSES = (0, 200, 503)
+_MAXIMUM_WAIT_SECONDS = 120
 
 
 def check_revocations(timeline: Timeline) -> Iterator[str]:
@@ -41,8 +43,12 @@ def check_settings(timeline: Timeline) -> Iterator[str]:
 
 
 def check_schedule(timeline: Timeline) -> Iterator[str]:
-    """Failure model: no fault postpones a device's next contact by days."""
+    """Failure model: no fault postpones a contact by days, or by minutes if bytes are ample."""
+    scarcity_time = timeline.list_changes("daily_bytes")[1].start
     for request, reply in timeline.list_replies():
+        is_due = request.end < scarcity_time and reply.reason != Reason.REVOKED
+        if is_due and (seconds := reply.next_check_in - reply.time) > _MAXIMUM_WAIT_SECONDS:
+            yield f"device {request.device_number} must wait {seconds:.0f} s at {request.end:.1f}"
         if (day_count := (reply.next_check_in - reply.time) / SECONDS_PER_DAY) > 2:
             yield f"device {request.device_number} must wait for {day_count:.0f} days"
 

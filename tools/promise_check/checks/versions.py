@@ -90,13 +90,11 @@ def check_activations(timeline: Timeline) -> Iterator[str]:
     """P4: a real agent activates only published weights, in increasing order across kills."""
     for agent in timeline.list_events(AgentResult):
         name = f"agent {agent.device_number}"
-        for version, shell_count, checksum, _ in agent.activations:
+        for version, shell_count, checksum in agent.activations:
             lattice = timeline.lattices[version][: timeline.manifest.shell_bounds[shell_count]]
             if zlib.crc32(lattice.data) != checksum:
                 yield f"{name} activated other weights than those of version {version}"
-        # After a read error at its start, an agent forecasts with the shells that it could read.
-        activations = [item for item in agent.activations if not item[3]]
-        if not agent.is_rebooting and activations != sorted(activations):
+        if not agent.is_rebooting and agent.activations != sorted(agent.activations):
             yield f"{name} went back to an older version or a narrower slice"
 
 

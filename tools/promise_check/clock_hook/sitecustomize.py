@@ -1,0 +1,19 @@
+"""On PYTHONPATH, this adds the offset in `CONFIG/NAME.clock` to the wall clock of a node."""
+
+import mmap
+import struct
+import sys
+import time
+from pathlib import Path
+
+
+def _shift_wall_clock() -> None:
+    options = dict(argument.partition("=")[::2] for argument in sys.orig_argv)
+    if "node" in options:
+        with Path(options["--config"], f"{options['--name']}.clock").open("a+b") as file:
+            file.truncate(8)
+            offset, get_time = mmap.mmap(file.fileno(), 8), time.time
+        time.time = lambda: get_time() + struct.unpack("d", offset)[0]
+
+
+_shift_wall_clock()

@@ -1,0 +1,1 @@
+"""Unmodified agents through an upgrade, rotations, a restore and a new model."""

@@ -1,0 +1,71 @@
+"""One `sparsefed device` process with its default options, and the firmware around it."""
+
+import json
+import random
+import subprocess
+import sys
+import zlib
+from pathlib import Path
+from typing import Any
+
+from sparsefed import open_agent
+from sparsefed.process.parent_death import tie_to_this_process
+
+from ..telemetry import append_row, write_telemetry
+
+
+def read_json_lines(path: Path) -> list[dict[str, Any]]:
+    """Return the complete lines of a file that may still grow."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+class AgentProcess:
+    def __init__(self, enrollment_directory: Path, generator: random.Random) -> None:
+        self.name = enrollment_directory.name
+        self._enrollment_directory = enrollment_directory
+        self._directory = enrollment_directory.with_suffix(".record")
+        self._process: subprocess.Popen[bytes] | None = None
+        self._directory.mkdir()
+        (self._directory / "events.jsonl").touch()
+        write_telemetry(self._directory / "telemetry.csv", generator)
+
+    def restart(self) -> None:
+        self.kill()
+        command = [sys.executable, str(Path(__file__).with_name("recorded_agent.py")), "device"]
+        command += [str(self._enrollment_directory), f"--telemetry={self._directory}/telemetry.csv"]
+        with (
+            (self._directory / "forecasts.jsonl").open("ab") as output,
+            (self._directory / "agent.log").open("ab") as log,
+        ):
+            self._process = subprocess.Popen(
+                tie_to_this_process(command), stdout=output, stderr=log
+            )
+
+    def kill(self) -> None:
+        if self._process is not None:
+            if self._process.poll() is not None:
+                raise ChildProcessError(f"{self.name} has exited; see {self._directory}/agent.log")
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def append_row(self) -> None:
+        append_row(self._directory / "telemetry.csv")
+
+    def count_forecast_rows(self) -> int:
+        forecasts = read_json_lines(self._directory / "forecasts.jsonl")
+        return len({forecast["origin_timestamp"] for forecast in forecasts})
+
+    def has_trained_since(self, start: float) -> bool:
+        """Return whether an update that was created after `start` is acknowledged."""
+        events = read_json_lines(self._directory / "events.jsonl")
+        created = {e["sequence"] for e in events if e["kind"] == "update" and e["time"] > start}
+        return any(e.get("verdict") == "ACKNOWLEDGED" and e["sequence"] in created for e in events)
+
+    def record_final_state(self) -> None:
+        self.kill()
+        with open_agent(self._enrollment_directory) as agent:
+            residual = agent.updates.read_residual().astype("<i4")
+            state = {"sequence": agent.updates.sequence, "is_pending": bool(agent.updates.pending)}
+        (self._directory / "residual").write_bytes(zlib.compress(residual.tobytes()))
+        (self._directory / "final.json").write_text(json.dumps(state))
