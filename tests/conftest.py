@@ -2,6 +2,7 @@ import os
 import signal
 
 from hypothesis import settings
+from hypothesis.internal.conjecture import providers
 
 # Tests run in parallel, so threads inside BLAS would only compete for the same cores.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -10,3 +11,6 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+# Hypothesis also draws the literals of all loaded modules, and has no setting against that. The
+# examples of a test would then depend on which other tests were collected.
+providers._get_local_constants = lambda: providers._local_constants

@@ -26,6 +26,8 @@ def cluster(tmp_path_factory):
 def run_until_contact(cluster, directory):
     with start_agent(directory), cluster.create_operator_client() as client:
         wait_until(lambda: client.get_device(directory.name).last_contact)
+    # The kill races with the write of the schedule, whose wait would add to that of the meter.
+    (directory / "state" / "schedule").unlink(missing_ok=True)
 
 
 class FirstRequestError(BaseException):

@@ -118,16 +118,16 @@ class FaultInjector:
             yield
 
     def _wait_for_phase(self, phase: RoundPhase | None) -> LocalNode:
-        """Return the leader once the round is in `phase`. After the seal, it is stopped."""
+        """Return the leader. With a `phase`, its controller is stopped in that phase."""
         leader = self._find_leader()
         if phase is None:
             self.gate.set_limit(math.inf)  # The fault may also fall after the round's end.
             self.gate.sleep(self._generator.uniform(0, 2) * self.gate.window_seconds)
-        elif phase == "collect":
+            return leader
+        if phase == "collect":
             self.gate.sleep(self._generator.uniform(0, 1) * self.gate.window_seconds)
-        else:
-            while not self._stop_leader(leader, phase):
-                leader = self._find_leader()
+        while not self._stop_leader(leader, phase):
+            leader = self._find_leader()
         return leader
 
     def _stop_leader(self, leader: LocalNode, phase: RoundPhase) -> bool:

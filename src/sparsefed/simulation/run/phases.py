@@ -12,6 +12,7 @@ from sparsefed.local_cluster.local_node import LocalNode
 _EVENT_PATTERN = re.compile(f'"({"|".join(RoundEvent)})"'.encode())
 _STARTING_EVENTS = {"merge": RoundEvent.SEALED.encode(), "publish": RoundEvent.MERGED.encode()}
 _POLL_SECONDS = 0.0002
+_PUBLICATION_POLL_SECONDS = 0.02
 _SIGNAL_DELIVERY_SECONDS = 0.005
 
 
@@ -21,6 +22,8 @@ def stop_in_phase(leader: LocalNode, phase: str, should_continue: Callable[[], b
     A merge of a small model takes milliseconds, so the log is read again after the stop.
     """
     process_id = leader.get_process_id("controller")
+    if phase == "collect":
+        return process_id is not None and _stop_in_open_round(leader, process_id, should_continue)
     with leader.log_path.open("rb", buffering=0) as log:
         log.seek(0, os.SEEK_END)
         while process_id is not None and should_continue():
@@ -32,3 +35,19 @@ def stop_in_phase(leader: LocalNode, phase: str, should_continue: Callable[[], b
                 os.kill(process_id, signal.SIGCONT)
             time.sleep(_POLL_SECONDS)
     return False
+
+
+def _stop_in_open_round(
+    leader: LocalNode, process_id: int, should_continue: Callable[[], bool]
+) -> bool:
+    """Holding the clock does not keep a round open, because a complete cohort seals it early."""
+    while True:
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(_SIGNAL_DELIVERY_SECONDS)
+        events = _EVENT_PATTERN.findall(leader.log_path.read_bytes())
+        if not events or events[-1] not in _STARTING_EVENTS.values():
+            return True
+        os.kill(process_id, signal.SIGCONT)
+        time.sleep(_PUBLICATION_POLL_SECONDS)
+        if not should_continue():
+            return False
