@@ -117,7 +117,8 @@ def test_rows_are_forecast_after_a_read_error(firmware, monkeypatch):
         patch.setattr(os, "pread", fail_read)
         firmware.add_rows(1)
     firmware.add_rows(1)
-    assert len(firmware.list_lines()) == 3
+    expected = [format_timestamp(firmware.time - count * INTERVAL_SECONDS) for count in (2, 1, 0)]
+    assert [line["origin_timestamp"] for line in firmware.list_lines()] == expected
     assert firmware.get_report() == (True, DeviceFault.INVALID_FILE)
 
 

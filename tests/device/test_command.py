@@ -5,11 +5,14 @@ import json
 import os
 import subprocess
 import sys
+from dataclasses import replace
 
+import numpy as np
 import psutil
 import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
@@ -53,6 +56,18 @@ def append_row(path, row_index, value):
     return timestamp
 
 
+def assert_forecasts_last_row(line, *values):
+    """Compare `line` with the local forecast after rows with `values` were appended."""
+    rows = np.array([[value, 3] for value in values], TELEMETRY.values.dtype)
+    telemetry = replace(TELEMETRY, values=np.vstack([TELEMETRY.values, rows]))
+    forecaster = Forecaster(create_manifest(ForecasterConfig(15_000)), lambda: TELEMETRY)
+    candidates = forecaster.predict_candidates(None, telemetry, np.array([telemetry.row_count - 1]))
+    [expected] = np.expm1(forecaster.fit_guard(None).mix_candidates(candidates))
+    assert line["origin_timestamp"] == format_timestamp(telemetry.end_time)
+    # A running agent also shifts its shares by its errors on the latest rows.
+    assert line["forecast"] == pytest.approx(expected, rel=0.05)
+
+
 def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command, telemetry_path):
     with start_process(*command) as device:
         assert read_line_until(device)["source"] == "regression"
@@ -80,12 +95,13 @@ def test_busy_device_forecasts_across_a_file_rotation(command, telemetry_path):
         append_row(telemetry_path, 1, 12.5)
         line = read_line_until(device)
         assert (line["source"], line["model_version"]) == ("regression", 0)
+        assert_forecasts_last_row(line, 12.5)
         assert line["timestamp"] == format_timestamp(TELEMETRY.end_time + 4 * 300)
 
         telemetry_path.rename(f"{telemetry_path}.1")
         telemetry_path.write_text("timestamp,downlink_mbps,client_count\n")
-        timestamp = append_row(telemetry_path, 2, 20)
-        assert read_line_until(device)["origin_timestamp"] == timestamp
+        append_row(telemetry_path, 2, 20)
+        assert_forecasts_last_row(read_line_until(device), 12.5, 20)
         assert not (telemetry_path.parent / "ap" / "state" / "transfer").exists()
 
         busy_path.unlink()
@@ -95,8 +111,8 @@ def test_busy_device_forecasts_across_a_file_rotation(command, telemetry_path):
 def test_device_forecasts_while_no_file_can_be_written(command, telemetry_path):
     with start_process("prlimit", "--fsize=0", *command) as device:
         assert read_line_until(device)["source"] == "regression"
-        timestamp = append_row(telemetry_path, 1, 12.5)
-        assert read_line_until(device)["origin_timestamp"] == timestamp
+        append_row(telemetry_path, 1, 12.5)
+        assert_forecasts_last_row(read_line_until(device), 12.5)
 
 
 def test_device_with_too_few_rows_gets_no_assignment_until_it_has_more(
