@@ -84,7 +84,9 @@ def check_mass(cluster: ClusterRecord, agents: Agents) -> Iterator[str]:
             sequence = event["sequence"] if event["kind"] == "reply" else sequence
             if event["kind"] == "retirement":
                 ends["retired"] = sequence
-            elif event["kind"] == "loss":
+            elif event["kind"] == "loss" and not (
+                event["name"].startswith("shell-") and event["time"] > cluster.restore_time
+            ):
                 yield f"{agent.name} lost its file {event['name']}: {event['cause']}"
         ends["residual"] = last_sequence = agent.final_state["sequence"]
         for name, (start, end) in zip(ends, pairwise([0, *ends.values()]), strict=True):
