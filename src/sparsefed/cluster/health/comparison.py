@@ -20,8 +20,9 @@ _SUSTAINED_SAMPLE_COUNT = 3
 _DISK_SAMPLE_COUNT = 6
 _RETRANSMISSION_SAMPLE_COUNT = 4
 _MINIMUM_RETRANSMISSION_SHARE = 0.01
-_RETRANSMISSION_FACTOR = 2
-_MINIMUM_STALL_COUNT = 2
+_SLOW_RETRANSMISSION_SHARE = 0.02
+_LOSS_FACTOR = 2
+_TOLERATED_STALL_COUNT = 1
 
 
 class Sample(NamedTuple):
@@ -44,6 +45,7 @@ class HealthReport(msgspec.Struct, frozen=True):
     round_trip_seconds: float
     sync_seconds: float
     retransmission_share: float
+    stall_count: int
 
 
 class Anomaly(NamedTuple):
@@ -69,12 +71,17 @@ class SampleWindow:
             statistics.fmean(sample.round_trip_seconds for sample in self._samples),
             statistics.fmean(sample.sync_seconds for sample in self._samples),
             self._get_retransmission_share(),
+            max(sample.stall_count for sample in self._samples),
         )
 
-    def is_loss_suspected(self, reports: Collection[HealthReport], quorum: int) -> bool:
-        """The cause may also be a device's link, so probes to the voters must confirm it."""
+    def is_loss_suspected(
+        self, reports: Collection[HealthReport], quorum: int, has_stalled: bool
+    ) -> bool:
+        """The cause may also be a device's or a peer's link, so probes must locate it."""
         share = self._get_retransmission_share()
-        limits = [_RETRANSMISSION_FACTOR * item.retransmission_share for item in reports]
+        limits = [
+            0 if has_stalled else _LOSS_FACTOR * item.retransmission_share for item in reports
+        ]
         return _exceeds_limits(share, _MINIMUM_RETRANSMISSION_SHARE, limits, quorum)
 
     def find_anomaly(self, reports: Collection[HealthReport], quorum: int) -> Anomaly | None:
@@ -83,9 +90,12 @@ class SampleWindow:
         limits = [_LATENCY_FACTOR * report.round_trip_seconds for report in reports]
         if _exceeds_limits(round_trip_seconds, SLOW_SECONDS, limits, quorum):
             return Anomaly(f"a round trip to the other nodes takes {round_trip_seconds:.2f} s")
-        has_stalls = self._samples[-1].stall_count >= _MINIMUM_STALL_COUNT
-        if has_stalls and self.is_loss_suspected(reports, quorum):
-            return Anomaly(f"it retransmits {self._get_retransmission_share():.0%} of its packets")
+        # A peer retransmits too, when this node loses its acknowledgements.
+        share, stall_count = self._get_retransmission_share(), self._samples[-1].stall_count
+        limits = [_LOSS_FACTOR * r.stall_count for r in reports if r.retransmission_share < share]
+        has_stalls = _exceeds_limits(stall_count, _TOLERATED_STALL_COUNT, limits, quorum)
+        if has_stalls and share > _SLOW_RETRANSMISSION_SHARE:
+            return Anomaly(f"it retransmits {share:.0%} of its packets")
         limits = [_LATENCY_FACTOR * report.sync_seconds for report in reports]
         if _exceeds_limits(sync_seconds, SLOW_SECONDS, limits, quorum):
             affects_devices = self._get_sustained_seconds(_DISK_SAMPLE_COUNT)[1] > SLOW_SECONDS

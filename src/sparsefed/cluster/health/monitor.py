@@ -99,9 +99,11 @@ class HealthMonitor:
             if voter.name != self._node.name
         }
         reports = self._collect_reports(_OLDEST_REPORT_SECONDS)
+        has_stalled = any(probe.count_stalls() for probe in self._peer_probes.values())
+        is_loss_suspected = self._window.is_loss_suspected(reports.values(), quorum, has_stalled)
         for probe in self._peer_probes.values():
             probe.has_devices = self._node.has_active_devices()
-            probe.is_repeating = self._window.is_loss_suspected(reports.values(), quorum)
+            probe.is_repeating = is_loss_suspected
             probe.start_operation(tasks)
         self._disk_probe.start_operation(tasks)
 
