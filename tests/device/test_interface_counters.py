@@ -12,7 +12,12 @@ from sparsefed.units import SECONDS_PER_DAY
 from tests.support import device_link
 from tests.support.coordinator_harness import START_TIME
 from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import VirtualDevice, create_square_manifest
+from tests.support.device_doubles import (
+    HOURLY,
+    VirtualDevice,
+    count_acknowledgements,
+    create_square_manifest,
+)
 
 # Long enough for the gateway's first retransmissions after a lost reset.
 STRAY_PACKET_SECONDS = 0.5
@@ -67,3 +72,26 @@ def test_interface_counters_stay_within_a_budget_that_retries_exhaust(tmp_path):
     settings = Settings(daily_bytes=30_000, quorum=1, recipe=Recipe(server_rate=64.0))
     _, interface_bytes, _ = run_in_thread(measure_days, tmp_path, 220, settings, 0.05, 3, 0.4)
     assert 0.75 * 30_000 <= max(interface_bytes.values()) <= 30_000
+
+
+def train_on_link(directory, side, update_count, **link_options):
+    manifest, host = create_square_manifest(side), device_link.GATEWAY_ADDRESS
+    gateway_end = device_link.create_interface(host)
+    with ThreadedCoordinator(directory, manifest, HOURLY, [512], host) as coordinator:
+        device_end = device_link.create_interface(device_link.DEVICE_ADDRESS)
+        with device_link.LossyRelay([gateway_end, device_end], **link_options):
+            device = VirtualDevice(coordinator, coordinator.credentials[0])
+            # The age of a request is real time.
+            get_uptime, start_time = device.host.get_uptime, time.monotonic()
+            device.host.get_uptime = lambda: get_uptime() + time.monotonic() - start_time
+            while count_acknowledgements(device) < update_count:
+                device.run_step()
+            device.close()
+            return device, device_link.read_interface_bytes()
+
+
+def test_slow_distant_link_is_not_taken_for_a_failed_gateway(tmp_path):
+    options = {"loss": 0.0, "delay_seconds": 0.3, "bytes_per_second": 3_000}
+    device, interface_bytes = run_in_thread(lambda: train_on_link(tmp_path, 900, 2, **options))
+    assert device.observer.failures == []
+    assert device.runner.meter.get_spent_bytes() == pytest.approx(interface_bytes, rel=0.05)

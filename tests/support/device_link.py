@@ -4,9 +4,10 @@ Each end is a TAP interface, and a thread relays the frames. Only the calling th
 namespace, so use a thread that ends afterwards.
 """
 
-import collections
 import ctypes
 import fcntl
+import heapq
+import math
 import os
 import random
 import select
@@ -55,7 +56,8 @@ def read_interface_bytes():
 
 
 class LossyRelay:
-    def __init__(self, descriptors, loss, delay_seconds=0.002, seed=0):
+    def __init__(self, descriptors, loss, delay_seconds=0.002, seed=0, bytes_per_second=math.inf):
+        self._bytes_per_second = bytes_per_second
         self._peers = dict(zip(descriptors, reversed(descriptors), strict=True))
         self._loss, self._delay_seconds = loss, delay_seconds
         self._generator = random.Random(seed)
@@ -73,13 +75,15 @@ class LossyRelay:
             os.close(descriptor)
 
     def _relay_frames(self):
-        frames = collections.deque()
+        frames, idle_times = [], dict.fromkeys(self._peers, 0.0)
         while not self._is_stopping:
             timeout = max(frames[0][0] - time.monotonic(), 0) if frames else 0.1
             for descriptor in select.select(list(self._peers), [], [], timeout)[0]:
                 frame = os.read(descriptor, 2_048)
                 if self._generator.random() >= self._loss:
-                    arrival_time = time.monotonic() + self._delay_seconds
-                    frames.append((arrival_time, self._peers[descriptor], frame))
+                    start_time = max(time.monotonic(), idle_times[descriptor])
+                    idle_times[descriptor] = start_time + len(frame) / self._bytes_per_second
+                    arrival_time = idle_times[descriptor] + self._delay_seconds
+                    heapq.heappush(frames, (arrival_time, self._peers[descriptor], frame))
             while frames and frames[0][0] <= time.monotonic():
-                os.write(*frames.popleft()[1:])
+                os.write(*heapq.heappop(frames)[1:])

@@ -174,8 +174,10 @@ class MeteredSocket:
         counters = self._read_counters()
         self._socket.close()
         wire_bytes = self._count_wire_bytes(counters)
-        if counters.segs_out:
+        if counters.segs_in:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
+        else:  # Each SYN may still get a response, which the kernel then resets.
+            wire_bytes += counters.segs_out * _CLOSING_PACKET_COUNT * self._header_bytes
         if error is not None and not isinstance(error, ConnectionError):
             in_flight_bytes = self._count_incoming_bytes(counters)
             if isinstance(error, TimeoutError) or getattr(error, "errno", 0) in _UNREACHABLE_ERRORS:
