@@ -2,7 +2,6 @@
 
 import binascii
 from http import HTTPStatus
-from urllib.parse import unquote_to_bytes, urlsplit
 
 from sparsefed.device.http_response import read_head
 from sparsefed.device.metered_socket import MeteredSocket
@@ -25,6 +24,9 @@ class Proxy:
     """`url` is http://[USER:PASSWORD@]HOST[:PORT]. The constructor raises InputError otherwise."""
 
     def __init__(self, url: str) -> None:
+        # A device without a proxy saves the memory of this module.
+        from urllib.parse import unquote_to_bytes, urlsplit
+
         try:
             parts = urlsplit(url)
             if parts.scheme != "http" or not parts.hostname or parts.path.strip("/"):
