@@ -1,4 +1,5 @@
 import dataclasses
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -188,3 +189,28 @@ def test_row_during_training_is_forecast_and_marked():
     assert forecast == dataclasses.replace(expected, training=True)
     assert not weights.any()
     assert not feed.poll(501)[0].training
+
+
+def test_forecasts_during_training_hold_one_series_at_a_time():
+    telemetry = generate_telemetry(0, 1, 1, day_count=28).select_columns(CONFIG.columns)
+    histories = [dataclasses.replace(telemetry, values=telemetry.values[:-n]) for n in range(1, 5)]
+    model = LocalModel(MANIFEST, 1, MemoryStorage(), Observer(), VERSION_0)
+    model.load()
+    forecaster = Forecaster(MANIFEST, lambda: histories[-1])
+    stream = ForecastStream(CONFIG, model, forecaster, lambda: histories[-1])
+    forecasts, weights = stream.poll(), model.get_weights()
+
+    def forecast_next_row():
+        histories.pop()
+        forecasts.extend(stream.poll())
+        return True
+
+    tracemalloc.start()
+    try:
+        with model.track_change(weights, 1):
+            forecaster.train(weights, 1, 3, 0.1, 0, forecast_next_row)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert [forecast.training for forecast in forecasts] == [False, True, True, True]
+    assert peak_bytes < 4_200_000

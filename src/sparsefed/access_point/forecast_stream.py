@@ -92,10 +92,11 @@ class ForecastStream:
             self._upper_factor = self._calibrate_for_persistence(telemetry)
         self._rows_until_calibration -= len(rows)
         self._rows_until_guard -= len(rows)
-        log_forecasts, source = self._predictor.predict(telemetry, rows)
+        log_forecasts, source, surges = self._predictor.predict_with_surges(
+            telemetry, rows, self._false_alarms_per_day
+        )
         spreads = compute_spreads(target, self._config.horizon_steps)[rows]
         log_uppers = compute_upper_forecasts(self._upper_factor, log_forecasts, spreads)
-        surges = self._predictor.predict_surges(telemetry, rows, self._false_alarms_per_day)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(

@@ -33,8 +33,22 @@ class GuardedPredictor:
 
     def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Floats, Source]:
         """Return the forecasts from the observed `rows`, on the log scale."""
+        return self._predict(self._get_model_slice(), telemetry, rows)
+
+    def predict_with_surges(
+        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
+    ) -> tuple[Floats, Source, Surges]:
+        """Return the result of `predict` and the surges, from the same weights and inputs."""
+        model = self._get_model_slice()
+        with self._forecaster.share_series():
+            forecasts, source = self._predict(model, telemetry, rows)
+            surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
+        return forecasts, source, surges
+
+    def _predict(
+        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
+    ) -> tuple[Floats, Source]:
         try:
-            model = self._get_model_slice()
             self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
             candidates = self._forecaster.predict_candidates(model, telemetry, rows)
             guard = self._guard.short_term or self._guard
@@ -45,11 +59,14 @@ class GuardedPredictor:
             self._log_error("persistence", error)
         return apply_log_scale(telemetry.get_column(self._target_column)[rows]), "persistence"
 
-    def predict_surges(
-        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
+    def _predict_surges(
+        self,
+        model: ModelSlice | None,
+        telemetry: Telemetry,
+        rows: Rows,
+        false_alarms_per_day: float,
     ) -> Surges:
         try:
-            model = self._get_model_slice()
             self._classifier = self._classifier or self._forecaster.fit_surge_classifier(model)
             return self._forecaster.predict_surges(
                 model, self._classifier, telemetry, rows, false_alarms_per_day

@@ -6,7 +6,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.features import Floats, Rows, stack_arrays
 from sparsefed.forecasting.signals import SignalGroup, Signals
 
 CHANGE_LIMIT = 6.0
@@ -28,7 +28,8 @@ class Regression:
 
     def compute_regressors(self, signals: Signals) -> Floats:
         """Return `regressors[regressor, row]`."""
-        return np.vstack([values for group in self.groups for values in group(signals)])
+        arrays = (values for group in self.groups for values in group(signals))
+        return stack_arrays(arrays, len(signals.target))
 
     def fit_coefficients(
         self, signals: Signals, rows: Rows, weights: Floats
@@ -62,7 +63,9 @@ class Regression:
             solutions = np.linalg.solve(gram[:-1, :-1] + ridges, gram[:-1, -1:])
             return solutions[..., 0].astype(np.float32)
 
-        total_gram = np.array(fold_grams, np.float64).sum(axis=0)
+        total_gram = np.zeros(fold_grams[0].shape)
+        for fold_gram in fold_grams:
+            total_gram += fold_gram
         earlier_gram = np.zeros_like(total_gram)
         forecasts = np.empty((len(penalties), len(target)), np.float32)
         for fold, fold_gram in zip(folds, fold_grams, strict=True):

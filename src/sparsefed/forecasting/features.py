@@ -1,5 +1,6 @@
 """Standardized features of one device's telemetry. A row's features use no later row."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -84,6 +85,13 @@ def fill_forward(column: Floats) -> Floats:
         return column
     values: Floats = np.concatenate([np.zeros(1, np.float32), column[observed]])
     return values.take(np.cumsum(observed))
+
+
+def stack_arrays(arrays: Iterable[Floats], row_count: int) -> Floats:
+    """Return `np.vstack(arrays)` in half of its memory: each array is freed once it is copied."""
+    vectors = (vector for array in arrays for vector in np.atleast_2d(array))
+    stacked: Floats = np.fromiter(vectors, f"({row_count},)float32")
+    return stacked
 
 
 def compute_floors(target: NDArray[np.floating], zero: float) -> Floats:

@@ -2,7 +2,8 @@
 
 import weakref
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
@@ -15,7 +16,7 @@ from sparsefed.forecasting.guard import (
     fit_cold_start_guard,
     fit_guard,
 )
-from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.network import Batch, Network
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
     LocalStatistics,
@@ -23,12 +24,13 @@ from sparsefed.forecasting.series import (
     TrainingSet,
     create_series,
     create_training_set,
+    fit_series,
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import BATCH_SIZE, gather_batch, train_network
+from sparsefed.forecasting.training import BATCH_SIZE, apply_steps, draw_steps, gather_batch
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
@@ -51,6 +53,16 @@ class Forecaster:
         self._get_telemetry = get_telemetry
         self._last_fit: tuple[weakref.ref[Telemetry], LocalStatistics] | None = None
         self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
+        self._shared_series: list[tuple[Series, int] | None] | None = None
+
+    @contextmanager
+    def share_series(self) -> Iterator[None]:
+        """Build one series for the predictions inside, which must all be for the same rows."""
+        self._shared_series = []
+        try:
+            yield
+        finally:
+            self._shared_series = None
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
@@ -73,9 +85,14 @@ class Forecaster:
             return False
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
-        step_count = train_network(network, data, step_count, rate, seed, should_continue)
+        steps, series = draw_steps(data, step_count, seed), data.series.drop_distances()
+        del data
         if surge_network := self._create_surge_network((weights, shell_count)):
-            surge_network.apply_gradient(create_examples(data.series), rate * step_count, seed)
+            surge_gradients = surge_network.compute_gradients(create_examples(series), seed)
+        del series  # A forecast between two steps needs its memory.
+        step_count = apply_steps(network, steps, rate, should_continue)
+        if surge_network:
+            surge_network.apply_step(surge_gradients, rate * step_count)
         return True
 
     def predict_candidates(
@@ -85,15 +102,14 @@ class Forecaster:
 
         With too little history to fit the statistics, persistence is the only candidate.
         """
-        config, statistics = self._config, self._fit_statistics()
-        target = telemetry.get_column(config.target_column)
+        target = telemetry.get_column(self._config.target_column)
         persistence = fill_forward(apply_log_scale(target))[None, origin_rows]
-        if statistics is None or len(origin_rows) == 0:
+        if (inputs := self._get_series(telemetry, origin_rows)) is None:
             return persistence
-        series, start = self._create_series(statistics, telemetry, origin_rows)
+        series, start = inputs
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
-        return np.vstack([persistence, statistics.scaling.restore_target(candidates[1:])])
+        return np.vstack([persistence, series.scaling.restore_target(candidates[1:])])
 
     def fit_surge_classifier(
         self, model: ModelSlice | None, margin: float | None = None
@@ -102,9 +118,9 @@ class Forecaster:
         data = self._create_training_set()
         if data is None:
             return None
-        return fit_classifier(
-            self._create_surge_network(model), create_examples(data.series, margin)
-        )
+        series = data.series.drop_distances()
+        del data
+        return fit_classifier(self._create_surge_network(model), create_examples(series, margin))
 
     def predict_surges(
         self,
@@ -115,10 +131,11 @@ class Forecaster:
         false_alarms_per_day: float,
     ) -> Surges:
         """Return the probability of an onset `horizon_steps` after each origin, and the flag."""
-        statistics = self._fit_statistics()
-        if classifier is None or statistics is None or len(origin_rows) == 0:
+        if classifier is None or (inputs := self._get_series(telemetry, origin_rows)) is None:
             return Surges.from_prior(len(origin_rows))
-        series, start = self._create_series(statistics, telemetry, origin_rows)
+        series, start = inputs[0].drop_distances(), inputs[1]
+        del inputs
+        self._release_shared_series()
         examples = create_examples(series, classifier.margin)
         network = self._create_surge_network(model)
         return flag_surges(classifier, network, examples, origin_rows - start, false_alarms_per_day)
@@ -136,10 +153,13 @@ class Forecaster:
         if not has_model:
             yield fit_sample_guard(data, samples, self._measure_errors(None, data, samples))
             return
-        errors = []
-        for start in range(0, len(samples), BATCH_SIZE):
-            batch = samples[start : start + BATCH_SIZE]
-            errors.append(self._measure_errors(get_model(), data, batch))
+        parts, series = _split_batches(samples), data.series
+        batches = [gather_batch(series.cold_start or series, data.rows[part]) for part in parts]
+        # A forecast between two steps needs the memory of the other rows' inputs.
+        series = replace(series, context=series.context[:0].copy())
+        data, errors = replace(data, series=series), []
+        for part, batch in zip(parts, batches, strict=True):
+            errors.append(self._measure_errors(get_model(), data, part, [batch]))
             yield None
         candidate_count = min(map(len, errors))  # The width can change between steps.
         yield fit_sample_guard(data, samples, np.hstack([e[:candidate_count] for e in errors]))
@@ -178,9 +198,16 @@ class Forecaster:
         self._last_norms = weakref.ref(telemetry), checksum, norms
         return norms
 
-    def _measure_errors(self, model: ModelSlice | None, data: TrainingSet, samples: Rows) -> Floats:
+    def _measure_errors(
+        self,
+        model: ModelSlice | None,
+        data: TrainingSet,
+        samples: Rows,
+        batches: Iterable[Batch] = (),
+    ) -> Floats:
         network = self._create_network(*model) if model else None
-        return compute_candidates(network, data.series, data.rows[samples]) - data.targets[samples]
+        candidates = compute_candidates(network, data.series, data.rows[samples], batches)
+        return candidates - data.targets[samples]
 
     def _create_network(self, weights: Floats, shell_count: int) -> Network:
         return Network(
@@ -192,12 +219,30 @@ class Forecaster:
     def _create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
         return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None
 
-    def _create_series(
-        self, statistics: LocalStatistics, telemetry: Telemetry, origin_rows: Rows
-    ) -> tuple[Series, int]:
+    def _get_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
+        shared = [] if self._shared_series is None else self._shared_series
+        if not shared:
+            shared.append(self._create_series(telemetry, origin_rows))
+        return shared[0]
+
+    def _release_shared_series(self) -> None:
+        """Free it before other large arrays are built. The smallest tier has no room for both."""
+        if self._shared_series:
+            self._shared_series.clear()
+
+    def _create_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
         """Return the series that `origin_rows` need, and its first row in `telemetry`."""
+        if len(origin_rows) == 0:
+            return None
         config, start = self._config, max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
         inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
+        is_whole = inputs.row_count == telemetry.row_count <= HISTORY_ROW_COUNT
+        if is_whole and telemetry is self._get_telemetry():
+            fit = fit_series(config.design, inputs, config.horizon_steps)
+            self._last_fit = (weakref.ref(telemetry), fit[0]) if fit else None
+            return (fit[1], start) if fit else None
+        if (statistics := self._fit_statistics()) is None:
+            return None
         return create_series(config.design, inputs, statistics, config.horizon_steps), start
 
     def _fit_statistics(self) -> LocalStatistics | None:
@@ -208,6 +253,7 @@ class Forecaster:
 
     def _create_training_set(self) -> TrainingSet | None:
         telemetry = self._get_telemetry()
+        self._release_shared_series()
         data = fit_history(self._config, telemetry)
         self._last_fit = (weakref.ref(telemetry), data.statistics) if data else None
         return data
@@ -250,16 +296,25 @@ def fit_sample_guard(data: TrainingSet, samples: Rows, errors: Floats) -> Guard:
     return fit_guard(errors, data.rows[-1] - data.rows[samples], local_errors)
 
 
-def compute_candidates(network: Network | None, series: Series, origin_rows: Rows) -> Floats:
-    """Return the standardized forecasts of persistence, the regression and each width."""
+def compute_candidates(
+    network: Network | None, series: Series, origin_rows: Rows, batches: Iterable[Batch] = ()
+) -> Floats:
+    """Return the standardized forecasts of persistence, the regression and each width.
+
+    `batches` are the network's inputs for `origin_rows`, if they were gathered before.
+    """
     candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
     if network is not None:
         series = series.cold_start or series
-        # A forecast during training sets the peak of a device's memory, so its batches are small.
-        batches = np.split(origin_rows, range(BATCH_SIZE, len(origin_rows), BATCH_SIZE))
-        outputs = np.hstack([network.compute_outputs(gather_batch(series, b)) for b in batches])
+        batches = batches or (gather_batch(series, rows) for rows in _split_batches(origin_rows))
+        outputs = np.hstack([network.compute_outputs(batch) for batch in batches])
         outputs = np.nan_to_num(outputs).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
         widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
         candidates = np.vstack([candidates, widths])
     clamped: Floats = np.maximum(candidates, series.floors[origin_rows])
     return clamped
+
+
+def _split_batches(rows: Rows) -> list[Rows]:
+    """Return parts that are small enough for the memory of a device."""
+    return np.split(rows, range(BATCH_SIZE, len(rows), BATCH_SIZE))

@@ -64,19 +64,7 @@ def generate_change_channels(
 
 def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> Iterator[Floats]:
     """Yield the distance from the target to each level that it may move to."""
-    target, seasonal_means = signals.target, signals.features.seasonal_means
-    errors = target - forecasts + compute_changes(forecasts, signals.horizon_steps)
-    for distances in (
-        *signals.patterns,
-        *signals.schedule_effects,
-        signals.mask_long_term(compute_order_statistics(target, 72) - target),
-        signals.mask_long_term(seasonal_means - target),
-        signals.mask_long_term(2 * compute_changes(seasonal_means[0], signals.horizon_steps)),
-        2 * (forecasts - target),
-        2 * compute_rolling_means(errors, 12),
-        signals.mask_long_term(4 * compute_rolling_means(errors, 72)),
-        *map(signals.mask_long_term, _generate_reversions(signals)),
-    ):
+    for distances in _generate_level_distances(signals, forecasts):
         yield np.arcsinh(distances / scales)
 
 
@@ -118,6 +106,21 @@ def generate_times(signals: Signals, *_: Floats) -> Iterator[Floats]:
     yield signals.mask_long_term(
         3 * np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior)) - 3
     )
+
+
+def _generate_level_distances(signals: Signals, forecasts: Floats) -> Iterator[Floats]:
+    target, seasonal_means = signals.target, signals.features.seasonal_means
+    errors = target - forecasts + compute_changes(forecasts, signals.horizon_steps)
+    yield from signals.patterns
+    yield from signals.schedule_effects
+    signals.release_patterns()
+    yield signals.mask_long_term(compute_order_statistics(target, 72) - target)
+    yield signals.mask_long_term(seasonal_means - target)
+    yield signals.mask_long_term(2 * compute_changes(seasonal_means[0], signals.horizon_steps))
+    yield 2 * (forecasts - target)
+    yield 2 * compute_rolling_means(errors, 12)
+    yield signals.mask_long_term(4 * compute_rolling_means(errors, 72))
+    yield from map(signals.mask_long_term, _generate_reversions(signals))
 
 
 def _generate_reversions(signals: Signals) -> Iterator[Floats]:

@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from sparsefed.forecasting.features import Floats
 
-_SORT_CHUNK_ROW_COUNT = 1024  # Bounds the memory of the sorted windows.
+_SORT_CHUNK_ROW_COUNT = 256  # Bounds the memory of the sorted windows.
 
 
 def compute_changes(values: Floats, lag: int) -> Floats:

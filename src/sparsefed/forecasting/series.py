@@ -1,8 +1,10 @@
 """The network's inputs and training targets, and the local statistics that produce them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +17,7 @@ from sparsefed.forecasting.features import (
     Scaling,
     compute_features,
     fit_scaling,
+    stack_arrays,
 )
 from sparsefed.forecasting.inputs import InputGroup
 from sparsefed.forecasting.signals import (
@@ -70,6 +73,10 @@ class Series:
     cold_start: "Series | None" = None
     """What the forecasting network reads instead, while the device has a short history."""
 
+    def drop_distances(self) -> "Series":
+        """Return the series without the inputs that only the forecasting network reads."""
+        return replace(self, context=self.context[self.distance_count :].copy(), distance_count=0)
+
 
 @dataclass(frozen=True)
 class TrainingSet:
@@ -109,6 +116,14 @@ class TrainingSet:
         )
 
 
+class _Fit(NamedTuple):
+    statistics: LocalStatistics
+    signals: Signals
+    rows: Rows
+    weights: Floats
+    forecasts: Floats
+
+
 def create_blank_series(design: Design, column_count: int) -> Series:
     """Return a series of zeros, whose shapes give the number of inputs."""
     values = np.zeros((MINIMUM_TRAINING_ROW_COUNT + 1, column_count), np.float32)
@@ -121,6 +136,37 @@ def create_training_set(
     design: Design, telemetry: Telemetry, horizon_steps: int
 ) -> TrainingSet | None:
     """Fit the statistics to `telemetry` (target first). Return None if it has too few rows."""
+    if (fit := _fit_telemetry(design, telemetry, horizon_steps)) is None:
+        return None
+    return TrainingSet(
+        design,
+        fit.statistics,
+        _assemble_series(design, telemetry, fit.signals, fit.forecasts, fit.statistics.is_cold),
+        fit.rows,
+        fit.signals.target[fit.rows + horizon_steps],
+        fit.weights,
+        _select_holdout(telemetry, fit.rows),
+    )
+
+
+def fit_series(
+    design: Design, telemetry: Telemetry, horizon_steps: int
+) -> tuple[LocalStatistics, Series] | None:
+    """Return the statistics of `telemetry` and its `create_series`, from one set of signals."""
+    if (fit := _fit_telemetry(design, telemetry, horizon_steps)) is None:
+        return None
+    return fit.statistics, _predict_series(design, telemetry, fit.signals, fit.statistics)
+
+
+def create_series(
+    design: Design, telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int
+) -> Series:
+    """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
+    signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
+    return _predict_series(design, telemetry, signals, statistics)
+
+
+def _fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> _Fit | None:
     rows = list_origin_rows(telemetry.values[:, 0], horizon_steps)
     if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
@@ -134,22 +180,13 @@ def create_training_set(
         share = np.float32(len(rows) / COLD_START_ROW_COUNT)
         coefficients *= share
         forecasts = signals.target + share * (forecasts - signals.target)
-    return TrainingSet(
-        design,
-        LocalStatistics(scaling, signals.variability, coefficients, is_cold),
-        _assemble_series(design, telemetry, signals, forecasts, is_cold),
-        rows,
-        signals.target[rows + horizon_steps],
-        weights,
-        _select_holdout(telemetry, rows),
-    )
+    statistics = LocalStatistics(scaling, signals.variability, coefficients, is_cold)
+    return _Fit(statistics, signals, rows, weights, forecasts)
 
 
-def create_series(
-    design: Design, telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int
+def _predict_series(
+    design: Design, telemetry: Telemetry, signals: Signals, statistics: LocalStatistics
 ) -> Series:
-    """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
-    signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
     forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
     return _assemble_series(design, telemetry, signals, forecasts, statistics.is_cold)
 
@@ -182,21 +219,31 @@ def _assemble_series(
 ) -> Series:
     target, scales = signals.target, design.compute_scales(signals)
 
-    def stack_inputs(groups: Sequence[InputGroup]) -> Floats:
-        parts = [values for group in groups for values in group(signals, forecasts, scales)]
-        stacked = np.vstack([np.empty((0, len(target)), np.float32), *parts])
+    distance_count = 0
+
+    def generate_inputs(groups: Sequence[InputGroup]) -> Iterator[Floats]:
+        return (values for group in groups for values in group(signals, forecasts, scales))
+
+    def generate_distances() -> Iterator[Floats]:
+        nonlocal distance_count
+        for values in generate_inputs(design.distance_groups):
+            distance_count += values.size // len(target)
+            yield values
+
+    def stack_inputs(arrays: Iterable[Floats]) -> Floats:
+        stacked = stack_arrays(arrays, len(target))
         return np.clip(stacked, -INPUT_LIMIT, INPUT_LIMIT, out=stacked)
 
-    distances = stack_inputs(design.distance_groups)
+    context = stack_inputs(chain(generate_distances(), generate_inputs(design.condition_groups)))
     return Series(
-        channels=stack_inputs(design.channel_groups),
-        context=np.vstack([distances, stack_inputs(design.condition_groups)]),
+        channels=stack_inputs(generate_inputs(design.channel_groups)),
+        context=context,
         latest_values=target,
         linear_forecasts=forecasts,
         bases=target + design.regression_share * (forecasts - target),
         scales=scales,
         floors=signals.floors,
-        distance_count=len(distances),
+        distance_count=distance_count,
         telemetry=telemetry,
         scaling=signals.scaling,
         horizon_steps=signals.horizon_steps,

@@ -5,7 +5,7 @@ Constant factors bring each signal near the same variance.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -17,6 +17,7 @@ from sparsefed.forecasting.features import (
     Floats,
     Scaling,
     compute_floors,
+    stack_arrays,
 )
 from sparsefed.forecasting.rolling import (
     compute_changes,
@@ -28,7 +29,7 @@ from sparsefed.forecasting.rolling import (
 )
 from sparsefed.units import HOURS_PER_DAY
 
-SignalGroup = Callable[["Signals"], Sequence[Floats]]
+SignalGroup = Callable[["Signals"], Iterable[Floats]]
 
 _LAG_BOUNDS = (1, 2, 3, 6, 12)
 _TARGET_LAG_BOUNDS = (12, 36, 144)
@@ -85,6 +86,11 @@ class Signals:
     def mask_long_term(self, values: Floats) -> Floats:
         """Return `values`, which need days of history, or zeros in a cold start."""
         return np.zeros_like(values) if self.is_cold else values
+
+    def release_patterns(self) -> None:
+        """Free the two largest cached groups. A later use computes them again."""
+        for name in ("patterns", "schedule_effects"):
+            vars(self).pop(name, None)
 
     @property
     def target(self) -> Floats:
@@ -144,6 +150,9 @@ class Signals:
             return np.clip(scaled, -_PRECURSOR_LIMIT, _PRECURSOR_LIMIT, out=scaled)
 
         def compute_effects(precursors: Floats) -> Floats:
+            return stack_arrays(map(compute_column_effects, precursors), len(changes))
+
+        def compute_column_effects(precursors: Floats) -> Floats:
             earlier = precursors - compute_changes(precursors, horizon)
             moments = np.array([earlier * changes, np.square(earlier)])
             covariances, variances = np.cumsum(moments, axis=-1)
@@ -174,19 +183,17 @@ class Signals:
         return compute_periodic_means(changes, self.rows_per_day, _DAY_COUNT, horizon)
 
 
-def compute_lag_regressors(signals: Signals) -> list[Floats]:
-    """Return the columns, their means over ranges of lags, seasonal means and clock phases."""
+def compute_lag_regressors(signals: Signals) -> Iterator[Floats]:
+    """Yield the columns, their means over ranges of lags, seasonal means and clock phases."""
     features, horizon = signals.features, signals.horizon_steps
-    return [
-        features.columns,
-        *_compute_lagged_means(features.columns, _LAG_BOUNDS),
-        *_compute_lagged_means(features.columns[:1], _TARGET_LAG_BOUNDS),
-        features.seasonal_means,
-        # The seasonal means of the origin's own time show how unusual the present load is.
-        *_compute_lagged_means(features.seasonal_means, (horizon, horizon + 1)),
-        features.clock_phases,
-        features.observed.astype(np.float32),  # The intercept: every fitted row is observed.
-    ]
+    yield features.columns
+    yield from _compute_lagged_means(features.columns, _LAG_BOUNDS)
+    yield from _compute_lagged_means(features.columns[:1], _TARGET_LAG_BOUNDS)
+    yield features.seasonal_means
+    # The seasonal means of the origin's own time show how unusual the present load is.
+    yield from _compute_lagged_means(features.seasonal_means, (horizon, horizon + 1))
+    yield features.clock_phases
+    yield features.observed.astype(np.float32)  # The intercept: every fitted row is observed.
 
 
 def compute_pattern_regressors(signals: Signals) -> list[Floats]:

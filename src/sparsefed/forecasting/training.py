@@ -1,6 +1,7 @@
 """A device's local training of the shared network."""
 
 from collections.abc import Callable, Iterator
+from itertools import chain, islice
 
 import numpy as np
 
@@ -17,6 +18,11 @@ CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
 SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
+
+_PREFETCHED_STEP_COUNT = 32
+
+TrainingStep = tuple[Batch, Floats, Floats]
+"""A batch, its targets, and the factors on its learning rate."""
 
 
 def gather_batch(series: Series, origin_rows: Rows) -> Batch:
@@ -50,24 +56,44 @@ def train_network(
     should_continue: Callable[[], bool],
 ) -> int:
     """Fit `network` to the errors of the base forecast, with SGD. Return the steps taken."""
+    return apply_steps(network, draw_steps(data, step_count, seed), learning_rate, should_continue)
+
+
+def draw_steps(data: TrainingSet, step_count: int, seed: int) -> Iterator[TrainingStep]:
+    """Return the steps. A usual number of them is drawn at once, so that `data` can be freed."""
+    steps = _generate_steps(data, step_count, seed)
+    return chain(list(islice(steps, _PREFETCHED_STEP_COUNT)), steps)
+
+
+def apply_steps(
+    network: Network,
+    steps: Iterator[TrainingStep],
+    learning_rate: float,
+    should_continue: Callable[[], bool],
+) -> int:
+    """Take `steps` while `should_continue` returns True. Return the number taken."""
+    step_count = 0
+    for batch, targets, rates in steps:
+        if not should_continue():
+            break
+        network.apply_gradient(batch, targets, learning_rate * rates)
+        step_count += 1
+    return step_count
+
+
+def _generate_steps(data: TrainingSet, step_count: int, seed: int) -> Iterator[TrainingStep]:
     generator = np.random.default_rng(seed)
     batches = _generate_batches(data, generator)
     cold_share = 1.0 if data.statistics.is_cold else COLD_START_SHARE
     cold_step_count = int(cold_share * step_count + generator.random())
     for step in range(step_count):
-        if not should_continue():
-            return step
         if step == step_count - cold_step_count:
             batches = _generate_batches(data.cold_start_set or data, generator)
-        batch, targets, rates = next(batches)
-        network.apply_gradient(batch, targets, learning_rate * rates)
-    return step_count
+        yield next(batches)
 
 
-def _generate_batches(
-    data: TrainingSet, generator: np.random.Generator
-) -> Iterator[tuple[Batch, Floats, Floats]]:
-    """Yield batches without end, each with its targets and the factors on its learning rate."""
+def _generate_batches(data: TrainingSet, generator: np.random.Generator) -> Iterator[TrainingStep]:
+    """Yield batches without end."""
     corrections, weights = compute_corrections(data)
     # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
     # which keeps the gradient's expectation and lowers its variance.

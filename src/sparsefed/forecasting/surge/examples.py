@@ -7,10 +7,11 @@ unit variance. The shared weights depend on all of them.
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import reduce
+from itertools import chain
 
 import numpy as np
 
-from sparsefed.forecasting.features import INPUT_LIMIT, Floats, Rows, fill_forward
+from sparsefed.forecasting.features import INPUT_LIMIT, Floats, Rows, fill_forward, stack_arrays
 from sparsefed.forecasting.rolling import (
     compute_changes,
     compute_periodic_means,
@@ -75,15 +76,14 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
     scaling = series.scaling
     levels = (apply_log_scale(thresholds) - scaling.means[0]) / scaling.deviations[0]
     past_onsets = np.roll(is_onset, horizon).astype(np.float32)  # At the rows of their outcomes.
-    inputs = np.vstack(
-        [
-            np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2,
-            *_generate_load_inputs(loads, limits),
-            *_generate_precursor_inputs(series),
-            *_generate_exceedance_rates(loads, limits, series),
-            *_generate_onset_rates(loads, past_onsets, series),
-        ]
+    arrays = chain(
+        [np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2],
+        _generate_load_inputs(loads, limits),
+        _generate_precursor_inputs(series),
+        _generate_exceedance_rates(loads, limits, series),
+        _generate_onset_rates(loads, past_onsets, series),
     )
+    inputs = stack_arrays(arrays, len(target))
     np.clip(inputs, -INPUT_LIMIT, INPUT_LIMIT, out=inputs)
     return Examples(series, margin, inputs, is_onset, list_origin_rows(target, horizon))
 

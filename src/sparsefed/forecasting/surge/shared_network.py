@@ -95,6 +95,10 @@ class SurgeNetwork:
 
     def apply_gradient(self, examples: Examples, learning_rate: float, seed: int) -> None:
         """Take one SGD step on the log loss, and one toward a mean alarm share of 1."""
+        self.apply_step(self.compute_gradients(examples, seed), learning_rate)
+
+    def compute_gradients(self, examples: Examples, seed: int) -> tuple[Floats, Floats]:
+        """Return the gradients of `kernel` and `onset_rate`."""
         generator, rows = np.random.default_rng(seed), examples.recent_rows
         gradient = np.zeros_like(self.kernel)
         # Onsets are rare, so each class is sampled by itself.
@@ -109,11 +113,14 @@ class SurgeNetwork:
             gradient += (
                 np.outer(self._create_head(), errors) * (self.kernel @ inputs > 0)
             ) @ inputs.T
-        self.kernel[:] -= learning_rate * SURGE_RATE_FACTOR * gradient
+        compensation = _DECAY_COMPENSATION * _ONSET_RATE_GAIN * self.onset_rate
+        return gradient, -(self.compute_alarm_share(examples) - 1 + compensation)
+
+    def apply_step(self, gradients: tuple[Floats, Floats], learning_rate: float) -> None:
+        self.kernel[:] -= learning_rate * SURGE_RATE_FACTOR * gradients[0]
         # A larger step would overshoot.
         step = min(learning_rate * ONSET_RATE_FACTOR, 0.1 / _ONSET_RATE_GAIN)
-        compensation = _DECAY_COMPENSATION * _ONSET_RATE_GAIN * self.onset_rate
-        self.onset_rate[:] += step * (self.compute_alarm_share(examples) - 1 + compensation)
+        self.onset_rate[:] -= step * gradients[1]
 
     def _create_head(self) -> Floats:
         """Return the constant output weights: half of the units raise the logit."""
