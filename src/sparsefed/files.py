@@ -1,5 +1,6 @@
 """Crash-safe file replacement."""
 
+import glob
 import os
 import tempfile
 from collections.abc import Iterable
@@ -21,6 +22,12 @@ def write_atomically(path: Path, chunks: Iterable[bytes | memoryview], mode: int
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def delete_temporary_files(path: Path) -> None:
+    """Delete what killed processes left in `write_atomically(path)`."""
+    for temporary_path in path.parent.glob(f".{glob.escape(path.name)}.????????.tmp"):
+        temporary_path.unlink(missing_ok=True)
 
 
 def sync_directory(path: Path) -> None:

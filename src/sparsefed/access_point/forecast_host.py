@@ -6,8 +6,10 @@ import math
 import os
 import traceback
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
+
+import numpy as np
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
@@ -15,11 +17,14 @@ from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.telemetry_source import TelemetrySource
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.files import write_atomically
+from sparsefed.errors import InputError
+from sparsefed.files import delete_temporary_files, write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 
 _POLL_INTERVAL_SECONDS = 0.5
@@ -52,11 +57,16 @@ class ForecastHost(Host):
         self.stream = ForecastStream(
             config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
         )
+        self._telemetry_path = telemetry_path
+        self._read_options = read_options
         self._output = output
         self._busy_path = busy_path
         self._forecast_path = forecast_path
-        self._unsaved_line: str | None = None
+        self._newest_line = self._saved_line = ""
         self._next_poll_uptime = -math.inf
+        if forecast_path is not None:
+            with self._record_errors(DeviceFault.OUTPUT, "delete unfinished forecast files"):
+                delete_temporary_files(forecast_path)
 
     def is_busy(self) -> bool:
         # Path.exists raises an error for an unreadable directory.
@@ -64,6 +74,16 @@ class ForecastHost(Host):
 
     def has_training_data(self) -> bool:
         return self.source.allows_training() and self.forecaster.has_training_data()
+
+    def check_model(self, manifest: Manifest) -> None:
+        """The old model keeps forecasting until the file has the columns of the new one."""
+        columns = ForecasterConfig.from_manifest(manifest).columns
+        if columns == self.source.get_telemetry().columns:
+            return
+        path = self._telemetry_path
+        with closing(TelemetryFollower(path, columns, self._read_options)) as follower:
+            if not np.isfinite(follower.start().get_column(columns[0])).any():
+                raise InputError(f"{path} has no value in the column {columns[0]!r}")
 
     def get_faults(self) -> int:
         return int(self._fault_log.get_faults())
@@ -91,13 +111,13 @@ class ForecastHost(Host):
             self.source.poll()
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             for forecast in self.stream.poll():
-                self._unsaved_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
-                self._output.write(self._unsaved_line)
+                self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
+                self._output.write(self._newest_line)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
-            if self._forecast_path is not None and self._unsaved_line is not None:
-                data = self._unsaved_line.encode()
-                write_atomically(self._forecast_path, [data], _FORECAST_FILE_MODE)
-                self._unsaved_line = None
+            path, line = self._forecast_path, self._newest_line
+            if path is not None and line and (line != self._saved_line or not path.exists()):
+                write_atomically(path, [line.encode()], _FORECAST_FILE_MODE)
+                self._saved_line = line
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
 

@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
+from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cli.options import SETTING_OPTIONS, format_option
 from sparsefed.cli.telemetry_options import split_names
@@ -35,7 +36,6 @@ class _Model(NamedTuple):
 
 
 def add_creation_arguments(parser: argparse.ArgumentParser) -> None:
-    defaults = ForecasterConfig()
     add = parser.add_argument_group("nodes").add_argument
     add("--voter-count", type=int, help="how many of the first nodes vote (default: 5, else 3)")
     add("--gateway-count", type=int, help="gateway processes per node (default: by core count)")
@@ -46,6 +46,17 @@ def add_creation_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="HOST:PORT",
         help="a load balancer for devices to use instead of the nodes; may be repeated",
     )
+    add_model_arguments(parser)
+    add = parser.add_argument_group("training (default: the planner chooses)").add_argument
+    for name, (parse_number, description) in SETTING_OPTIONS.items():
+        add(format_option(name), type=parse_number, help=description)
+    add = parser.add_argument_group("simulation").add_argument
+    add("--scenario", type=Path, help="take the model, settings and simulated clock from this file")
+    add("--simulated-start-time", type=float, help="start a simulated clock at this Unix time")
+
+
+def add_model_arguments(parser: argparse.ArgumentParser) -> None:
+    defaults = ForecasterConfig()
     add = parser.add_argument_group("the built-in forecaster").add_argument
     add("--parameter-count", type=int, help=f"default: {defaults.parameter_count}")
     add("--target-column", help=f"the column to forecast (default: {defaults.target_column})")
@@ -61,12 +72,21 @@ def add_creation_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("your own model").add_argument
     add("--manifest", type=Path, help="the model's manifest (JSON)")
     add("--initial-weights", type=Path, help="version 0: .safetensors, or a flat vector as .npy")
-    add = parser.add_argument_group("training (default: the planner chooses)").add_argument
-    for name, (parse_number, description) in SETTING_OPTIONS.items():
-        add(format_option(name), type=parse_number, help=description)
-    add = parser.add_argument_group("simulation").add_argument
-    add("--scenario", type=Path, help="take the model, settings and simulated clock from this file")
-    add("--simulated-start-time", type=float, help="start a simulated clock at this Unix time")
+
+
+def derive_manifest(arguments: argparse.Namespace, current: Manifest, recipe: Recipe) -> Manifest:
+    """Return the model of `add_model_arguments`. An omitted option has the value of `current`."""
+    options = _select_forecaster_options(arguments, "manifest")
+    if arguments.manifest is not None:
+        return Manifest.from_json(read_text(arguments.manifest))
+    if "forecaster" in current.attributes:
+        config = ForecasterConfig.from_manifest(current)
+        kept_names = (*_FORECASTER_OPTIONS, "multipliers")
+        options = {name: getattr(config, name) for name in kept_names} | options
+    elif not options.keys() - {"seed"}:
+        raise InputError("the cluster trains its own model; name the new one with --manifest")
+    seed = options.pop("seed", current.seed)
+    return create_manifest(ForecasterConfig(**options), seed, recipe.needs_fine_lattice)
 
 
 def list_conflicts(arguments: argparse.Namespace, config: ClusterConfig) -> list[str]:
@@ -146,11 +166,7 @@ def parse_node(text: str, default_name: str) -> NodeConfig:
 
 
 def _create_model(arguments: argparse.Namespace) -> _Model:
-    forecaster_options = _select_options(arguments, *_FORECASTER_OPTIONS, "seed")
-    files = _select_options(arguments, *_MODEL_FILE_OPTIONS)
-    if files and len(given := [*files, *forecaster_options]) > 1:
-        first, second = map(format_option, given[:2])
-        raise InputError(f"{first} defines the model, so it cannot be combined with {second}")
+    forecaster_options = _select_forecaster_options(arguments, *_MODEL_FILE_OPTIONS)
     if arguments.scenario is not None:
         from sparsefed.simulation.scenario.setup import (
             prepare_run,  # Slow to import, and rarely needed.
@@ -161,11 +177,20 @@ def _create_model(arguments: argparse.Namespace) -> _Model:
     if arguments.manifest is not None:
         return _Model(Manifest.from_json(read_text(arguments.manifest)), Settings())
     seed = forecaster_options.pop("seed", 0)
-    if arguments.target_column is not None:
-        forecaster_options.setdefault("feature_columns", (arguments.target_column,))
     config = ForecasterConfig(**forecaster_options)
     daily_bytes = get_default_daily_bytes(config.parameter_count)
     return _Model(create_manifest(config, seed), Settings(daily_bytes=daily_bytes))
+
+
+def _select_forecaster_options(arguments: argparse.Namespace, *file_options: str) -> dict[str, Any]:
+    options = _select_options(arguments, *_FORECASTER_OPTIONS, "seed")
+    files = _select_options(arguments, *file_options)
+    if files and len(given := [*files, *options]) > 1:
+        first, second = map(format_option, given[:2])
+        raise InputError(f"{first} defines the model, so it cannot be combined with {second}")
+    if arguments.target_column is not None:
+        options.setdefault("feature_columns", (arguments.target_column,))
+    return options
 
 
 def _check_device_address(text: str) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from sparsefed.cli.error_messages import describe_error
 from sparsefed.errors import InputError
+from sparsefed.version import VERSION
 
 COMMANDS = {
     "simulate": "Train a simulated fleet on a local cluster, audit it and write a report.",
@@ -31,6 +32,7 @@ COMMANDS = {
     "pause": "Stop training. Devices keep forecasting.",
     "resume": "Continue training after a pause.",
     "rollback": "Publish an earlier version's weights as a new version.",
+    "replace-model": "Move the running fleet to another model.",
     "export": "Write a version and width as a safetensors file.",
     "backup": "Write a consistent backup of a running cluster to one file.",
     "restore": "Load a backup into a running, empty cluster.",
@@ -75,23 +77,13 @@ def main(argv: Sequence[str] | None = None) -> int:
     return 1
 
 
-class _VersionAction(argparse.Action):
-    """Import importlib.metadata only on request, because it adds to the agent's resident set."""
-
-    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
-        from importlib.metadata import version
-
-        print(f"sparsefed {version('sparsefed')}")
-        parser.exit()
-
-
 def _create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="sparsefed",
         description="Federated training for devices with a hard daily byte budget.",
         epilog="Run 'sparsefed COMMAND --help' for a command's options.",
     )
-    parser.add_argument("--version", action=_VersionAction, nargs=0, help="print the version")
+    parser.add_argument("--version", action="version", version=f"sparsefed {VERSION}")
     subparsers = parser.add_subparsers(dest="command", metavar="COMMAND", required=True)
     for command, summary in COMMANDS.items():
         subparsers.add_parser(command, help=summary)

@@ -62,6 +62,10 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
         _format_totals(fleet, presentation.tabulate_tiers),
         _format_table(presentation.tabulate_nodes(status)),
     ]
+    if fleet and fleet.agent_versions:
+        sections.append(_format_table(presentation.tabulate_agent_versions(fleet)))
+    if status.sites:
+        sections.append(_format_table(presentation.tabulate_site_settings(status)))
     if fleet and fleet.fault_counts:
         sections.append(_format_table(presentation.tabulate_faults(fleet)))
     return data, "\n\n".join(sections)

@@ -45,8 +45,8 @@ class EpochStore:
         if self.record.epoch_id:
             self._observer.record_epoch(self.record.epoch_id)
 
-    def join_epoch(self, epoch_id: int) -> None:
-        """Make `epoch_id` the current epoch, or raise IdentityError if the device has left it."""
+    def check_epoch(self, epoch_id: int) -> None:
+        """Raise IdentityError if the device has left `epoch_id`."""
         record = self.record
         if epoch_id in record.earlier_epoch_ids:
             raise IdentityError(
@@ -54,7 +54,11 @@ class EpochStore:
                 f"{record.epoch_id}: its data is from before a restore. Stop that cluster, or "
                 "give it a new epoch with 'sparsefed backup' and 'sparsefed restore'"
             )
-        if epoch_id != record.epoch_id:
+
+    def join_epoch(self, epoch_id: int) -> None:
+        """Make `epoch_id` the current epoch, or raise IdentityError if the device has left it."""
+        self.check_epoch(epoch_id)
+        if epoch_id != (record := self.record).epoch_id:
             earlier_ids = (*record.earlier_epoch_ids, record.epoch_id)
             self._save_record(
                 dataclasses.replace(record, epoch_id=epoch_id, earlier_epoch_ids=earlier_ids)

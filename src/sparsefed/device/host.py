@@ -2,6 +2,9 @@
 
 import time
 
+from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
+
 
 class Host:
     """The real clocks of a machine that is never busy. Firmware and simulators subclass it."""
@@ -21,6 +24,10 @@ class Host:
     def has_training_data(self) -> bool:
         """Return whether the trainer has enough data. If not, the device gets no assignment."""
         return True
+
+    def check_model(self, manifest: Manifest) -> None:
+        """Raise InputError unless the program can restart with `manifest`, a new model."""
+        raise InputError("install its manifest.json with a program for it, and restart the agent")
 
     def get_faults(self) -> int:
         """Return the `DeviceFault` bits for the next check-in."""

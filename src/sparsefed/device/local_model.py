@@ -94,6 +94,14 @@ class LocalModel:
         checksums = tuple(shell.checksum for shell in self._shells)
         return Identity(self._digest, self._epochs.record.epoch_id, checksums)
 
+    def has_model(self, identity: Identity) -> bool:
+        """Return whether both the manifest and the state are of the model of `identity`."""
+        return identity.model_digest == self._digest and self._has_cluster_digest()
+
+    def check_epoch(self, identity: Identity) -> None:
+        """Raise IdentityError if the device has left the epoch of `identity`."""
+        self._epochs.check_epoch(identity.epoch_id)
+
     def adopt_identity(self, identity: Identity) -> None:
         """Join the coordinator's epoch and drop the versions it lacks, or raise IdentityError."""
         self._epochs.join_epoch(identity.epoch_id)

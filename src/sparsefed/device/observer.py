@@ -42,6 +42,15 @@ class Observer:
     def record_epoch(self, epoch_id: int) -> None:
         """Later events belong to `epoch_id`. Before the first call, they belong to epoch 0."""
 
+    def record_retirement(
+        self, residual: NDArray[np.int32], acknowledged_update: UpdateHeader | None
+    ) -> None:
+        """The model is about to be replaced, and `residual` is never sent.
+
+        It includes the pending update, unless that is `acknowledged_update`. After a power loss,
+        the call can be repeated with the same residual.
+        """
+
     def record_state_loss(self, name: str, cause: str) -> None:
         """The device discarded the content of the state file `name`."""
 
@@ -80,6 +89,17 @@ class LoggingObserver(Observer):
 
     def record_epoch(self, epoch_id: int) -> None:
         _logger.info("the cluster is in epoch %d", epoch_id)
+
+    def record_retirement(
+        self, residual: NDArray[np.int32], acknowledged_update: UpdateHeader | None
+    ) -> None:
+        if acknowledged_update is not None:
+            _logger.info("update %d is acknowledged (reason: none)", acknowledged_update.sequence)
+        _logger.info(
+            "the model is replaced; retired its residual of %d nonzero values with the sum %d",
+            np.count_nonzero(residual),
+            residual.sum(dtype=np.int64),
+        )
 
     def record_state_loss(self, name: str, cause: str) -> None:
         _logger.warning("lost the state file %r: %s", name, cause)

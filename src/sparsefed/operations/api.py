@@ -11,11 +11,12 @@ from aiohttp.typedefs import Handler
 from sparsefed.coordinator.clock.simulated_clock import NotLeaderError
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
+from sparsefed.coordinator.state.view import ModelChangedError, RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.access.routes import AccessRoutes
 from sparsefed.operations.authentication import DASHBOARD_PATH, METRICS_PATH, Authenticator
 from sparsefed.operations.backup.routes import BackupRoutes
+from sparsefed.operations.changes.routes import list_change_routes
 from sparsefed.operations.dashboard import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
@@ -59,6 +60,7 @@ def create_operator_application(
             *OperatorHandlers(context, node, fleet).list_routes(),
             *AccessRoutes(context).list_routes(),
             *BackupRoutes(context, node).list_routes(),
+            *list_change_routes(context),
         ]
     )
     application.cleanup_ctx.append(run_quality_recorder)
@@ -82,7 +84,7 @@ async def _translate_errors(request: web.Request, handler: Handler) -> web.Strea
         return await handler(request)
     except (InputError, msgspec.DecodeError) as error:
         raise web.HTTPBadRequest(text=str(error)) from error
-    except RestoreInProgressError as error:
+    except (RestoreInProgressError, ModelChangedError) as error:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
     except MetadataUnavailableError as error:
         raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {error}") from error

@@ -240,7 +240,7 @@ class OperatorClient:
                 addresses=response.addresses,
                 authority_certificate=response.authority_certificate,
                 day=response.day,
-                daily_bytes=response.daily_bytes,
+                daily_bytes=response.site_daily_bytes.get(row.site, response.daily_bytes),
             )
             for row in body.devices
             if (issued := response.secrets.get(row.device_id))

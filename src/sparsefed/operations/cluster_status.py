@@ -6,6 +6,7 @@ import msgspec
 
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     LEASE_KEY,
@@ -48,6 +49,10 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_worse_than_regression: bool = False
     last_good_version: int | None = None
     """A retained version. None until enough devices have compared one with their regression."""
+    model_version: int = 0
+    """The first version of the current model."""
+    sites: dict[str, SiteSettings] = {}
+    """Those that have their own settings."""
 
     @property
     def phase(self) -> str:
@@ -83,6 +88,8 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         nodes=nodes,
         settings=view.control.settings,
         plan=view.control.plan,
+        model_version=head.model_version,
+        sites=dict(view.sites),
         is_worse_than_regression=health is not None and health.is_worse,
         last_good_version=get_last_good_version(health, head) if health else None,
     )

@@ -11,6 +11,7 @@ from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.registry import StoredDevice
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
+from sparsefed.version import format_version_code
 
 # A device that misses its check-in tries again in each following round.
 _SILENCE_ROUND_COUNT = 2
@@ -31,13 +32,17 @@ _REASON_EXPLANATIONS = {
     Reason.TOO_MANY_REPEATS: "It repeated one transfer too often. Look for a reboot loop, a "
     "read-only state directory or a link that drops long transfers.",
     Reason.PAUSED: "Training was paused at its last contact.",
+    Reason.SITE_PAUSED: "Its site was paused at its last contact. 'sparsefed configure --site "
+    "SITE --resume' continues its training.",
+    Reason.OUTSIDE_TRAINING_HOURS: "Its last contact was outside the training hours of its site.",
     Reason.CATCHING_UP: "It is downloading the current model, and trains once it has it.",
     Reason.STALE_TRANSFER: "It sent an outdated transfer number: its state was restored from a "
     "backup, or two devices share the credential.",
     Reason.ROUND_CLOSING: "It checked in too late in the round to train.",
-    Reason.CANNOT_TRAIN: "It reports that it cannot train, because it has too few telemetry rows. "
-    "Check its telemetry file with 'sparsefed check-telemetry'.",
-    Reason.IDENTITY_MISMATCH: "It has other model files than the cluster: copy those of its "
+    Reason.CANNOT_TRAIN: "It reports that it cannot train, because it is busy or has too few "
+    "telemetry rows. Check its telemetry file with 'sparsefed check-telemetry'.",
+    Reason.IDENTITY_MISMATCH: "It lacks a telemetry column or the files for a model from "
+    "'sparsefed replace-model'. Or it has other model files than the cluster: copy those of its "
     "enrollment again. Or the cluster runs on data directories from before a restore: use "
     "'sparsefed backup' and 'sparsefed restore'. The device's log says which.",
 }
@@ -92,6 +97,7 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     quarantine_cause: str | None = None
     next_probe_time: float | None = None
     """From this time on, a quarantined device is selected, to test whether it has recovered."""
+    agent_version: str | None = None
 
 
 def get_device_state(record: DeviceRecord, view: ClusterView) -> DeviceState:
@@ -124,7 +130,7 @@ def get_bytes_today(record: DeviceRecord, day: int) -> tuple[int, int]:
 
 
 def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
-    record = device.record
+    record, view = device.record, view.select_site(device.record.site)
     contact, receipt, quarantine = record.contact, record.receipt, record.quarantine
     state = get_device_state(record, view)
     charged_bytes, metered_bytes = get_bytes_today(record, view.clock.day)
@@ -152,6 +158,7 @@ def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
         last_verdict_version=receipt.base_version if receipt.verdict else None,
         regression_percent=record.error_report.regression_percent if record.error_report else None,
         faults=list_fault_names(record.faults),
+        agent_version=format_version_code(record.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,
         next_probe_time=view.convert_to_utc(quarantine.probe_time) if quarantine else None,

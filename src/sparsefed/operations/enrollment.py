@@ -82,6 +82,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     authority_certificate: str
     day: int
     daily_bytes: int
+    site_daily_bytes: dict[str, int] = {}
+    """Of the sites that have their own budget."""
 
 
 def check_inventory_row(row: InventoryRow) -> None:

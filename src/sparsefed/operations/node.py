@@ -18,6 +18,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     clock_offset_seconds: float | None = None
     """The member's wall clock minus the answering node's."""
     disk_free_bytes: int | None = None
+    software_version: str | None = None
 
     @property
     def is_ready(self) -> bool:

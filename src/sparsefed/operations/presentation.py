@@ -81,6 +81,7 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         "Device": f"{device.device_id} (site {device.site}, {device.tier} MB)",
         "State": device.state,
         "Diagnosis": device.diagnosis,
+        "Software": device.agent_version or MISSING,
         "Version": version,
         "Error ratio": format_number(device.error_percent and device.error_percent / 100),
         "Vs regression": format_number(
@@ -99,7 +100,7 @@ def list_device_fields(device: DeviceStatus) -> Fields:
 
 def tabulate_nodes(status: ClusterStatus) -> TextTable:
     rows = [_format_node(node, status.leader) for node in status.nodes]
-    return TextTable(("Node", "Address", "Role", "State", "Clock", "Disk free"), rows)
+    return TextTable(("Node", "Address", "Role", "State", "Clock", "Disk free", "Software"), rows)
 
 
 def tabulate_tiers(fleet: FleetSummary) -> TextTable:
@@ -144,6 +145,26 @@ def tabulate_faults(fleet: FleetSummary) -> TextTable:
     )
 
 
+def tabulate_agent_versions(fleet: FleetSummary) -> TextTable:
+    counts = fleet.agent_versions.items()
+    return TextTable(
+        ("Agent software", "Devices"), [(name, f"{count:,}") for name, count in counts]
+    )
+
+
+def tabulate_site_settings(status: ClusterStatus) -> TextTable:
+    rows: list[tuple[str, ...]] = [
+        (
+            name,
+            f"{site.daily_bytes or status.plan.daily_bytes:,}",
+            f"{site.training_hours} {site.time_zone}" if site.training_hours else "any",
+            "yes" if site.paused else "no",
+        )
+        for name, site in sorted(status.sites.items())
+    ]
+    return TextTable(("Site", "Daily bytes", "Training hours", "Paused"), rows)
+
+
 def _format_node(node: NodeStatus, leader_name: str | None) -> tuple[str, ...]:
     follower_role = "voter" if node.is_voter else "non-voter"
     offset_seconds, free_bytes = node.clock_offset_seconds, node.disk_free_bytes
@@ -154,6 +175,7 @@ def _format_node(node: NodeStatus, leader_name: str | None) -> tuple[str, ...]:
         (node.unready_reason or "ready") if node.is_reachable else "unreachable",
         MISSING if offset_seconds is None else f"{offset_seconds:+z.1f} s",
         MISSING if free_bytes is None else format_bytes(free_bytes),
+        node.software_version or MISSING,
     )
 
 

@@ -15,6 +15,7 @@ from sparsefed.coordinator.state.cluster_time import ClockReading, read_local_cl
 from sparsefed.operations.node import NodeStatus
 from sparsefed.storage.blob_transport import Frame, FrameType
 from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.version import UNREPORTED_VERSION, VERSION
 
 _MAXIMUM_ROUND_TRIP_SECONDS = 1.5
 
@@ -27,6 +28,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     unready_reason: str | None
     disk_free_bytes: int
     repaired_revision: int
+    software_version: str = UNREPORTED_VERSION
 
 
 def get_local_status(node: Node) -> PeerStatus:
@@ -38,6 +40,7 @@ def get_local_status(node: Node) -> PeerStatus:
         unready_reason=node.get_unready_reason(),
         disk_free_bytes=shutil.disk_usage(node.data_directory).free,
         repaired_revision=node.state.repaired_revision,
+        software_version=VERSION,
     )
 
 
@@ -64,6 +67,7 @@ async def list_nodes(node: Node, stores: Stores) -> list[NodeStatus]:
             unready_reason=status.unready_reason if status else None,
             clock_offset_seconds=status.wall_time - time.time() if status else None,
             disk_free_bytes=status.disk_free_bytes if status else None,
+            software_version=status.software_version if status else None,
         )
 
     membership = await read_membership(node, stores)

@@ -36,7 +36,7 @@ def find_route(head: Head, from_version: int, period_slots: float) -> list[int]:
     if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
         route.append(math.ceil(from_version / ANCHOR_INTERVAL) * ANCHOR_INTERVAL)
         route.append(head.version // ANCHOR_INTERVAL * ANCHOR_INTERVAL)
-    return sorted(set(route))
+    return sorted({version for version in route if is_version_retained(head, version)})
 
 
 async def plan_download(

@@ -76,6 +76,11 @@ def publish_rollback(head: Head, oldest_version: int) -> Head:
     return _publish_version(head, HeadEvent.PUBLISH_ROLLBACK, oldest_version)
 
 
+def publish_replacement(head: Head) -> Head:
+    """No version of the earlier model stays available."""
+    return replace(publish_rollback(head, head.version + 1), model_version=head.version + 1)
+
+
 def _publish_version(head: Head, event: HeadEvent, oldest_version: int) -> Head:
     oldest_version = max(head.oldest_version, oldest_version)
     return _apply_event(head, event, version=head.version + 1, oldest_version=oldest_version)

@@ -22,6 +22,7 @@ class SumRequest(msgspec.Struct, frozen=True, array_like=True):
     segments: Segments
     is_final: bool
     """If not, the node only caches the sum, and its response is empty."""
+    model_version: int = 0
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):

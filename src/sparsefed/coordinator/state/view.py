@@ -1,23 +1,37 @@
 """A consistent snapshot of the cluster-wide records."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+import dataclasses
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import overload
 
+from cachetools import LRUCache
+from msgspec.structs import replace
+
+from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
     CONTROL_KEY,
     HEAD_KEY,
+    SITES_KEY,
     Clock,
     Control,
     Head,
+    Sites,
     decode_value,
     encode_value,
 )
 from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
+
+_sites_by_digest: LRUCache[bytes, Mapping[str, SiteSettings]] = LRUCache(2)
+
+
+class ModelChangedError(MetadataUnavailableError):
+    """This process has the manifest of another model than the cluster's, and will be restarted."""
 
 
 class RestoreInProgressError(MetadataUnavailableError):
@@ -35,6 +49,20 @@ class ClusterView:
     """The cluster's time at the read; on a simulated clock, the start of the window."""
     has_exact_time: bool = True
     """If False, `time` is only a lower bound, until the leader has read this node's clocks."""
+    sites: Mapping[str, SiteSettings] = field(default_factory=dict)
+    """Those that have their own settings."""
+    budget_share: float = 1.0
+    """After `select_site`: the site's budget divided by the fleet's."""
+
+    def select_site(self, site: str) -> "ClusterView":
+        """Return the view for a device of `site`: its plan has the site's `daily_bytes`."""
+        if site not in self.sites or (daily_bytes := self.sites[site].daily_bytes) is None:
+            return self
+        plan = self.control.plan
+        control = replace(self.control, plan=replace(plan, daily_bytes=daily_bytes))
+        return dataclasses.replace(
+            self, control=control, budget_share=daily_bytes / plan.daily_bytes
+        )
 
     @property
     def schedule(self) -> Schedule:
@@ -70,17 +98,35 @@ async def read_view_with(
         )
     if head is None or control is None or clock is None:
         raise MetadataUnavailableError("the cluster is not initialized yet")
+    head_record, control_record = (
+        decode_value(Head, head.value),
+        decode_value(Control, control.value),
+    )
+    if head_record.model_version != context.model_version:
+        raise ModelChangedError("the node is loading the cluster's new model")
+    digest = control_record.sites_digest
+    if (sites := _sites_by_digest.get(digest) if digest else {}) is None:
+        await _cache_sites(context)
+        return await read_view_with(context, keys)
     clock_record = decode_value(Clock, clock.value)
     now = find_cluster_time(clock_record, context.node_name)
     view = ClusterView(
-        head=decode_value(Head, head.value),
-        control=decode_value(Control, control.value),
+        head=head_record,
+        control=control_record,
         clock=clock_record,
         revisions={entry.key: entry.revision for entry in (head, control, clock)},
         time=get_earliest_time(clock_record) if now is None else now,
         has_exact_time=now is not None,
+        sites=sites,
     )
     return view, entries
+
+
+async def _cache_sites(context: CoordinatorContext) -> None:
+    (entry,) = await context.metadata.read([SITES_KEY])
+    if entry is None:
+        raise MetadataUnavailableError("the settings of the sites are missing")
+    _sites_by_digest[compute_digest(entry.value)] = decode_value(Sites, entry.value).settings
 
 
 async def write_head(context: CoordinatorContext, view: ClusterView, head: Head) -> bool:

@@ -11,7 +11,7 @@ from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
+from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
     CONTROL_KEY,
@@ -35,6 +35,7 @@ from sparsefed.operations.backup.messages import (
     compute_credential_digest,
     is_copied_key,
 )
+from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import get_blob_version, is_intact
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
@@ -140,8 +141,8 @@ class Restorer:
                 "so its devices could not connect. Use that cluster's configuration directory, "
                 "or create one with 'sparsefed init --from'"
             )
-        model_digest = (await read_epoch(self._metadata)).model_digest
-        if decode_value(Epoch, header.values[EPOCH_KEY]).model_digest != model_digest:
+        epoch = decode_value(Epoch, header.values[EPOCH_KEY])
+        if (await read_epoch(self._metadata)).model_digest not in epoch.list_model_digests():
             raise InputError("the backup is of another manifest.json or initial_weights.npy")
         (entry,) = await self._metadata.read([CLOCK_KEY])
         clock = request.simulated_clock or view.clock
@@ -150,11 +151,16 @@ class Restorer:
         control = view.control
         if request.setting_changes:
             settings = apply_changes(control.settings, request.setting_changes)
-            control = apply_settings(self._context.manifest, view, settings)
+            # A model that has replaced the configuration's arrives with the backup's entries.
+            if model := await read_stored_model(self._metadata):
+                control = apply_settings(decompress_manifest(model.manifest), view, settings)
+            elif not view.head.model_version:
+                control = apply_settings(self._context.manifest, view, settings)
+        epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         return {
             CONTROL_KEY: encode_value(control),
             CLOCK_KEY: encode_value(clock),
-            EPOCH_KEY: encode_value(create_epoch(model_digest, view.head.version)),
+            EPOCH_KEY: encode_value(epoch),
         }
 
 

@@ -1,0 +1,54 @@
+"""`sparsefed configure --site`."""
+
+import argparse
+import sys
+
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.cli.options import connect_operator, format_option
+from sparsefed.errors import InputError
+from sparsefed.operations.changes.requests import update_site
+
+_SITE_OPTIONS = ("training_hours", "time_zone", "paused")
+
+
+def add_site_arguments(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("one site", argument_default=argparse.SUPPRESS)
+    group.add_argument("--site", default=None, help="apply --daily-bytes and these to one site")
+    group.add_argument(
+        "--training-hours", metavar="HH:MM-HH:MM|auto", help="local time; auto: at any time"
+    )
+    group.add_argument("--time-zone", metavar="ZONE|auto", help="such as Europe/Prague")
+    pause = group.add_mutually_exclusive_group()
+    for option, is_paused in (("--pause", True), ("--resume", False)):
+        pause.add_argument(
+            option,
+            dest="paused",
+            action="store_const",
+            const=is_paused,
+            default=argparse.SUPPRESS,
+            help=f"{option[2:]} the site's training; its devices always get new versions",
+        )
+
+
+def get_site_changes(arguments: argparse.Namespace) -> dict[str, object]:
+    values = {name: value for name, value in vars(arguments).items() if name in _SITE_OPTIONS}
+    return {name: None if value == "auto" else value for name, value in values.items()}
+
+
+def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
+    if arguments.site is None:
+        raise InputError("--training-hours, --time-zone, --pause and --resume need --site")
+    if names := setting_changes.keys() - {"daily_bytes"}:
+        raise InputError(f"{format_option(min(names))} applies to the whole fleet, not to --site")
+    with connect_operator(arguments) as client:
+        if changes := setting_changes | get_site_changes(arguments):
+            update_site(client, arguments.site, **changes)
+        status, fleet = client.get_status(), client.get_fleet()
+    if fleet is not None and arguments.site not in fleet.sites:
+        print(f"No device is enrolled at the site {arguments.site!r} yet.", file=sys.stderr)
+    site = status.sites.get(arguments.site, DEFAULT_SITE_SETTINGS)
+    source = "fixed" if site.daily_bytes else "auto"
+    print(f"daily_bytes = {site.daily_bytes or status.plan.daily_bytes} ({source})")
+    print(f"training_hours = {site.training_hours or 'auto'}")
+    print(f"time_zone = {site.time_zone or 'auto'}")
+    print(f"paused = {str(site.paused).lower()}")

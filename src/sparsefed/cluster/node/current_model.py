@@ -1,0 +1,59 @@
+"""The model of a node's processes: that of its configuration, or one that has replaced it.
+
+A process needs the manifest before the metadata has a quorum. So the controller copies a stored
+model into the cache directory, and has the processes restarted. Until then they serve nothing,
+because each read of the head compares its model with theirs.
+"""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import EPOCH_KEY, MODEL_KEY, StoredModel, decode_value
+from sparsefed.coordinator.state.view import ModelChangedError, read_view
+from sparsefed.files import write_atomically
+from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.manifest_transfer import decompress_manifest
+from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.watches import watch_keys
+
+_FILE_NAME = "model"
+_POLL_SECONDS = 10.0
+_RETRY_SECONDS = 0.5
+
+_logger = structlog.get_logger()
+
+
+def load_current_model(node: Node) -> tuple[Manifest, int]:
+    """Return the manifest, and the `Head.model_version` for which it is valid."""
+    path = node.cache_directory / _FILE_NAME
+    # The controller replaces a missing or damaged copy.
+    with contextlib.suppress(OSError, ValueError):
+        model = decode_value(StoredModel, path.read_bytes())
+        return decompress_manifest(model.manifest), model.version
+    return node.cluster_config.load_manifest(), 0
+
+
+async def reload_if_replaced(node: Node, context: CoordinatorContext) -> None:
+    """Return only if `context` has the cluster's model."""
+    try:
+        await read_view(context)
+    except ModelChangedError:
+        (entry,) = await context.metadata.read([MODEL_KEY])
+        write_atomically(node.cache_directory / _FILE_NAME, [entry.value] if entry else [])
+        _logger.info("model_reload_requested")
+        node.state.is_reload_requested = True
+        await asyncio.Future()
+
+
+async def follow_model(node: Node, context: CoordinatorContext) -> None:
+    async with watch_keys(context.metadata, [EPOCH_KEY]) as watch:
+        while True:
+            try:
+                await reload_if_replaced(node, context)
+                await watch.wait_for_change(_POLL_SECONDS)
+            except MetadataUnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)

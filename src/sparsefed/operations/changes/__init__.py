@@ -1,0 +1,1 @@
+"""Changes to a running fleet that have their own records: its model, and its sites."""

@@ -1,0 +1,293 @@
+"""`sparsefed replace-model` on three nodes with separate configuration directories."""
+
+import contextlib
+import dataclasses
+import json
+import shutil
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from msgspec.structs import replace
+
+import sparsefed
+from sparsefed.budget.recipe import Recipe
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.compression.codec import add_payload
+from sparsefed.device.enrollment.model_replacement import ModelReplaced, UnusableModelError
+from sparsefed.device.storage import DirectoryStorage
+from sparsefed.errors import InputError
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.model.layout import flatten_slice
+from sparsefed.model.manifest import Manifest, TensorSpec
+from sparsefed.operations.changes.requests import replace_model
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.version import VERSION, VERSION_CODE, format_version_code
+from tests.support.device_processes import (
+    EVERY_SECOND,
+    SPARSEFED,
+    enroll_device,
+    read_line_until,
+    start_agent,
+    start_process,
+)
+from tests.support.operated_cluster import MANIFEST
+from tests.support.polling import wait_until
+from tests.support.recording_agent import PowerLoss, RecordingAgent
+from tests.support.release_fixtures import extract_fixture, move_to_free_ports
+from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
+from tests.support.telemetry_files import write_telemetry_file
+
+LARGER = Manifest((TensorSpec("hidden", (96, 96), scaled_axes=(0, 1), initial_scale=0.1),))
+SAME_SIZE = dataclasses.replace(MANIFEST, seed=7)
+
+
+class AnyModelHost(sparsefed.Host):
+    def check_model(self, manifest):
+        pass
+
+
+class ReplacingAgent(RecordingAgent):
+    """Restarts with each new model, and checks that the old one's mass reconciles."""
+
+    retirement_count = 0
+
+    def __init__(self, cluster, name):
+        super().__init__(enroll_device(cluster, cluster.config.directory.with_name(name), 512))
+        self.earlier_sequences = set()
+
+    def run_until(self, stop_event):
+        self._stop_event, self._new_sequence = stop_event, None
+        self.contacts_without_training, self._is_assigned = 0, False
+        with contextlib.suppress(PowerLoss):
+            while True:
+                with (
+                    contextlib.suppress(ModelReplaced),
+                    sparsefed.open_agent(self.directory, self) as self._agent,
+                ):
+                    sparsefed.run_agent(self._agent, self, AnyModelHost())
+
+    def train_once(self):
+        self.run_until("saved")
+        self.check_mass()
+
+    def record_failure(self, message, error):
+        if isinstance(error, UnusableModelError):
+            raise PowerLoss
+
+    def record_retirement(self, residual, acknowledged_update):
+        if acknowledged_update:
+            payload = self._agent.updates.read_payload()
+            self.acknowledged_payloads[acknowledged_update.sequence] = payload
+        mass = residual.copy()
+        for payload in self.acknowledged_payloads.values():
+            add_payload(mass, payload)
+        for change in self._changes:
+            mass[: len(change)] -= change
+        if mass.any() or not residual.any():
+            pytest.fail("produced mass is not retired plus acknowledged mass")
+        self.earlier_sequences |= self.acknowledged_payloads.keys()
+        self.acknowledged_payloads, self._changes = {}, []
+        self.retirement_count += 1
+
+    def check_export(self, cluster):
+        path = self.directory.with_suffix(".safetensors")
+        with sparsefed.open_agent(self.directory) as agent:
+            cluster.run_cli("export", "--version", agent.model.published_version, "--output", path)
+            weights = flatten_slice(agent.manifest, safetensors.numpy.load_file(path), 3)
+            assert np.array_equal(weights, agent.model.get_weights())
+
+
+def replace_manifest(cluster, manifest, *options):
+    path = cluster.config.directory.with_name("next_manifest.json")
+    path.write_text(manifest.to_json())
+    return cluster.run_cli("replace-model", "--manifest", path, *options)
+
+
+def list_versions(cluster):
+    with cluster.cluster.create_operator_client() as client:
+        wait_until(lambda: not client.list_staged_updates())
+        return client.list_versions()
+
+
+def test_each_update_is_applied_once_or_retired(tmp_path):
+    settings = replace(FAST_ROUNDS, quorum=3)
+    with run_separate_nodes(create_config(tmp_path, settings=settings)) as cluster:
+        agents = {name: ReplacingAgent(cluster, name) for name in ("saved", "answered", "sent")}
+        for event, agent in agents.items():
+            agent.run_until(event)
+        with pytest.raises(InputError, match="2 acknowledged updates, fewer than the quorum of 3"):
+            replace_model(cluster.client, SAME_SIZE, None, {}, allow_below_quorum=False)
+        cluster.cluster.nodes[cluster.client.get_status().leader].kill()
+
+        output = replace_manifest(cluster, SAME_SIZE, "--allow-below-quorum", "--quorum=1")
+        assert "now trains this model, from version 2" in output
+        assert "already" in replace_manifest(cluster, SAME_SIZE)
+        assert [record.update_counts[0] for record in list_versions(cluster)] == [2, 0]
+        agents["sent"].train_once()
+        replace_manifest(cluster, LARGER)
+        cluster.cluster.start()
+        cluster.cluster.wait_until_ready()
+
+        for agent in agents.values():
+            agent.train_once()
+            agent.check_export(cluster)
+            assert agent.active_versions == sorted(agent.active_versions)
+        assert [agent.retirement_count for agent in agents.values()] == [1, 1, 2]
+        assert sum(record.update_counts[0] for record in list_versions(cluster)) == sum(
+            len(agent.earlier_sequences) + len(agent.acknowledged_payloads)
+            for agent in agents.values()
+        )
+        with pytest.raises(InputError, match="version 1 is not available"):
+            cluster.client.rollback(1)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_backups_and_enrollments_follow_a_pretrained_model(tmp_path, node_count):
+    weights_path = tmp_path / "weights.npy"
+    np.save(weights_path, np.linspace(-1, 1, LARGER.parameter_count, dtype=np.float32))
+    with run_separate_nodes(create_config(tmp_path, node_count=node_count)) as cluster:
+        old = ReplacingAgent(cluster, "old")
+        old.train_once()
+        replace_manifest(cluster, LARGER, "--initial-weights", weights_path)
+        new = ReplacingAgent(cluster, "new")
+        new.train_once()
+        cluster.run_cli("backup", "--output", tmp_path / "backup")
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+
+        old.run_until("saved")
+        assert old.retirement_count == 0
+        for name in ("manifest.json", "initial_weights.npy"):
+            shutil.copy(new.directory / name, old.directory)
+        for agent in (old, new):
+            agent.train_once()
+            agent.check_export(cluster)
+        assert (old.retirement_count, new.retirement_count) == (1, 0)
+
+
+def test_device_survives_power_losses_and_a_restore_of_the_first_model(tmp_path, monkeypatch):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        agent = ReplacingAgent(cluster, "ap")
+        for _ in range(2):
+            agent.train_once()
+        cluster.run_cli("backup", "--output", tmp_path / "backup")
+        replace_manifest(cluster, SAME_SIZE)
+
+        def delete_and_lose_power(storage, name):
+            if (path := storage.directory / name).exists():
+                path.unlink()
+                raise PowerLoss
+
+        with monkeypatch.context() as patch:
+            patch.setattr(DirectoryStorage, "delete", delete_and_lose_power)
+            for _ in range(3):
+                agent.run_until("saved")
+        agent.train_once()
+        agent.check_export(cluster)
+
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+        agent.train_once()
+        agent.check_export(cluster)
+        assert agent.retirement_count == 2
+        assert agent.active_versions == sorted(agent.active_versions)
+
+
+def test_unusable_model_is_refused_and_changes_nothing(tmp_path):
+    stacked_gates = Manifest((TensorSpec("lstm.weight_hh_l0", (256, 64), scaled_axes=(0, 1)),))
+    largest = create_manifest(ForecasterConfig(16_000_000))
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        for manifest, weights, changes, message in [
+            (stacked_gates, None, {}, "block_counts"),
+            (largest, None, {"daily_bytes": 10_000}, "bytes"),
+            (LARGER, np.zeros(3, np.float32), {}, "9,216 finite numbers"),
+        ]:
+            with pytest.raises(InputError, match=message):
+                replace_model(cluster.client, manifest, weights, changes, allow_below_quorum=False)
+        status = cluster.client.get_status()
+        assert (status.version, status.is_sealed, status.settings) == (0, False, FAST_ROUNDS)
+
+
+def test_forecast_file_stays_whole_and_current_while_a_new_column_is_missing(tmp_path):
+    config = ForecasterConfig(15_000)
+    telemetry = generate_telemetry(0, 0, 0, day_count=3).select_columns(config.columns)
+    path = write_telemetry_file(tmp_path / "telemetry.csv", telemetry)
+    forecast_path, versions, timestamps = tmp_path / "forecast.json", [], []
+
+    def has_newest_forecast():
+        forecast = json.loads(forecast_path.read_text())
+        versions.append(forecast["model_version"])
+        return forecast["origin_timestamp"] == timestamps[-1]
+
+    def forecast_next_row(*values):
+        timestamps.append(format_timestamp(telemetry.end_time + 300 * (len(timestamps) + 1)))
+        with path.open("a") as file:
+            print(timestamps[-1], 10 + len(timestamps) % 7, *values, sep=",", file=file)
+        wait_until(has_newest_forecast)
+        return client.get_device("ap")
+
+    with (
+        run_separate_nodes(
+            create_config(tmp_path, create_manifest(config), EVERY_SECOND)
+        ) as cluster,
+        cluster.cluster.create_operator_client() as client,
+    ):
+        options = ["--telemetry", path, "--forecast-file", forecast_path]
+        command = [*SPARSEFED, "device", enroll_device(cluster, tmp_path / "ap", 256), *options]
+        with start_process(*command) as device:
+            read_line_until(device, lambda line: line["model_version"] > 0)
+            columns = "downlink_mbps,retries"
+            cluster.run_cli(
+                "replace-model", "--parameter-count=30000", "--feature-columns", columns
+            )
+            wait_until(lambda: forecast_next_row(3).last_reason == "identity_mismatch")
+            forecast_next_row(4)
+            assert len(set(versions[-2:])) == 1
+
+            with path.open("a") as file:
+                print("timestamp", columns, sep=",", file=file)
+            first_version = client.get_status().model_version
+            wait_until(lambda: forecast_next_row(1).last_verdict_version > first_version)
+            forecast_path.unlink()
+            wait_until(forecast_path.exists)
+
+        (leftover_path := tmp_path / ".forecast.json.abcdefgh.tmp").touch()
+        cluster.cluster.stop()
+        with start_process(*command) as device:
+            assert read_line_until(device)["model_version"] >= versions[-1] > first_version
+    assert versions == sorted(versions)
+    assert not leftover_path.exists()
+
+
+def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
+    extract_fixture("three_nodes", tmp_path)
+    move_to_free_ports(tmp_path)
+    config = load_config(tmp_path / "cluster")
+    released = ForecasterConfig.from_manifest(config.load_manifest())
+    expected = create_manifest(ForecasterConfig(released.parameter_count))
+    assert (released.forecaster_format, expected.attributes["forecaster_format"]) == (1, 2)
+    with (
+        run_separate_nodes(config) as cluster,
+        cluster.cluster.create_operator_client() as client,
+    ):
+        assert client.get_device("unsent").agent_version == "0.1.0"
+        client.update_settings(recipe={"step_count": 3})
+        cluster.run_cli("replace-model", "--allow-below-quorum")
+        status = client.get_status()
+        with start_agent(tmp_path / "unsent"), start_agent(tmp_path / "unanswered"):
+            wait_until(lambda: client.get_status().version > status.model_version + 1)
+
+        assert status.settings.recipe is None
+        assert status.plan.recipe.step_count == Recipe().step_count
+        wait_until(lambda: client.get_fleet().agent_versions.get(VERSION) == 2)
+        assert cluster.run_cli("status").count(VERSION) == 4
+        assert client.get_manifest().to_json() == expected.to_json()
+    with sparsefed.open_agent(tmp_path / "unsent") as agent:
+        assert agent.manifest.to_json() == expected.to_json()
+
+
+def test_package_metadata_has_the_reported_version():
+    text = (Path(__file__).parents[2] / "pyproject.toml").read_text()
+    assert tomllib.loads(text)["project"]["version"] == VERSION == format_version_code(VERSION_CODE)
