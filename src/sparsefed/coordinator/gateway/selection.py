@@ -4,6 +4,11 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.quarantine import is_excluded
+from sparsefed.coordinator.gateway.sites import (
+    compute_gap_seconds,
+    find_site_exclusion,
+    move_into_training_hours,
+)
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import Assignment, CheckIn, Reason
 
@@ -32,6 +37,8 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return Reason.NOT_SELECTED
     if view.control.settings.paused:
         return Reason.PAUSED
+    if reason := find_site_exclusion(context, record):
+        return reason
     if not check_in.can_train:
         return Reason.CANNOT_TRAIN
     if record.acknowledged_version == view.head.version:
@@ -51,7 +58,7 @@ def advance_due_time(
     schedule = context.view.schedule
     if is_due(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
-        gap_seconds = schedule.get_period_seconds(record.tier) / 2
+        gap_seconds = compute_gap_seconds(context, record)
         slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
         earliest_time = max(earliest_time, slot_start + gap_seconds)
     elif record.due_time is not None:
@@ -60,6 +67,7 @@ def advance_due_time(
         schedule.get_slot(context.time) + 1, schedule.get_first_slot_from(earliest_time)
     )
     slot = schedule.find_next_slot(record.tier, record.rank, first_slot)
+    slot = move_into_training_hours(context, record, first_slot, slot)
     return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
 
 
