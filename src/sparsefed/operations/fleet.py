@@ -24,6 +24,7 @@ from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.version import format_version_code
 
 LAG_BOUNDS = (0, 1, 3, 7, 15, 31, 63, 127, 255, 511)
 """Inclusive upper bounds of the version lag buckets. One more bucket has no bound."""
@@ -86,6 +87,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices by the faults that they last reported."""
     retired_secret_count: int = 0
     """Devices that have not exchanged their secret since the last rotation."""
+    agent_versions: dict[str, int] = {}
+    """Devices by the software version of their last check-in."""
 
 
 class FleetMonitor:
@@ -150,6 +153,7 @@ class _FleetAggregator:
         self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
         self._budget_counts = [0] * (len(BUDGET_BOUNDS) + 1)
         self._fault_counts: Counter[str] = Counter()
+        self._version_counts: Counter[int] = Counter()
         self.comparisons: list[Comparison] = []
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
             lambda: defaultdict(ErrorReports)
@@ -167,10 +171,11 @@ class _FleetAggregator:
         used_bytes = max(get_bytes_today(record, view.clock.day))
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
-        used_share = used_bytes / view.control.plan.daily_bytes
+        used_share = used_bytes / view.select_site(record.site).control.plan.daily_bytes
         self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
         lag = view.head.version - get_held_version(record, contact)
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
+        self._version_counts[record.agent_version] += 1
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
         if report := record.error_report:
@@ -197,5 +202,9 @@ class _FleetAggregator:
             lag_counts=self._lag_counts,
             budget_counts=self._budget_counts,
             fault_counts=dict(self._fault_counts),
+            agent_versions={
+                format_version_code(code): count
+                for code, count in sorted(self._version_counts.items())
+            },
             retired_secret_count=self._retired_secret_count,
         )

@@ -13,6 +13,7 @@ from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, impose_quarantine
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
+from sparsefed.coordinator.state.epochs import read_stored_model
 from sparsefed.coordinator.state.records import CONTROL_KEY
 from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.version_archive import read_version_history
@@ -117,6 +118,9 @@ class OperatorHandlers:
             authority_certificate=self._node.device_authority_certificate,
             day=view.clock.day,
             daily_bytes=view.control.plan.daily_bytes,
+            site_daily_bytes={
+                name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes
+            },
         )
         return create_json_response(response)
 
@@ -173,9 +177,13 @@ class OperatorHandlers:
         return create_json_response(statuses)
 
     async def get_manifest(self, request: web.Request) -> web.Response:
+        await read_view(self._context)  # It fails if the model has been replaced.
         return web.json_response(text=self._context.manifest.to_json())
 
     async def get_initial_weights(self, request: web.Request) -> web.StreamResponse:
+        if model := await read_stored_model(self._context.metadata):
+            blob = model.initial_weights
+            return web.Response(body=await self._context.blobs.read(blob) if blob else None)
         path = self._node.initial_weights_path
         return web.Response() if path is None else web.FileResponse(path)
 

@@ -92,6 +92,7 @@ class DifferenceStore:
 
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key
+        from_version = from_version or self._context.model_version  # They have the same weights.
         if to_version - from_version > 2 * SNAPSHOT_INTERVAL:
             lattice = await self._read_shell(shell, to_version)
             lattice -= await self._read_shell(shell, from_version)
@@ -111,7 +112,7 @@ class DifferenceStore:
         return _encode_sorted_sum(moves) if move_count else b""
 
     async def _read_shell(self, shell: int, version: int) -> Lattice:
-        lattice, start_version = self._create_shell(shell), 0
+        lattice, start_version = self._create_shell(shell), self._context.model_version
         snapshots = await read_snapshots(self._context.metadata)
         if earlier := [snapshot for snapshot in snapshots if snapshot.version <= version]:
             start_version = earlier[-1].version

@@ -119,7 +119,9 @@ class DistributedMerge:
         peers = self._context.merge_peers
         assert peers is not None
         work_seconds = count_bytes(request.segments) / _MINIMUM_BYTES_PER_SECOND
-        body = msgspec.msgpack.encode(request)
+        body = msgspec.msgpack.encode(
+            msgspec.structs.replace(request, model_version=self._context.model_version)
+        )
         try:
             response = await peers.request_sum(name, body, _BASE_TIMEOUT_SECONDS + work_seconds)
         except BlobUnavailableError as error:

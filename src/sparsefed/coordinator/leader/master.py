@@ -36,8 +36,9 @@ class ReplayError(Exception):
 class MasterModel:
     """The methods compute for up to a second at full size, so callers run them in a thread."""
 
-    def __init__(self, manifest: Manifest) -> None:
-        self.version = 0
+    def __init__(self, manifest: Manifest, model_version: int = 0) -> None:
+        """The schedules of the server rate and of the moves start at `model_version`."""
+        self.version = self._model_version = model_version
         self.checkpoint_version = 0
         self.replay_bytes = 0
         """The payload that a new leader would have to merge again."""
@@ -47,7 +48,7 @@ class MasterModel:
     def advance(self, merge: Merge, plan: Plan) -> list[bytes]:
         """Become the next version by applying `merge`. Return the moves of each shell."""
         self._apply_merge(merge, plan.recipe)
-        moves = select_moves(self._state, self._manifest, plan, self.version)
+        moves = select_moves(self._state, self._manifest, plan, self.version - self._model_version)
         self._apply_moves(moves)
         return moves
 
@@ -84,7 +85,14 @@ class MasterModel:
 
     def _apply_merge(self, merge: Merge, recipe: Recipe) -> None:
         counts = merge.count_shell_updates()
-        apply_sums(self._state, self._manifest, recipe, self.version, merge.sums, counts)
+        apply_sums(
+            self._state,
+            self._manifest,
+            recipe,
+            self.version - self._model_version,
+            merge.sums,
+            counts,
+        )
         self.replay_bytes += count_bytes(merge.segments)
 
     def _apply_rollback(self, moves: list[bytes]) -> None:
@@ -104,7 +112,7 @@ async def load_master(
     context: CoordinatorContext, version: int, distributed_merge: DistributedMerge
 ) -> MasterModel:
     """Return the model at `version`, or at the checkpoint's version if that is later."""
-    model = await asyncio.to_thread(MasterModel, context.manifest)
+    model = await asyncio.to_thread(MasterModel, context.manifest, context.model_version)
     [entry] = await context.metadata.read([CHECKPOINT_KEY])
     if entry is not None:
         checkpoint = decode_value(Checkpoint, entry.value)

@@ -7,13 +7,14 @@ import msgspec
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.state.partial_sums import SumRequest, encode_partial_sum
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.blobs import BlobData, BlobStore
+from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 
 class PartialSumService:
     """Caches the last request's sum, so a request for a superset adds only the new segments."""
 
-    def __init__(self, manifest: Manifest, blobs: BlobStore) -> None:
+    def __init__(self, manifest: Manifest, blobs: BlobStore, model_version: int = 0) -> None:
+        self._model_version = model_version
         self._manifest = manifest
         self._blobs = blobs
         self._merge: Merge | None = None
@@ -22,6 +23,8 @@ class PartialSumService:
     async def handle_request(self, body: BlobData) -> BlobData:
         """Answer an encoded `SumRequest`. Raise BlobUnavailableError if a segment is unreadable."""
         request = msgspec.msgpack.decode(body, type=SumRequest)
+        if request.model_version != self._model_version:
+            raise BlobUnavailableError("the node and the leader have different models")
         async with self._lock:
             # After a failure the sum may hold a part of a segment, so only a success caches it.
             merge, self._merge = self._merge or Merge(self._manifest), None

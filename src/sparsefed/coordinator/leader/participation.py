@@ -38,6 +38,12 @@ _NORMAL_ABSENT_SHARE = 0.25
 # Bounded, so that longer rounds do not make silent devices count again.
 _MAXIMUM_OVERDUE_SECONDS = 240.0
 _OVERDUE_ROUND_COUNT = 2
+_ABSENCE_REASONS = (
+    Reason.CANNOT_TRAIN,
+    Reason.IDENTITY_MISMATCH,
+    Reason.SITE_PAUSED,
+    Reason.OUTSIDE_TRAINING_HOURS,
+)
 
 _logger = structlog.get_logger()
 
@@ -140,7 +146,7 @@ def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
     contact = record.contact
     if contact is None or record.revoked or record.quarantine is not None:
         return False
-    can_train = contact.reason not in (Reason.CANNOT_TRAIN, Reason.IDENTITY_MISMATCH)
+    can_train = contact.reason not in _ABSENCE_REASONS
     return can_train and contact.next_check_in >= earliest_check_in
 
 

@@ -9,6 +9,7 @@ from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.master import MasterModel, load_master
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.leader.replacement import publish_replacement
 from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.coordinator.state import head_transitions
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -74,6 +75,9 @@ class Publisher:
         is_below_quorum = 0 < update_count < view.control.plan.quorum
         if head.rollback and is_below_quorum and not head.rollback.allow_below_quorum:
             await write_head(self._context, view, head_transitions.cancel_rollback(head))
+            return
+        if head.rollback and head.rollback.replacement and update_count == 0:
+            await publish_replacement(self._context, view, head.rollback.replacement)
             return
         merge = await self._merge.compute_sum(segments)
         # From here until the commit is known to have succeeded, the model is ahead of the cluster.

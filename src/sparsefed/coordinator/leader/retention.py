@@ -7,6 +7,7 @@ from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.state.blob_holds import apply_holds
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.epochs import read_stored_model
 from sparsefed.coordinator.state.records import (
     CHECKPOINT_KEY,
     HEAD_KEY,
@@ -105,4 +106,6 @@ async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list
     pointers += [record.moves.blob for record in records]
     pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
     pointers += [archive.blob for archive in await read_archives(metadata)]
+    if (model := await read_stored_model(metadata)) and model.initial_weights:
+        pointers.append(model.initial_weights)
     return await apply_holds(metadata, watermarks, head.version), pointers

@@ -5,7 +5,7 @@ go last and have defaults, so stored records stay readable. An earlier release k
 it changes a record with `replace`, and does not build another from the fields that it knows.
 """
 
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -13,6 +13,7 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.state.unknown_fields import decode_struct
 from sparsefed.protocol.messages import Part, Reason, Verdict
 from sparsefed.storage.blobs import BlobPointer, get_incarnation_key
@@ -26,6 +27,8 @@ CHECKPOINT_KEY = "checkpoint"
 RESTORE_KEY = "restore"
 BLOB_HOLD_PREFIX = "blob_hold/"
 MODEL_HEALTH_KEY = "model_health"
+MODEL_KEY = "model"
+SITES_KEY = "sites"
 TOKENS_KEY = "tokens"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
@@ -59,13 +62,18 @@ Role = Literal["viewer", "operator"]
 
 
 class Epoch(Record, frozen=True):
-    """One history of versions of one model. A restore starts another."""
+    """One history of versions of one model. A restore or a new model starts another."""
 
     epoch_id: int
     """0 for a cluster's first epoch, and random for each later one."""
     model_digest: bytes
     first_version: int = 0
     """The head at the start of the epoch."""
+    earlier_model_digests: tuple[bytes, ...] = ()
+    """Of the replaced models, whose files a configuration directory may still have."""
+
+    def list_model_digests(self) -> tuple[bytes, ...]:
+        return (*self.earlier_model_digests, self.model_digest)
 
 
 class Restore(Record, frozen=True):
@@ -112,9 +120,32 @@ class BlobHold(Record, frozen=True):
     watermarks: dict[str, int]
 
 
+class StoredModel(Record, frozen=True):
+    """The model that replaces the one in the configuration directories."""
+
+    version: int
+    """Its `Head.model_version`, once it is published."""
+    digest: bytes
+    manifest: bytes
+    """From `compress_manifest`."""
+    initial_weights: BlobPointer | None = None
+    """A .npy file."""
+
+
+class Replacement(Record, frozen=True):
+    model: StoredModel
+    setting_changes: dict[str, Any]
+
+
+class Sites(Record, frozen=True):
+    settings: dict[str, SiteSettings]
+
+
 class Rollback(Record, frozen=True):
     target_version: int
     allow_below_quorum: bool
+    replacement: Replacement | None = None
+    """If set, the target is version 0 of this other model."""
 
 
 class Head(Record, frozen=True):
@@ -129,6 +160,8 @@ class Head(Record, frozen=True):
     rollback: Rollback | None = None
     sealed_quorum: int = 0
     """The quorum in force at the last seal."""
+    model_version: int = 0
+    """The version at which the current model was published, with the weights of version 0."""
 
 
 class Control(Record, frozen=True):
@@ -143,6 +176,8 @@ class Control(Record, frozen=True):
     participant_counts: dict[int, int] | None = None
     """By tier, the devices that `plan` expects updates from. None: all enrolled devices."""
     progress: Progress = msgspec.field(default_factory=Progress)
+    sites_digest: bytes = b""
+    """Of the value of `SITES_KEY`, which is large and is read only after a change."""
 
 
 class Window(Record, frozen=True):
@@ -286,6 +321,8 @@ class DeviceRecord(Record, frozen=True):
     """The earliest generation of the cluster secret from which the device may have its secret."""
     nonce_digest: bytes | None = None
     """Identifies the request for which a gateway last issued a secret."""
+    agent_version: int = 0
+    """`CheckIn.agent_version` of the last check-in."""
 
 
 class DeviceNumber(Record, frozen=True):
