@@ -10,6 +10,7 @@ from sparsefed.cli.options import (
     connect_operator,
     format_option,
 )
+from sparsefed.cli.site_options import add_site_arguments, configure_site, get_site_changes
 
 _AUTOMATIC = "auto"
 
@@ -18,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
     parser.epilog = "Without a setting, the command prints the current values."
     add_setting_arguments(parser)
+    add_site_arguments(parser)
 
 
 def add_setting_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,6 +49,9 @@ def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
 
 def run_command(arguments: argparse.Namespace) -> int:
     changes = get_setting_changes(arguments)
+    if arguments.site is not None or get_site_changes(arguments):
+        configure_site(arguments, changes)
+        return 0
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
     for name in SETTING_OPTIONS:

@@ -40,7 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--busy-file",
         type=Path,
         metavar="FILE",
-        help="while this file exists, training pauses and no contact starts",
+        help="while this file exists, training pauses, and a contact waits for up to two rounds",
     )
     parser.add_argument(
         "--forecast-file",

@@ -8,6 +8,11 @@ from http import HTTPStatus
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import CREDENTIAL_WIRE_BYTES
+from sparsefed.device.enrollment.model_replacement import (
+    UnusableModelError,
+    accept_offer,
+    find_offer,
+)
 from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
@@ -49,7 +54,14 @@ _ERROR_RATIO_SECONDS = 6.0 * SECONDS_PER_HOUR
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _PERMANENT_STATUS_SECONDS = 900.0
 _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
-_EXCHANGE_ERRORS = (OSError, DecodeError, StatusError, BudgetExhaustedError, IdentityError)
+_EXCHANGE_ERRORS = (
+    OSError,
+    DecodeError,
+    StatusError,
+    BudgetExhaustedError,
+    IdentityError,
+    UnusableModelError,
+)
 
 
 class Runner:
@@ -102,7 +114,9 @@ class Runner:
                 self._schedule.save()
                 continue
             yield max(self._schedule.next_contact, now)
-            while self._host.is_busy():
+            # A device that stays busy does not train, but must get a rollback.
+            busy_deadline = self._schedule.get_busy_deadline()
+            while self._host.is_busy() and self._host.get_uptime() < busy_deadline:
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
             is_renewal_due = self._renewal is not None and self._renewal.is_due
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
@@ -165,7 +179,7 @@ class Runner:
             spent_bytes,
             carried_bytes,
             error_percent,
-            self._host.has_training_data(),
+            self._host.has_training_data() and not self._host.is_busy(),
             self._host.get_faults(),
             None if error_percent is None else self._measure_regression_percent(),
         )
@@ -178,6 +192,9 @@ class Runner:
         finally:
             self._agent.report_activation()
         if reply.identity is not None:
+            if offer := find_offer(self._agent, reply):
+                self._transport.close()  # This saves the meter, which the next agent reads.
+                accept_offer(self._agent, self._host, reply.identity, offer)
             return reply
         self._agent.finish_transfer(reply)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
@@ -205,6 +222,11 @@ class Runner:
             raise DecodeError(f"the parts do not add up to {response.remaining_bytes} bytes")
         if reply.identity is None:
             agent.observer.record_reply(message, reply)
+        elif find_offer(agent, reply) or (
+            isinstance(message, UpdateHeader) and not agent.model.has_model(reply.identity)
+        ):
+            # The device keeps its epoch and its model until it has accepted a check-in's offer.
+            agent.model.check_epoch(reply.identity)
         else:
             agent.model.adopt_identity(reply.identity)
         self._schedule.adopt_regular_contact(reply)
@@ -246,7 +268,7 @@ class Runner:
     def _measure_error_percent(self) -> int | None:
         """Return the active model's error a few times a day, and otherwise None."""
         model, now = self._agent.model, self._host.get_uptime()
-        if now < self._next_error_ratio_uptime or not model.is_trained:
+        if now < self._next_error_ratio_uptime or not model.is_trained or self._host.is_busy():
             return None
         self._next_error_ratio_uptime = now + _ERROR_RATIO_SECONDS
         return self._measure_percent(self._trainer.measure_error_ratio)

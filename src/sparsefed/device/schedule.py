@@ -19,6 +19,7 @@ _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
 _QUICK_RETRY_COUNT = 3
 _FAILOVER_COUNT = 2
+_BUSY_ROUND_COUNT = 2
 _MAXIMUM_EXPONENT = 32
 # The backoff stops growing once the retries of a long outage use this share of the budget.
 _RETRY_BUDGET_SHARE = 0.1
@@ -73,6 +74,10 @@ class ContactSchedule:
         wait_seconds = min(reply.next_check_in - reply.time, _MAXIMUM_WAIT_SECONDS)
         self._regular_contact = self._host.get_uptime() + wait_seconds
         self._round_seconds = max(reply.round_seconds, _FIRST_BACKOFF_SECONDS)
+
+    def get_busy_deadline(self) -> float:
+        """Return the time at which a device that has stayed busy makes its due contact."""
+        return self.next_contact + _BUSY_ROUND_COUNT * self._round_seconds
 
     def wait_for_regular_contact(self) -> None:
         self._failure_count = 0

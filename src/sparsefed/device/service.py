@@ -5,7 +5,7 @@ import functools
 import logging
 import re
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -13,6 +13,7 @@ from typing import NoReturn
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import open_renewal_storage
 from sparsefed.device.enrollment.first_boot import FirstBoot
+from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
 from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
@@ -27,6 +28,7 @@ from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile
 from sparsefed.documents import read_text
 from sparsefed.errors import InputError
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
     BOOTSTRAP_FILE_NAME,
@@ -38,11 +40,14 @@ from sparsefed.protocol.credentials import (
     get_enrollment_id,
     load_credential,
 )
+from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
 
 _OWNER_FILE_NAME = "owner"
 # The other files are about the device, whichever cluster it trains with.
-_ENROLLMENT_FILE_NAME = re.compile(r"(shell|download)-\d+|update|verdict|transfer|schedule|epoch")
+_ENROLLMENT_FILE_NAME = re.compile(
+    r"(shell|download)-\d+|update|verdict|transfer|schedule|epoch|model"
+)
 _POLL_SECONDS = 1.0
 # Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
 _MINIMUM_UPTIME_SECONDS = 60.0
@@ -81,10 +86,9 @@ def open_agent(
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential = load_credential(enrollment_directory)
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
-        prepare_storage = functools.partial(_discard_foreign_state, storage, credential, observer)
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
         with _open_initial_weights(weights_path, manifest) as weights:
-            agent = Agent(credential, manifest, storage, observer, weights, prepare_storage)
+            agent = _create_agent(credential, manifest, weights, storage, observer)
             try:
                 agent.model.check_digest()
             except IdentityError as error:
@@ -117,6 +121,30 @@ def run_agent(
     steps = _generate_steps(lambda: create_runner().run(), host)
     while True:
         _wait_until(host, next(steps))
+
+
+def _create_agent(
+    credential: Credential,
+    manifest: Manifest,
+    weights: WeightsFile | None,
+    storage: DirectoryStorage,
+    observer: Observer,
+) -> Agent:
+    """Return the agent of the model files, or of the model that has replaced them."""
+    file_digest, received_manifest = compute_model_digest(manifest, weights), None
+
+    def load_received_manifest() -> bytes | None:
+        _discard_foreign_state(storage, credential, observer)
+        return finish_installation(storage, observer, file_digest)
+
+    def prepare_storage() -> None:
+        if load_received_manifest() != received_manifest:  # It was unreadable at the start.
+            raise ModelReplaced
+
+    with suppress(OSError):
+        if received_manifest := load_received_manifest():
+            manifest, weights = decompress_manifest(received_manifest), None
+    return Agent(credential, manifest, storage, observer, weights, prepare_storage, file_digest)
 
 
 @contextmanager

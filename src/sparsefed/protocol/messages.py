@@ -57,6 +57,8 @@ class Reason(IntEnum):
     ROUND_CLOSING = 12
     CANNOT_TRAIN = 13
     IDENTITY_MISMATCH = 14
+    SITE_PAUSED = 15
+    OUTSIDE_TRAINING_HOURS = 16
 
     @classmethod
     def _missing_(cls, value: object) -> "Reason | None":
@@ -138,6 +140,8 @@ class CheckIn:
     """Like `error_percent`, in percent of the error of the device's own regression."""
     address_checksum: int = 0
     """`compute_address_checksum` of the last `Reply.addresses` that the device has saved."""
+    agent_version: int = 0
+    """`version.VERSION_CODE`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,6 +189,16 @@ class Identity:
 
 
 @dataclass(frozen=True, slots=True)
+class ModelOffer:
+    """The model that has replaced the cluster's earlier ones."""
+
+    manifest: bytes
+    """From `compress_manifest`."""
+    is_pending_acknowledged: bool
+    """For a pending update of an earlier model, this is final: it can no longer be accepted."""
+
+
+@dataclass(frozen=True, slots=True)
 class Reply:
     """The answer to a check-in or an upload."""
 
@@ -214,6 +228,8 @@ class Reply:
     """The coordinator's, if the request had the fingerprint of another. Nothing was decided."""
     addresses: tuple[str, ...] | None = None
     """The announced device addresses, if the check-in had the checksum of others."""
+    model_offer: ModelOffer | None = None
+    """Accompanies `identity` in the reply to a check-in, if the model was ever replaced."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -48,6 +48,7 @@ class NodeState(ctypes.Structure):
         ("is_draining", ctypes.c_bool),
         ("is_removed", ctypes.c_bool),
         ("is_restart_requested", ctypes.c_bool),
+        ("is_reload_requested", ctypes.c_bool),  # The supervisor clears this one.
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),

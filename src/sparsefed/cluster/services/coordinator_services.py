@@ -1,6 +1,7 @@
 """The processes that run the coordinator: the gateways and the controller."""
 
 import asyncio
+from contextlib import suppress
 from functools import cache, partial
 
 from aiohttp import web
@@ -10,6 +11,11 @@ from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.health.monitor import IDLE_POLL_SECONDS, SAMPLE_SECONDS
+from sparsefed.cluster.node.current_model import (
+    follow_model,
+    load_current_model,
+    reload_if_replaced,
+)
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
@@ -28,7 +34,7 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.epochs import register_model
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
@@ -84,6 +90,7 @@ async def run_controller(node: Node) -> None:
             await wait_until(lambda: node.state.has_checked_blobs)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(save_rotated_secrets(node.cluster_config, context.metadata))
+                tasks.create_task(follow_model(node, context))
                 await leader.run()
 
 
@@ -92,15 +99,17 @@ async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
 
     @cache
     def compute_digest() -> bytes:
-        path = config.find_initial_weights()
-        weights = read_initial_weights(path, context.manifest) if path else None
-        return compute_model_digest(context.manifest, weights)
+        manifest, path = config.load_manifest(), config.find_initial_weights()
+        weights = read_initial_weights(path, manifest) if path else None
+        return compute_model_digest(manifest, weights)
 
     while not node.state.is_initialized:
         try:
             await check_secret(node, context.metadata)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
+            with suppress(RestoreInProgressError):
+                await reload_if_replaced(node, context)
             node.state.is_initialized = True
         except MetadataUnavailableError:
             await asyncio.sleep(_RETRY_SECONDS)
@@ -131,9 +140,11 @@ def _create_clock_driver(
 
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
+    manifest, model_version = load_current_model(node)
     return CoordinatorContext(
         node_name=node.name,
-        manifest=node.cluster_config.load_manifest(),
+        manifest=manifest,
+        model_version=model_version,
         metadata=stores.metadata,
         blobs=stores.blobs,
         device_secret=node.cluster_config.load_secret(),

@@ -10,6 +10,7 @@ import msgspec
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.cluster.health.monitor import HealthMonitor
+from sparsefed.cluster.node.current_model import load_current_model
 from sparsefed.cluster.node.registration import follow_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import get_local_status
@@ -39,8 +40,8 @@ async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
 
 
 async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
-    manifest, placement = node.cluster_config.load_manifest(), stores.get_placement()
-    partial_sums = PartialSumService(manifest, stores.blobs)
+    (manifest, model_version), placement = load_current_model(node), stores.get_placement()
+    partial_sums = PartialSumService(manifest, stores.blobs, model_version)
     health = HealthMonitor(node, stores)
     if len(placement.list_holders(node.name)) < len(placement.nodes):
         asyncio.get_running_loop().run_in_executor(None, compile_merge, manifest)

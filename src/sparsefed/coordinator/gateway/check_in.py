@@ -15,11 +15,13 @@ from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
 from sparsefed.protocol.addresses import compute_address_checksum
+from sparsefed.protocol.manifest_transfer import compress_manifest
 from sparsefed.protocol.messages import (
     MAXIMUM_ERROR_PERCENT,
     Action,
     CheckIn,
     Identity,
+    ModelOffer,
     Reason,
     Reply,
     UpdateHeader,
@@ -77,7 +79,11 @@ async def _decide_reply(
         regression_percent = check_in.regression_percent if is_valid else None
         error_report = ErrorReport(contact.version, check_in.error_percent, regression_percent)
     changed_record = replace(
-        changed_record, contact=contact, error_report=error_report, faults=check_in.faults
+        changed_record,
+        contact=contact,
+        error_report=error_report,
+        faults=check_in.faults,
+        agent_version=check_in.agent_version,
     )
     return Decision(reply, changed_record)
 
@@ -94,7 +100,18 @@ def refuse_identity(
     if isinstance(message, UpdateHeader):
         return Decision(reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)
-    return Decision(reply, replace(record, contact=contact))
+    if context.view.head.model_version and not record.revoked:
+        reply = dataclasses.replace(reply, model_offer=_create_offer(context, record, message))
+    record = replace(
+        record, contact=contact, faults=message.faults, agent_version=message.agent_version
+    )
+    return Decision(reply, record)
+
+
+def _create_offer(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> ModelOffer:
+    pending = check_in.pending
+    verdict = pending and decide_query(context, record, pending).reply.verdict
+    return ModelOffer(compress_manifest(context.manifest), verdict is Verdict.ACKNOWLEDGED)
 
 
 def _create_contact(

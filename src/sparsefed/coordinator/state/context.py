@@ -23,3 +23,5 @@ class CoordinatorContext:
     merge_peers: MergePeers | None = None
     is_node_slow: Callable[[], bool] = bool
     """True while this node is much slower than a quorum of the others, which then do its work."""
+    model_version: int = 0
+    """The `Head.model_version` that `manifest` belongs to."""
