@@ -68,6 +68,8 @@ def supervise_node(node: Node) -> None:
     logger.info("node_started", device_address=node.config.device_address)
     try:
         while not (should_exit(node) or node.state.is_restart_requested):
+            if node.state.is_reload_requested:
+                _stop_model_services(stages, node)
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
@@ -114,6 +116,17 @@ def _ensure_running(service: Service, node: Node) -> None:
         )
         service.start_time = time.monotonic()
         service.process.start()
+
+
+def _stop_model_services(stages: list[list[Service]], node: Node) -> None:
+    """They then start with the new model. etcd keeps running, because all nodes do this at once."""
+    for stage in reversed(stages):
+        services = [service for service in stage if service.run is not run_member_service]
+        _stop_processes([service.process for service in services if service.process])
+        for service in services:
+            service.process = None
+        node.state.is_serving = False
+    node.state.is_reload_requested = False
 
 
 def _stop_processes(processes: list[BaseProcess]) -> None:

@@ -193,7 +193,9 @@ class Admission:
         record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
         if (request_time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
-        context = RequestContext(self._context.manifest, view, request_time)
+        context = RequestContext(
+            self._context.manifest, view.select_site(record.site), request_time
+        )
         return _Read(context, record, revision, cache)
 
     async def _read_records(

@@ -54,6 +54,8 @@ class EpochCache:
         return None if compute_fingerprint(identity) == message.fingerprint else identity
 
     async def _find_checksum(self, head: Head, shell: int, version: int) -> int | None:
+        if 0 < version < head.model_version:
+            return None
         if version <= head.version:
             return await self.differences.read_checksum(shell, version)
         if version > self._highest_lost_version:
