@@ -19,6 +19,7 @@ from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_fingerprint
 from sparsefed.protocol.tiers import get_shell_count
+from sparsefed.version import VERSION_CODE
 
 _TRANSFER_FILE_NAME = "transfer"
 
@@ -33,6 +34,7 @@ class Agent:
 
     `initial_weights` is the flat version 0 of a model that has a pretrained start.
     `prepare_storage` runs before the first state file is read.
+    `file_digest` is the model digest of the enrollment directory, if the agent has one.
     """
 
     def __init__(
@@ -43,7 +45,9 @@ class Agent:
         observer: Observer | None = None,
         initial_weights: FlatWeights | None = None,
         prepare_storage: Callable[[], None] | None = None,
+        file_digest: bytes | None = None,
     ) -> None:
+        self.file_digest = file_digest
         self.credential = credential
         self.manifest = manifest
         self.storage = storage
@@ -97,6 +101,7 @@ class Agent:
             fingerprint=compute_fingerprint(self.model.get_identity()),
             faults=faults,
             regression_percent=regression_percent,
+            agent_version=VERSION_CODE,
         )
 
     def create_upload_header(self) -> UpdateHeader | None:
