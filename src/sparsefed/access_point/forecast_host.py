@@ -13,6 +13,7 @@ import numpy as np
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
+from sparsefed.access_point.heap import trim_heap
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.telemetry_source import TelemetrySource
 from sparsefed.device.agent import Agent
@@ -109,6 +110,7 @@ class ForecastHost(Host):
     def write_forecasts(self) -> None:
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             self.source.poll()
+        trim_heap()
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             for forecast in self.stream.poll():
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
