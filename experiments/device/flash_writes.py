@@ -94,6 +94,7 @@ def run_device(device, manifest, directory, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tier", type=int, default=128)
+    parser.add_argument("--parameter-count", type=int, default=CONFIG.parameter_count)
     parser.add_argument("--days", type=int, default=3)
     parser.add_argument("--daily-contacts", type=int, default=48)
     parser.add_argument("--noise", action="store_true", help="make every local change dense noise")
@@ -106,7 +107,7 @@ def main():
         round_seconds=SECONDS_PER_DAY // arguments.daily_contacts,
         recipe=Recipe(server_rate=64.0, downlink_shares=shares),
     )
-    manifest = create_manifest(CONFIG)
+    manifest = create_manifest(ForecasterConfig(arguments.parameter_count))
     with (
         tempfile.TemporaryDirectory() as name,
         mount_image(Path(name, "flash")) as directory,
