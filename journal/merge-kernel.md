@@ -66,6 +66,21 @@ version since the checkpoint, and such small updates never reached the limit of 
 versions of 1.6 s each were due. The limit is now 64 bytes per parameter: the same at real size, and
 2 such versions here. The 1,000-host run was not repeated.
 
+## Real payloads
+
+Updates from real training have 20 blocks on average, and 2% of their values are in blocks with a Rice
+parameter above 8, which went through NumPy. CPU seconds for 1,000 such updates (45 MB), on a busy machine:
+
+| Method | Whole merge | Those blocks |
+|---|---|---|
+| NumPy | 0.86 to 0.99 | |
+| Numba, one bit at a time, adding each value at once | 0.70 to 0.79 | 0.28 |
+| Numba, a block's indices first, then the additions (chosen) | 0.39 to 0.52 | 0.04 |
+
+We expected the second row to be enough, but it took 170 ns per value. The third has no call per bit, and
+its cache misses overlap. Blocks with several magnitudes, which only the baselines send, still use NumPy.
+39% of the real values have the parameter 0, which is a bitmap; a vectorized path for it was not tried.
+
 ## Effect on the leader
 
 The round of 5,000 updates on 3 nodes of one 8-core virtual machine, alternating `387b357` and `d4d2bde`,

@@ -31,6 +31,8 @@ _CATCH_UP_POLL_SECONDS = 0.02
 # Small pages need less memory, but etcd walks its index of all later keys for each page.
 _MINIMUM_PAGE_SIZE = 2048
 _TARGET_PAGE_COUNT = 20
+# Spreads every pass after the first, which would otherwise take a core from etcd for seconds.
+_DELAY_SECONDS_PER_KEY = 1e-3
 
 # A member's value and revision of one key, or None if it lacks the key.
 Copy = tuple[bytes, int] | None
@@ -60,7 +62,15 @@ async def scrub_member(client: EtcdClient, address: str, has_crashed: bool = Fal
     `has_crashed` means that etcd has exited with an error on the same database.
     """
     role = _Role.CRASHED_VOTER if has_crashed else _Role.VOTER
-    await repeat_check(lambda: _verify_member(client, address, role))
+    delay_seconds_per_key = 0.0
+
+    async def check_member() -> int:
+        nonlocal delay_seconds_per_key
+        key_count = await _verify_member(client, address, role, delay_seconds_per_key)
+        delay_seconds_per_key = _DELAY_SECONDS_PER_KEY
+        return key_count
+
+    await repeat_check(check_member)
 
 
 async def replace_leader(client: EtcdClient) -> None:
@@ -83,7 +93,9 @@ async def _fetch_status(endpoint: Endpoint) -> Any:
     return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
 
 
-async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
+async def _verify_member(
+    client: EtcdClient, address: str, role: _Role, delay_seconds_per_key: float = 0.0
+) -> int:
     """Return the number of keys."""
     peer_count = 2 if role is _Role.LEARNER else 1
     endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
@@ -109,6 +121,7 @@ async def _verify_member(client: EtcdClient, address: str, role: _Role) -> int:
             break
         start = page.kvs[-1].key + b"\0"
         page_size = max(page_size, page.count // _TARGET_PAGE_COUNT)
+        await asyncio.sleep(delay_seconds_per_key * len(page.kvs))
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if role is not _Role.LEARNER:

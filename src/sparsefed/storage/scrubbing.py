@@ -1,6 +1,7 @@
 """The background checks that find corruption in metadata that nothing reads."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -29,9 +30,10 @@ async def repeat_check(check: Callable[[], Awaitable[int]]) -> NoReturn:
     """Call `check`, which returns its key count, until it raises an error that is not transient."""
     key_count, minimum_seconds = 0, _FIRST_RETRY_SECONDS / 2
     while True:
+        start_time = time.monotonic()
         try:
             key_count, minimum_seconds = await check(), MINIMUM_INTERVAL_SECONDS
         except MetadataUnavailableError:  # Quick retries would add to an overload.
             minimum_seconds = min(2 * minimum_seconds, MINIMUM_INTERVAL_SECONDS)
-        seconds = max(key_count * _INTERVAL_SECONDS_PER_KEY, minimum_seconds)
-        await asyncio.sleep(min(seconds, _MAXIMUM_INTERVAL_SECONDS))
+        seconds = min(key_count * _INTERVAL_SECONDS_PER_KEY, _MAXIMUM_INTERVAL_SECONDS)
+        await asyncio.sleep(max(start_time + seconds - time.monotonic(), minimum_seconds))
