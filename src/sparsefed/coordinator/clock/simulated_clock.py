@@ -134,7 +134,7 @@ class SimulatedClockDriver:
         self._finished_window = window if self.barrier.is_finished() else None
         if self._finished_window is not None:
             return RoundTime(self._finished_window.end)
-        if window is None or window.index < 0:
+        if window is None or (window.index < 0 and not view.head.sealed):
             return None  # The plan changes while the shards enroll their devices.
         # The devices of one window do not act in the order of their times.
         return RoundTime(window.start, can_seal_early=False)
