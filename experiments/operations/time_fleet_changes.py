@@ -17,7 +17,7 @@ def main() -> None:
     parser.add_argument("--parameter-count", type=int, default=16_250_000)
     arguments = parser.parse_args()
     with (
-        start_cluster(3, arguments.parameter_count, 1) as cluster,
+        start_cluster(3, arguments.parameter_count, 1, is_simulated=False) as cluster,
         cluster.create_operator_client() as client,
     ):
         for index in range(SITE_COUNT):

@@ -4,7 +4,9 @@ import contextlib
 import dataclasses
 import json
 import shutil
+import threading
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -16,12 +18,16 @@ import sparsefed
 from sparsefed.budget.recipe import Recipe
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.compression.codec import add_payload
+from sparsefed.coordinator.downloads.catch_up import find_route
+from sparsefed.coordinator.state.records import Head
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, UnusableModelError
 from sparsefed.device.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.layout import flatten_slice
 from sparsefed.model.manifest import Manifest, TensorSpec
+from sparsefed.operations.changes.messages import MODEL_PATH, ModelRequest
 from sparsefed.operations.changes.requests import replace_model
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
@@ -113,6 +119,12 @@ def list_versions(cluster):
         return client.list_versions()
 
 
+def check_applied_once(cluster, agents):
+    assert sum(record.update_counts[0] for record in list_versions(cluster)) == sum(
+        len(agent.earlier_sequences) + len(agent.acknowledged_payloads) for agent in agents
+    )
+
+
 def test_each_update_is_applied_once_or_retired(tmp_path):
     settings = replace(FAST_ROUNDS, quorum=3)
     with run_separate_nodes(create_config(tmp_path, settings=settings)) as cluster:
@@ -137,10 +149,7 @@ def test_each_update_is_applied_once_or_retired(tmp_path):
             agent.check_export(cluster)
             assert agent.active_versions == sorted(agent.active_versions)
         assert [agent.retirement_count for agent in agents.values()] == [1, 1, 2]
-        assert sum(record.update_counts[0] for record in list_versions(cluster)) == sum(
-            len(agent.earlier_sequences) + len(agent.acknowledged_payloads)
-            for agent in agents.values()
-        )
+        check_applied_once(cluster, agents.values())
         with pytest.raises(InputError, match="version 1 is not available"):
             cluster.client.rollback(1)
 
@@ -291,3 +300,50 @@ def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
 def test_package_metadata_has_the_reported_version():
     text = (Path(__file__).parents[2] / "pyproject.toml").read_text()
     assert tomllib.loads(text)["project"]["version"] == VERSION == format_version_code(VERSION_CODE)
+
+
+def test_replacements_under_load_survive_the_loss_of_the_leader(tmp_path):
+    stop = threading.Event()
+
+    def train_until_stopped(agent):
+        while not stop.is_set():
+            agent.run_until("saved")
+
+    with (
+        run_separate_nodes(create_config(tmp_path)) as cluster,
+        cluster.cluster.create_operator_client() as client,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        agents = [ReplacingAgent(cluster, f"ap{index}") for index in range(3)]
+        futures = [executor.submit(train_until_stopped, agent) for agent in agents]
+        try:
+            for manifest in (LARGER, MANIFEST):
+                wait_until(lambda: all(agent.acknowledged_payloads for agent in agents))
+                status = client.get_status()
+                request = ModelRequest(manifest.to_json(), None, {}, False, status.model_version)
+                client.request_binary("PUT", MODEL_PATH, request, bool)
+                cluster.cluster.nodes[status.leader].kill()
+                replace_manifest(cluster, manifest)
+                cluster.cluster.start()
+                cluster.cluster.wait_until_ready()
+        finally:
+            stop.set()
+        for agent, future in zip(agents, futures, strict=True):
+            future.result()
+            agent.train_once()
+            assert agent.active_versions == sorted(agent.active_versions)
+        check_applied_once(cluster, agents)
+
+
+def test_catch_up_passes_through_no_version_of_the_old_model():
+    head = Head(version=100, oldest_version=97, model_version=97)
+    assert find_route(head, 0, period_slots=1) == [0, 100]
+
+
+def test_model_is_replaced_before_a_simulated_clock_starts(tmp_path):
+    with (
+        LocalCluster.create(tmp_path, 1, MANIFEST, FAST_ROUNDS, simulated_start_time=0) as cluster,
+        cluster.create_operator_client() as client,
+    ):
+        assert replace_model(client, LARGER, None, {}, allow_below_quorum=False)
+        assert client.get_status().parameter_count == LARGER.parameter_count
