@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 import sparsefed
 from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.downloads.catch_up import find_route
@@ -29,6 +30,7 @@ from sparsefed.model.layout import flatten_slice
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.operations.changes.messages import MODEL_PATH, ModelRequest
 from sparsefed.operations.changes.requests import replace_model
+from sparsefed.protocol.manifest_transfer import compress_manifest
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.version import VERSION, VERSION_CODE, format_version_code
@@ -347,3 +349,23 @@ def test_model_is_replaced_before_a_simulated_clock_starts(tmp_path):
     ):
         assert replace_model(client, LARGER, None, {}, allow_below_quorum=False)
         assert client.get_status().parameter_count == LARGER.parameter_count
+
+
+def test_meter_spans_a_replacement_at_the_smallest_budget(tmp_path):
+    class MeteredAgent(ReplacingAgent):
+        def record_budget_wait(self, seconds):
+            raise PowerLoss
+
+        def record_retirement(self, residual, acknowledged_update):
+            self.retirement_count += 1
+
+    manifest, settings = create_manifest(ForecasterConfig(15_000)), Settings(daily_bytes=9_230)
+    with run_separate_nodes(create_config(tmp_path, manifest, settings, node_count=1)) as cluster:
+        agent = MeteredAgent(cluster, "ap")
+        assert "9,230 bytes per device" in cluster.run_cli("replace-model", "--horizon-steps=6")
+        agent.run_until("answered")
+
+        first, second = (message.spent_bytes for message in agent.check_ins)
+        assert agent.retirement_count == 1
+        assert first + len(compress_manifest(manifest)) < second < 9_230 / 2
+        assert cluster.client.get_device("ap").last_verdict == "acknowledged"
