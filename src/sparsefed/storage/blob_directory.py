@@ -3,9 +3,12 @@
 import asyncio
 import re
 import time
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import BinaryIO
+
+import xxhash
 
 from sparsefed.files import sync_directory, write_atomically
 from sparsefed.storage.blobs import (
@@ -15,13 +18,13 @@ from sparsefed.storage.blobs import (
     CorruptBlobError,
     create_blob_key,
     is_garbage,
-    is_intact,
 )
 from sparsefed.storage.checksummed_store import CorruptionHandler
 
 KEY_PATTERN = re.compile(r"[a-z_]{1,40}/\d{1,18}/[0-9a-f]{32}")
 # No write takes this long, so an older temporary file belongs to a process that crashed.
 TEMPORARY_FILE_LIFETIME_SECONDS = 600
+_CHUNK_BYTES = 1 << 20
 
 
 class BlobDirectory:
@@ -50,13 +53,18 @@ class BlobDirectory:
 
     def read(self, key: str) -> bytes:
         """Return the verified blob."""
-        try:
-            data = self.get_path(key).read_bytes()
-        except OSError as error:
-            raise BlobUnavailableError(f"cannot read blob {key}: {error.strerror}") from error
-        if not is_intact(key, data):
-            raise CorruptBlobError(f"{self.get_path(key)} is corrupt (checksum mismatch)")
+        with self._open_blob(key) as file:
+            data = file.read()
+        self._check_digest(key, xxhash.xxh3_128_hexdigest(data))
         return data
+
+    def verify_blob(self, key: str) -> None:
+        """Raise the errors of `read`, without holding the blob in memory."""
+        digest = xxhash.xxh3_128()
+        with self._open_blob(key) as file:
+            while chunk := file.read(_CHUNK_BYTES):
+                digest.update(chunk)
+        self._check_digest(key, digest.hexdigest())
 
     def list_keys(self) -> set[str]:
         """Return the keys of the stored blobs, without verifying them."""
@@ -72,6 +80,18 @@ class BlobDirectory:
             with suppress(FileNotFoundError):
                 if time.time() - path.stat().st_mtime > TEMPORARY_FILE_LIFETIME_SECONDS:
                     path.unlink()
+
+    @contextmanager
+    def _open_blob(self, key: str) -> Iterator[BinaryIO]:
+        try:
+            with self.get_path(key).open("rb") as file:
+                yield file
+        except OSError as error:
+            raise BlobUnavailableError(f"cannot read blob {key}: {error.strerror}") from error
+
+    def _check_digest(self, key: str, digest: str) -> None:
+        if not key.endswith(digest):
+            raise CorruptBlobError(f"{self.get_path(key)} is corrupt (checksum mismatch)")
 
 
 class LocalBlobStore:

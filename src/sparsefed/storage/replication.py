@@ -95,7 +95,7 @@ class ReplicatedBlobStore:
     async def repair(self, pointer: BlobPointer) -> None:
         """Fetch a copy from another node unless this node's is intact."""
         try:
-            await self._local_node.read(pointer.key, pointer.size)
+            await asyncio.to_thread(self._local_node.directory.verify_blob, pointer.key)
         except BlobUnavailableError:
             data = await self._fetch_remote_copy(pointer)
             await asyncio.to_thread(self._local_node.directory.write, pointer.key, data)

@@ -63,7 +63,7 @@ def _verify_blobs(directory: BlobDirectory, pointers: list[BlobPointer]) -> None
     for pointer in pointers:
         if not (path := directory.get_path(pointer.key)).exists():
             raise CorruptBlobError(f"{path} is missing")
-        directory.read(pointer.key)
+        directory.verify_blob(pointer.key)
 
 
 async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
@@ -97,7 +97,8 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
             node.state.repaired_revision = membership_revision
             if is_scrub:
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
-        await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
         if missing_count == 0 and node.membership.load().revision == membership_revision:
             seconds = len(await asyncio.to_thread(directory.list_keys)) / _LISTED_BLOBS_PER_SECOND
             await watch.wait_for_change(max(seconds, MINIMUM_INTERVAL_SECONDS))
+        # A checkpoint is committed at its quorum, when this node may still be receiving it.
+        await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
