@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -16,6 +17,7 @@ _RETRY_SECONDS = 0.2
 # again after the second one. Otherwise a cluster of slow nodes would publish nothing.
 _SLOW_NODE_DELAY_SECONDS = 3.0
 _SLOW_NODE_TERM_SECONDS = 60.0
+_MAXIMUM_RELEASE_DELAY_SECONDS = 20.0
 
 
 class LeaderLease:
@@ -41,15 +43,21 @@ class LeaderLease:
                 except MetadataUnavailableError:
                     await asyncio.sleep(_RETRY_SECONDS)
 
-    async def renew_until_lost(self) -> None:
-        """Return once another node holds the lease, or this one is slow and has released it."""
+    async def renew_until_lost(self, is_version_due: Callable[[], bool] = bool) -> None:
+        """Return once another node holds the lease, or this one is slow and has released it.
+
+        A successor must first replay, so a slow node publishes a version that is due by itself.
+        """
         term_seconds = _SLOW_NODE_TERM_SECONDS if self._context.is_node_slow() else 0.0
         earliest_release_time = time.monotonic() + term_seconds
         while True:
             age_seconds = time.monotonic() - self._observed_time
             await asyncio.sleep(max(_RENEWAL_SECONDS - age_seconds, _RETRY_SECONDS))
+            if not self._context.is_node_slow():
+                earliest_release_time = max(earliest_release_time, time.monotonic())
+            release_time = earliest_release_time + is_version_due() * _MAXIMUM_RELEASE_DELAY_SECONDS
             with suppress(MetadataUnavailableError):
-                if self._context.is_node_slow() and time.monotonic() >= earliest_release_time:
+                if self._context.is_node_slow() and time.monotonic() >= release_time:
                     comparisons = {LEASE_KEY: self._revision}
                     await self._metadata.transact(comparisons, {}, [get_key_range(LEASE_KEY)])
                 elif await self._write_lease():

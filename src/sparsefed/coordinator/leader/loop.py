@@ -1,7 +1,9 @@
 """The control loop that every node runs. The node that holds the lease drives rounds and time."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
+from time import monotonic
 
 import structlog
 
@@ -25,6 +27,8 @@ _ROUND_POLL_SECONDS = 0.2
 # A poll reads every staged update's entry, so a large round is polled less often.
 _POLL_SECONDS_PER_UPDATE = 1e-5
 _RETRY_SECONDS = 0.2
+# About the longest replay by a new leader.
+_HANDOVER_SECONDS = 12.0
 
 _logger = structlog.get_logger()
 
@@ -36,6 +40,8 @@ class Leader:
         self._clock = clock
         self._participation = ParticipationMonitor(context)
         self._lease = LeaderLease(context)
+        self._last_handover_time = math.inf
+        """From this monotonic time on, a successor would delay the next version."""
 
     async def run(self) -> None:
         """Compete for the lease and lead while holding it, until cancelled."""
@@ -62,12 +68,15 @@ class Leader:
                 group.create_task(_repeat_step(lambda: self._drive_round(publisher, watch))),
                 group.create_task(_repeat_step(self._clock.synchronize_clock)),
             ]
-            await self._lease.renew_until_lost()
+            await self._lease.renew_until_lost(lambda: monotonic() > self._last_handover_time)
             for task in tasks:
                 task.cancel()
 
     async def _drive_round(self, publisher: Publisher, watch: Watch) -> None:
         view = await read_view(self._context)
+        remaining_seconds = 0 if view.head.sealed else (view.head.deadline or math.inf) - view.time
+        handover_seconds = min(_HANDOVER_SECONDS, view.control.plan.round_seconds / 2)
+        self._last_handover_time = monotonic() + remaining_seconds - handover_seconds
         time = self._clock.get_round_time(view)
         if time is not None and (
             await self._participation.update_plan(view, publisher, time.now)
