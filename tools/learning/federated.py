@@ -140,7 +140,7 @@ class Federation:
             residual[:] = self.generator.integers(-(2**29), 2**29, size)
         else:
             change = to_fixed_point(self._train(tier, rank, published[:size]))
-            round_change(change, shell_plan.nonzero_count)
+            round_change(change, shell_plan.nonzero_count, self.manifest.parameter_count)
             residual += change
         payload = compress_update(
             residual,
