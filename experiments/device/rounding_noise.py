@@ -22,7 +22,7 @@ def measure_error(is_rounded, noise_factor):
         for residual in residuals:
             change = (RATE * (published + noise[generator.integers(SIZE) :][:SIZE])).astype("i4")
             if is_rounded:
-                round_change(change, SIZE // 100)
+                round_change(change, SIZE // 100, SIZE)
             residual += change
             indices = select_top_k(residual, SIZE // 100)
             values = np.sign(residual[indices]) * int(np.abs(residual[indices]).mean())

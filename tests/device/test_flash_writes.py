@@ -14,7 +14,7 @@ from tests.device.test_state import create_agent, give_verdict, reboot, train
 from tests.support.device_doubles import PowerLoss, create_square_manifest
 
 # Changes of the two wider slices are rounded, and those of the narrowest are not.
-MANIFEST = create_square_manifest(880)
+MANIFEST = create_square_manifest(512)
 OLD_RECORD, NEW_RECORD = PartialDownload(1, 2, 3), PartialDownload(4, 5, 6)
 CONTACTS = st.tuples(
     st.sampled_from([3, 3, 2, 2, 1]),

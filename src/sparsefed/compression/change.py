@@ -14,6 +14,9 @@ NONZERO_FACTOR = 3
 """The nonzero values that a change keeps, as a multiple of those in an update."""
 MINIMUM_NONZERO_COUNT = 45_000
 
+# The exact residual of a smaller model or slice is cheap enough to rewrite.
+_MINIMUM_PARAMETER_COUNT = 180_000
+_MINIMUM_SLICE_SIZE = 25_000
 _MINIMUM_SPARSITY_FACTOR = 4  # A smaller saving is not worth the rounding noise.
 _CHUNK_SIZE = 1 << 17
 _SAMPLE_SIZE = 1 << 14
@@ -27,22 +30,28 @@ class RoundedChange:
     multiples: bytes
 
 
-def is_rounded(size: int, update_nonzero_count: int) -> bool:
-    """Return whether `round_change` rounds a change of `size` values."""
-    return size > _MINIMUM_SPARSITY_FACTOR * _count_kept_values(update_nonzero_count)
+def is_rounded(size: int, update_nonzero_count: int, parameter_count: int) -> bool:
+    """Return whether a change of `size` values is rounded, in a model of `parameter_count`."""
+    is_large = parameter_count >= _MINIMUM_PARAMETER_COUNT and size >= _MINIMUM_SLICE_SIZE
+    kept_count = _count_kept_values(size, update_nonzero_count)
+    return is_large and size > _MINIMUM_SPARSITY_FACTOR * kept_count
 
 
-def round_change(change: NDArray[np.int32], update_nonzero_count: int) -> RoundedChange | None:
+def round_change(
+    change: NDArray[np.int32], update_nonzero_count: int, parameter_count: int
+) -> RoundedChange | None:
     """Round `change` in place, or return None and leave it exact if it is small.
 
     Each value moves to one of the two nearest multiples of a step, and keeps its expectation. A
     weight with small changes therefore still accumulates them in the residual.
     """
-    if not is_rounded(len(change), update_nonzero_count):
+    if not is_rounded(len(change), update_nonzero_count, parameter_count):
         return None
     # Random positions cannot alias with the dimensions of a tensor.
     sample = change[np.random.default_rng(0).integers(len(change), size=_SAMPLE_SIZE)]
-    step = _choose_step(np.abs(sample), _count_kept_values(update_nonzero_count) / len(change))
+    step = _choose_step(
+        np.abs(sample), _count_kept_values(len(change), update_nonzero_count) / len(change)
+    )
     generator = np.random.default_rng(zlib.crc32(sample.data))
     thresholds = generator.integers(step, size=_CHUNK_SIZE, dtype=np.int32)
     blocks = []
@@ -57,8 +66,8 @@ def round_change(change: NDArray[np.int32], update_nonzero_count: int) -> Rounde
     return RoundedChange(step, b"".join(blocks))
 
 
-def _count_kept_values(update_nonzero_count: int) -> int:
-    return max(NONZERO_FACTOR * update_nonzero_count, MINIMUM_NONZERO_COUNT)
+def _count_kept_values(size: int, update_nonzero_count: int) -> int:
+    return max(NONZERO_FACTOR * update_nonzero_count, min(MINIMUM_NONZERO_COUNT, size // 5))
 
 
 def _choose_step(magnitudes: NDArray[np.int32], density: float) -> int:

@@ -82,7 +82,9 @@ class UpdateStore:
     def allocate_workspace(self, assignment: Assignment) -> NDArray[np.float32]:
         """Return zeros for the slice's local change, and for the residual if it is rewritten."""
         size = self._manifest.shell_bounds[assignment.shell_count]
-        is_appended = self._file.can_append and is_rounded(size, assignment.nonzero_count)
+        is_appended = self._file.can_append and is_rounded(
+            size, assignment.nonzero_count, self._manifest.parameter_count
+        )
         return allocate_weights(size if is_appended else max(size, self._get_residual_size()))
 
     def create_update(
@@ -99,7 +101,9 @@ class UpdateStore:
         for chunk in list_chunks(len(workspace)):
             residual[chunk] = to_fixed_point(workspace[chunk]) if is_usable else 0
         trained_part = residual[: self._manifest.shell_bounds[assignment.shell_count]]
-        change = round_change(trained_part, assignment.nonzero_count)
+        change = round_change(
+            trained_part, assignment.nonzero_count, self._manifest.parameter_count
+        )
         sequence = self.sequence + 1
         self._observer.record_change(sequence, residual)
         self._file.add_residual(residual, self._is_last_refused())
