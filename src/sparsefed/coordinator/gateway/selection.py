@@ -15,6 +15,10 @@ from sparsefed.protocol.messages import Assignment, CheckIn, Reason
 # A late device waits for the next round if less than the smaller of these is left of this one.
 _MINIMUM_ROUND_SHARE = 0.5
 _MINIMUM_ROUND_SECONDS = 180
+# While a version is late, a device asks again about ten times at most, for 2% of this budget.
+_MINIMUM_RETRY_DAILY_BYTES = 1_000_000
+_RETRY_SECONDS = 1.0
+_RETRY_GROWTH = 0.3
 # The first devices of a tier train at their first contact, so a new cluster starts at once.
 _IMMEDIATE_RANK_COUNT = 4
 
@@ -43,12 +47,26 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return Reason.CANNOT_TRAIN
     if record.acknowledged_version == view.head.version:
         return Reason.ALREADY_CONTRIBUTED
-    seconds_left = view.schedule.get_deadline(context.time) - context.time
-    round_seconds = view.control.plan.round_seconds
-    required_seconds = min(_MINIMUM_ROUND_SHARE * round_seconds, _MINIMUM_ROUND_SECONDS)
-    if view.head.sealed or seconds_left < required_seconds:
+    if view.head.sealed or context.time > _get_last_assignment_time(context):
         return Reason.ROUND_CLOSING
     return Reason.NONE
+
+
+def find_retry_time(context: RequestContext) -> float | None:
+    """Return when a device that has found the head sealed may still train in this round."""
+    view = context.view
+    is_affordable = view.control.plan.daily_bytes >= _MINIMUM_RETRY_DAILY_BYTES
+    if not view.head.sealed or not is_affordable:
+        return None
+    slot_start = view.schedule.get_slot_start(view.schedule.get_slot(context.time))
+    retry_time = context.time + _RETRY_SECONDS + _RETRY_GROWTH * (context.time - slot_start)
+    return retry_time if retry_time < _get_last_assignment_time(context) else None
+
+
+def _get_last_assignment_time(context: RequestContext) -> float:
+    round_seconds = context.view.control.plan.round_seconds
+    required_seconds = min(_MINIMUM_ROUND_SHARE * round_seconds, _MINIMUM_ROUND_SECONDS)
+    return context.view.schedule.get_deadline(context.time) - required_seconds
 
 
 def advance_due_time(
