@@ -61,6 +61,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         f"{plan.rounds_per_day:,.1f} rounds a day of {plan.round_seconds:,.0f} s, "
         f"cohort {plan.cohort_size:,.0f}, quorum {plan.quorum:,}"
     )
+    if plan.wide_round_share < 1 < plan.maximum_shell_count:
+        print(f"Outer shells train in {plan.wide_round_share:.0%} of the rounds; bytes are means")
     Console().print(_create_table(breakdowns))
     return 0
 
