@@ -76,7 +76,7 @@ class Deployment(ExitStack):
         start = time.monotonic()
         run()
         end = time.monotonic()
-        self._wait_for_training()
+        self._wait_for_training(0 if name == "start" else self._get_status().version)
         print(
             f"{name}: {end - start:.0f} s, and training continued within "
             f"{time.monotonic() - end:.0f} s, at version {self._get_status().version}",
@@ -84,14 +84,14 @@ class Deployment(ExitStack):
         )
         self._observe_versions()
 
-    def _wait_for_training(self) -> None:
+    def _wait_for_training(self, last_version: int) -> None:
         start, status = time.monotonic(), self._get_status()
         row_counts = {agent: agent.count_forecast_rows() for agent in self._agents}
         for agent in self._agents:
             agent.append_row()
         _wait_until(
             "a new version",
-            lambda: self._get_status().version > status.version,
+            lambda: self._get_status().version > last_version,
             _TIMEOUT_SECONDS + 2 * status.plan.round_seconds,
         )
         # At the planner's pace, a device's turn can be an hour away.
