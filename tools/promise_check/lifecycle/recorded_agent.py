@@ -1,5 +1,6 @@
-"""Runs `sparsefed device DIRECTORY ...` of any release, and records what its observer is told."""
+"""Runs `sparsefed device DIRECTORY ...` of any release, and records its replies and updates."""
 
+import functools
 import json
 import sys
 import time
@@ -9,13 +10,30 @@ from typing import Any
 
 from sparsefed.cli.main import main
 from sparsefed.device import observer
+from sparsefed.protocol import framing
 
+_decode_reply = framing.decode_reply
 _DIRECTORY = Path(sys.argv[2]).with_suffix(".record")
 
 
 def _write_event(kind: str, **fields: object) -> None:
     with (_DIRECTORY / "events.jsonl").open("a") as file:
         file.write(json.dumps({"kind": kind, "time": time.monotonic(), **fields}) + "\n")
+
+
+def _record_reply(message: Any, data: bytes) -> object:
+    reply = _decode_reply(data)
+    header, verdict = getattr(message, "pending", message), reply.verdict and reply.verdict.name
+    if header and (offer := getattr(reply, "model_offer", None)):
+        verdict = "ACKNOWLEDGED" if offer.is_pending_acknowledged else "REFUSED"
+    _write_event(
+        "reply",
+        sequence=message.sequence,
+        verdict=verdict,
+        charged_bytes=reply.charged_bytes,
+        daily_bytes=reply.daily_bytes,
+    )
+    return reply
 
 
 class _RecordingObserver(observer.LoggingObserver):
@@ -34,18 +52,9 @@ class _RecordingObserver(observer.LoggingObserver):
             shell_count=header.shell_count,
         )
 
-    def record_reply(self, message: Any, reply: Any) -> None:
-        header, verdict = getattr(message, "pending", message), reply.verdict and reply.verdict.name
-        if header and (offer := getattr(reply, "model_offer", None)):
-            verdict = "ACKNOWLEDGED" if offer.is_pending_acknowledged else "REFUSED"
-        _write_event(
-            "reply",
-            sequence=message.sequence,
-            verdict=verdict,
-            charged_bytes=reply.charged_bytes,
-            daily_bytes=reply.daily_bytes,
-        )
-        super().record_reply(message, reply)
+    def record_request(self, message: Any, payload: bytes) -> None:
+        # The observer is not told about a reply that offers another model.
+        vars(framing)["decode_reply"] = functools.partial(_record_reply, message)
 
     def record_activation(self, version: int, shell_count: int, lattice: Any) -> None:
         _write_event("activation", version=version, size=len(lattice), crc=zlib.crc32(lattice))
