@@ -14,6 +14,7 @@ from sparsefed.device.trainer import Trainer
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Reply
 from sparsefed.simulation.devices.link import Link
+from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.scenario.fleet import DeviceProfile
 from sparsefed.simulation.scenario.setup import RunSetup
 
@@ -83,7 +84,7 @@ def create_defect(setup: RunSetup, profile: DeviceProfile) -> Defect | None:
 class SimulatedHost(Host):
     """One boot. Its wall clock is off by `skew_seconds`."""
 
-    def __init__(self, link: Link, skew_seconds: float, forecaster: Forecaster) -> None:
+    def __init__(self, link: Link, skew_seconds: float, forecaster: Forecaster | OwnModel) -> None:
         self._link = link
         self._forecaster = forecaster
         self._skew_seconds = skew_seconds

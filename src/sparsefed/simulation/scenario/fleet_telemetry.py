@@ -24,9 +24,10 @@ class FleetTelemetry:
     interval_seconds: float
     test_start_time: float
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, paths: Sequence[Path] = ()) -> None:
+        """`paths` selects files of the scenario's directory, instead of its first ones."""
         self._scenario = scenario
-        self._paths: list[Path] = []
+        self._paths = paths
         self.target_column = scenario.telemetry.target_column
         if scenario.telemetry.directory is None:
             self._configure_generator()
@@ -68,7 +69,7 @@ class FleetTelemetry:
     def _read_directory(self, directory: Path) -> None:
         section = self._scenario.telemetry
         options = section.get_read_options()
-        paths = list_telemetry_files(directory)[: self._scenario.fleet.device_count]
+        paths = self._paths or list_telemetry_files(directory)[: self._scenario.fleet.device_count]
         self._paths = paths
         self.device_ids = [path.stem for path in paths]
         device_id, file_count = Counter(self.device_ids).most_common(1)[0]

@@ -1,0 +1,25 @@
+# Own models in the simulator
+
+## Problem
+
+A user's model could be trained on a real fleet, but not judged before that.
+
+## The factory's contract
+
+| Option | Result |
+|---|---|
+| A new object from a snapshot of the rows, for each contact | Rejected: local tensors would not survive |
+| One object for each device, with `get_telemetry` | Chosen. The built-in forecaster works the same way |
+| `predict` for one origin, given only the rows up to it | Rejected: it cannot leak, but takes about 2,000 calls for each device and evaluation |
+| `predict` for all origins | Chosen, with one more call that repeats one origin without the later rows |
+
+The second call finds an index that is off by one, and statistics of the whole series that move that
+forecast by over 0.1%. It does not stop a model that cheats on purpose.
+
+The runner treats an `OSError` as a failed exchange and tries again, which would hide a user's missing
+file behind a run without versions. Every call therefore converts exceptions into one `InputError`.
+
+## evaluate
+
+It uses the simulator's predictor and recorder. It reads only the sampled files, so its time does not
+grow with the directory.

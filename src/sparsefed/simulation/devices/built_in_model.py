@@ -1,0 +1,65 @@
+"""The built-in forecaster on one device's recorded telemetry."""
+
+import dataclasses
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+
+from sparsefed.forecasting.factory import create_forecaster
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.surge.flag import Surges
+from sparsefed.forecasting.surge.onsets import Mask
+from sparsefed.model.manifest import Manifest
+from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
+from sparsefed.simulation.scenario.definition import Scenario
+from sparsefed.telemetry.measurements import Telemetry
+
+
+class BuiltInModel:
+    """The rows of `telemetry` after the first `training_row_count` are test rows."""
+
+    def __init__(
+        self, scenario: Scenario, manifest: Manifest, telemetry: Telemetry, training_row_count: int
+    ) -> None:
+        self._section = scenario.telemetry
+        self._manifest = manifest
+        self._views = CleanedViews(telemetry, training_row_count)
+
+    def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
+        return create_forecaster(self._manifest, lambda: self._views.get_history(get_row_count()))
+
+    def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
+        """Return the outputs of `model`, with all local fits on the first `row_count` rows."""
+        manifest, section = self._manifest, self._section
+        fitted_history = self._views.get_history(row_count)
+        fitted_forecaster = create_forecaster(manifest, lambda: fitted_history)
+        guard = fitted_forecaster.fit_guard(model)
+
+        def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
+            for mask, history, view in self._views.generate_views(row_count, origin_rows):
+                forecaster = fitted_forecaster
+                if not np.array_equal(history.values, fitted_history.values, equal_nan=True):
+                    forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
+                yield mask, forecaster, view
+
+        def predict(origin_rows: Rows) -> Floats:
+            forecasts = np.empty(len(origin_rows), np.float32)
+            for mask, forecaster, view in generate_forecasters(origin_rows):
+                candidates = forecaster.predict_candidates(model, view, origin_rows[mask])
+                forecasts[mask] = guard.mix_candidates(candidates)
+            return forecasts
+
+        def predict_surges(origin_rows: Rows) -> Surges:
+            surges = Surges.from_prior(len(origin_rows))
+            for mask, forecaster, view in generate_forecasters(origin_rows):
+                classifier = forecaster.fit_surge_classifier(model, section.surge_margin)
+                part = forecaster.predict_surges(
+                    model, classifier, view, origin_rows[mask], section.false_alarms_per_day
+                )
+                surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
+            return surges
+
+        return DevicePredictor(predict, predict_surges)

@@ -1,0 +1,95 @@
+import json
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from sparsefed import Manifest, TensorSpec, unflatten_slice
+from sparsefed.cli.main import main
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.designs import DESIGNS
+from sparsefed.model.weights import compute_weights
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+
+COLUMNS = ForecasterConfig().columns
+
+
+@pytest.fixture
+def targets(tmp_path):
+    """Write three devices' files, and return their targets."""
+    (tmp_path / "telemetry").mkdir()
+    columns = []
+    for index in range(3):
+        telemetry = generate_telemetry(1, index, 0, day_count=8, columns=COLUMNS)
+        rows = np.column_stack([telemetry.timestamps, np.nan_to_num(telemetry.values)])
+        header = ",".join(["timestamp", *COLUMNS])
+        np.savetxt(
+            tmp_path / "telemetry" / f"{index}.csv", rows, "%.10g", ",", header=header, comments=""
+        )
+        columns.append(rows[:, 1])
+    return np.array(columns)
+
+
+def write_export(directory, manifest, index_limit=2):
+    size = manifest.shell_bounds[2]
+    lattice = np.random.default_rng(0).integers(-index_limit, index_limit + 1, size)
+    tensors = unflatten_slice(manifest, compute_weights(manifest, lattice), 2)
+    metadata = {"version": "7", "width": "0.5", "manifest": manifest.to_json()}
+    safetensors.numpy.save_file(tensors, directory / "weights", metadata)
+
+
+def run_evaluate(directory, *options):
+    paths = ["--weights", str(directory / "weights"), "--telemetry", str(directory / "telemetry")]
+    return main(["evaluate", *paths, *options])
+
+
+@pytest.mark.parametrize("forecaster_format", DESIGNS)
+def test_scores_follow_the_weights_and_the_horizon_of_the_export(
+    tmp_path, targets, capsys, forecaster_format
+):
+    manifest = create_manifest(
+        ForecasterConfig(horizon_steps=2, forecaster_format=forecaster_format)
+    )
+    results = []
+    for index_limit in (0, 2):
+        write_export(tmp_path, manifest, index_limit)
+        assert run_evaluate(tmp_path, "--json") == 0
+        results.append(json.loads(capsys.readouterr().out))
+    initial, scores = results
+    assert (scores["version"], scores["width"], scores["device_count"]) == (7, 0.5, 3)
+    assert scores["baselines"] == initial["baselines"]
+    [quality], baselines = scores["quality"], scores["baselines"]
+    assert quality["log_rmse"] != initial["quality"][0]["log_rmse"]
+    assert quality["gain"] == pytest.approx(
+        1 - quality["log_rmse"] / baselines["regression"]["log_rmse"]
+    )
+    logs = np.log1p(targets[:, 3 * targets.shape[1] // 4 - 2 :])
+    persistence_error = np.sqrt(np.mean(np.square(logs[:, 2:] - logs[:, :-2])))
+    assert baselines["persistence"]["log_rmse"] == pytest.approx(persistence_error, rel=1e-5)
+
+
+def test_only_the_sampled_files_are_read(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()))
+    (tmp_path / "telemetry" / "2.csv").write_text("timestamp,other\n1700000000,1\n1700000300,1\n")
+    assert run_evaluate(tmp_path, "--device-count", "2") == 0
+    assert "of 2 of 3 files" in capsys.readouterr().out
+    assert run_evaluate(tmp_path) == 1
+    errors = capsys.readouterr().err
+    assert "2.csv" in errors
+    assert "downlink_mbps" in errors
+
+
+def test_invalid_input_is_named(tmp_path, targets, capsys):
+    def read_error(*options):
+        assert run_evaluate(tmp_path, *options) == 1
+        return capsys.readouterr().err
+
+    assert "No such file" in read_error()
+    (tmp_path / "weights").write_text("not a safetensors file")
+    assert "is not a 'sparsefed export'" in read_error()
+    safetensors.numpy.save_file({"weight": np.zeros(1)}, tmp_path / "weights")
+    assert "its metadata has no 'manifest'" in read_error()
+    write_export(tmp_path, Manifest((TensorSpec("weight", (64,), (0,)),)))
+    assert "custom model" in read_error()
+    assert "--test-share must be between 0 and 1" in read_error("--test-share", "nan")
+    assert "is not a directory" in read_error("--telemetry", str(tmp_path / "absent"))
