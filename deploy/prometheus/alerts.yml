@@ -85,7 +85,7 @@ groups:
       - alert: SparsefedDevicesQuarantined
         expr: |
           sum by (job) (sparsefed_devices{state="quarantined"})
-          / sum by (job) (sparsefed_devices{state=~"active|silent|quarantined"}) > 0.02
+          / sum by (job) (sparsefed_devices{state=~"active|busy|silent|quarantined"}) > 0.02
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -94,7 +94,7 @@ groups:
       - alert: SparsefedDevicesSilent
         expr: |
           sum by (job) (sparsefed_devices{state="silent"})
-          / sum by (job) (sparsefed_devices{state=~"active|silent"}) > 0.3
+          / sum by (job) (sparsefed_devices{state=~"active|busy|silent"}) > 0.3
         for: 1h
         labels: {severity: warning}
         annotations:

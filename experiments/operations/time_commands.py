@@ -16,6 +16,14 @@ from sparsefed.protocol.tiers import TIERS
 from tests.support.browser import open_page
 from tests.support.polling import wait_until
 
+DASHBOARD_QUERIES = (
+    "",
+    "view=sites",
+    "site=site-7",
+    "condition=never_seen",
+    "search=p-399",
+    "device=ap-1",
+)
 SITE_COUNT = 900
 # Each directory takes five disk blocks, so larger fleets are enrolled through the client.
 MAXIMUM_DIRECTORY_COUNT = 100_000
@@ -31,9 +39,9 @@ def print_duration(label):
 def time_dashboard(config):
     credentials = {"username": "operator", "password": config.load_operator_token()}
     with open_page(http_credentials=credentials, ignore_https_errors=True) as (page, _):
-        for label in ("first", "second"):
-            with print_duration(f"dashboard in Chromium, {label} load"):
-                page.goto(f"https://{config.nodes[0].operator_address}/")
+        for query in DASHBOARD_QUERIES * 3:
+            with print_duration(f"dashboard in Chromium: /?{query}"):
+                page.goto(f"https://{config.nodes[0].operator_address}/?{query}")
 
 
 def time_commands(directory, device_count, node_count):

@@ -1,61 +1,242 @@
+from contextlib import contextmanager
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from sparsefed.operations.charts import create_axis
+from sparsefed.operations.dashboard.charts import create_axis
+from sparsefed.protocol.faults import DeviceFault
 from tests.support.browser import is_scrollable_horizontally, open_page
+from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
 MARKUP = "<script>alert(1)</script>"
+PHONE_WIDTH = 390
 
 
-@pytest.fixture
-def dashboard(cluster):
-    credentials = {"username": "operator", "password": cluster.config.load_operator_token()}
+@contextmanager
+def open_dashboard(cluster, width, **options):
+    """Yield a page that shows the overview to a viewer. Its timers follow `page.clock`."""
+    token = cluster.read_output("token", "create", "--name", "noc", "--role", "viewer").strip()
     url = f"https://{cluster.config.nodes[0].operator_address}/"
+    credentials = {"username": "noc", "password": token}
     # The browser does not have the cluster's authority. The other tests verify the certificate.
-    with open_page(http_credentials=credentials, ignore_https_errors=True) as (page, urls):
-        yield page, url
+    with open_page(http_credentials=credentials, ignore_https_errors=True, **options) as (
+        page,
+        urls,
+    ):
+        page.set_viewport_size({"width": width, "height": 800})
+        page.clock.install()
+        page.open_requests = requests = set()
+        page.on("request", lambda request: requests.add(request))
+        for event in ("requestfinished", "requestfailed"):
+            page.on(event, lambda request: requests.discard(request))
+        page.on("load", lambda _: requests.clear())
+        page.goto(url)
+        yield page
     assert all(requested.startswith(url) for requested in urls)
 
 
-def test_dashboard_shows_training_and_keeps_markup_as_text(cluster, dashboard):
-    page, url = dashboard
-    device_id = f'"><img src=x>{MARKUP}'
-    devices = cluster.enroll([(device_id, MARKUP, 128), ("b", "Oslo", 512)])
-    cluster.start_next_round()
-    for _ in range(3):
-        for device in devices:
-            device.contribute(error_percent=80)
-        cluster.start_next_round()
+@pytest.fixture(params=[1320, PHONE_WIDTH])
+def page(cluster, request):
+    with open_dashboard(cluster, request.param) as dashboard_page:
+        yield dashboard_page
 
-    page.goto(url)
-    assert page.locator("#summary strong").all_inner_texts() == ["0.80", "2", "0%", "3", "1 of 1"]
-    assert page.locator("#sites td:first-child").all_inner_texts() == [MARKUP, "Oslo"]
-    assert page.locator("#quality polyline").count() == 2
-    assert page.locator("#updates rect").count() == 3
 
-    for query, expected in ((device_id, "acknowledged"), (MARKUP, "No device with the ID")):
-        page.get_by_label("Device ID").fill(query)
-        page.get_by_role("button").click()
-        page.locator("#device", has_text=expected).wait_for()
-        assert query in page.locator("#device").inner_text()
-        assert page.locator("script, img").count() == 0
-    page.set_viewport_size({"width": 400, "height": 800})
+def wait_for_text(page, selector, text):
+    """Let the page refresh itself until `selector` has `text`."""
+
+    def has_text():
+        if not page.open_requests:  # Their timeouts follow the same clock.
+            page.clock.fast_forward(30_000)
+        return page.locator(selector, has_text=text).count()
+
+    wait_until(has_text)
+    assert not is_scrollable_horizontally(page)
+    assert page.locator("main script, img").count() == 0
+
+
+def follow_link(page, selector, name):
+    with page.expect_navigation():
+        page.locator(selector).get_by_role("link", name=name, exact=True).first.click()
     assert not is_scrollable_horizontally(page)
 
 
-def test_page_size_depends_on_sites_and_not_on_devices(cluster, dashboard):
-    page, url = dashboard
-    page.goto(url)
-    assert page.locator(".empty").count() == 4
+def search_text(page, text):
+    page.get_by_label("Site or device ID").fill(text)
+    with page.expect_navigation():
+        page.get_by_role("button").click()
 
-    cluster.client.enroll_devices((f"ap-{n}", f"site-{n % 900}", 128) for n in range(40_000))
-    wait_until(lambda: cluster.client.get_fleet().total.device_count == 40_000)
-    response = page.goto(url)
+
+def list_row_names(page, selector):
+    return page.locator(f"{selector} td:first-child a").all_inner_texts()
+
+
+def run_rounds(cluster, devices, round_count, **fields):
+    for _ in range(round_count):
+        for device in devices:
+            device.contribute(**fields)
+        cluster.start_next_round()
+
+
+def test_dashboard_shows_training_and_keeps_markup_as_text(cluster, page):
+    device_id = f'"><img src=x>&site=#{MARKUP}'
+    devices = cluster.enroll([(device_id, MARKUP, 128), ("b", "..", 512)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=90)
+
+    wait_for_text(page, "#summary", "10.0%")
+    wait_for_text(page, "#health", "Version 3")
+    assert page.locator("main h2").first.inner_text() == "Training is healthy"
+    figures = page.locator("#summary strong").all_inner_texts()
+    assert figures == ["10.0%", "0.80", "2", "0%", "3", "1 of 1"]
+    assert list_row_names(page, "#sites") == ["..", MARKUP]
+    assert page.locator("#quality polyline").count() == 2
+    assert page.locator("#updates rect").count() == 3
+
+    follow_link(page, "#sites", MARKUP)
+    follow_link(page, "#devices", device_id)
+    wait_for_text(page, "#device", "acknowledged")
+    search_text(page, MARKUP.upper())
+    wait_for_text(page, "#devices h2", MARKUP)
+    assert list_row_names(page, "main") == [MARKUP, device_id]
+    search_text(page, "b")
+    follow_link(page, "#device", "..")
+    assert list_row_names(page, "#devices") == ["b"]
+    page.goto(f"{page.url}&device={MARKUP}")
+    wait_for_text(page, "#device", f"No device with the ID “{MARKUP}”")
+
+
+def test_health_names_the_cause_and_links_to_a_silent_device(cluster, page):
+    wait_for_text(page, "#health.critical", "No device is enrolled. Run 'sparsefed enroll'")
+    devices = cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 256), ("c", "Lima", 512)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 1)
+    wait_for_text(page, "#health", "Training is healthy")
+
+    for _ in range(4):
+        devices[2].check_in()
+        cluster.start_next_round()
+    wait_for_text(page, "#health.critical", "Most of the others are silent")
+    assert "Rounds end without a quorum" in page.locator("#health li").first.inner_text()
+    follow_link(page, "#health", "No device checks in at the site Oslo.")
+    follow_link(page, "#devices", "Silent 2")
+    assert list_row_names(page, "#devices") == ["a", "b"]
+    follow_link(page, "#devices", "b")
+    wait_for_text(page, "#device", "It missed its check-in")
+
+    run_rounds(cluster, devices, 1)
+    wait_for_text(page, "#health", "Training is healthy")
+    cluster.read_output("configure", "--quorum", 4)
+    wait_for_text(page, "#health.critical", "The quorum is 4, but the fleet has 3 devices")
+    cluster.read_output("pause")
+    wait_for_text(page, "#health.warning", "Training is paused")
+
+
+def test_health_names_the_rollback_of_a_bad_model(cluster, page):
+    devices = cluster.enroll([(f"ap-{n}", "Oslo", 128) for n in range(6)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=95, regression_percent=120)
+    wait_for_text(page, "#health.critical", "'sparsefed rollback 0'")
+    wait_for_text(page, "#summary .bad", "-20.0%")
+
+
+def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
+    cluster, devices, page
+):
+    run_rounds(cluster, devices, 2)
+    run_rounds(cluster, devices, 1, error_percent=80)
+    run_rounds(cluster, devices, 2)
+    devices[0].check_in(spent_bytes=6_000_000)
+    devices[1].check_in(can_train=False, faults=DeviceFault.BUSY.value)
+    cluster.read_output("quarantine", "--device", "c")
+    cluster.read_output("configure", "--site", "Oslo", "--daily-bytes", 5_000_000)
+
+    wait_for_text(page, "#health", "1 device reached the daily budget")
+    wait_for_text(page, "#summary", "measured 4 versions ago")
+    assert page.locator("#summary .bad").inner_text() == "120%"
+    expected_texts = {
+        ("Over budget 1", "a"): ["budget 5,000,000 (over budget)", "version 1, 4 versions ago"],
+        ("Busy 1", "b"): ["Its busy signal was set"],
+        ("Quarantined 1", "c"): ["An operator has quarantined it"],
+    }
+    for (condition, device_id), texts in expected_texts.items():
+        follow_link(page, "#conditions", condition)
+        assert list_row_names(page, "#devices") == [device_id]
+        follow_link(page, "#devices", device_id)
+        for text in texts:
+            assert text in page.locator("#device").inner_text()
+        follow_link(page, "header", "Overview")
+
+
+def test_refresh_keeps_the_input_and_the_scroll_position(cluster, page):
+    search_box = page.get_by_label("Site or device ID")
+    search_box.press_sequentially("ap-")
+    page.evaluate("window.scrollTo(0, 300)")
+    cluster.enroll([("a", "Oslo", 128)])
+    wait_for_text(page, "#sites", "Oslo")
+    assert page.evaluate("window.scrollY") == 300
+    page.keyboard.type("7")
+    assert search_box.input_value() == "ap-7"
+
+
+def test_page_names_the_lost_nodes_and_recovers(tmp_path):
+    with (
+        run_operated_cluster(tmp_path / "cluster", node_count=3) as cluster,
+        open_dashboard(cluster, PHONE_WIDTH, expected_errors=("Failed to load resource",)) as page,
+    ):
+        first, *others = cluster.cluster.nodes.values()
+        for node in others:
+            node.kill()
+        expected = f"no metadata quorum without {others[0].name} and {others[1].name}"
+        wait_for_text(page, "#health.critical", expected)
+        assert page.reload().status == 503
+        assert page.locator("#nodes td", has_text="unreachable").count() == 2
+        first.kill()
+        wait_for_text(page, "#stale:visible", "out of date")
+        for node in (first, *others):
+            node.start()
+        wait_for_text(page, "#summary", "3 of 3")
+        assert page.locator("#stale").is_hidden()
+
+
+def test_outage_is_first_of_900_sites_and_every_list_has_pages(cluster, page):
+    cluster.client.enroll_devices((f"ap-{n}", f"site-{n % 899}", 128) for n in range(39_999))
+    [device] = cluster.enroll([("last", "Zürich", 128)])
+    cluster.start_next_round()
+    device.check_in()
+    while cluster.read_status("--device", "last")["state"] != "silent":
+        cluster.start_next_round()
+    wait_for_text(page, "#sites tbody tr:first-child", "Zürich outage")
     assert "of 40,000 at 900 sites" in page.locator("#summary").inner_text()
-    assert page.locator("#sites tbody tr").count() == 900
-    assert len(response.body()) < 200_000
+    assert page.locator("#sites .table").evaluate("table => table.scrollWidth <= table.clientWidth")
+    assert len(page.reload().body()) < 50_000
+
+    follow_link(page, "#sites", "All 900 sites")
+    names = list_row_names(page, "#sites")
+    while page.get_by_role("link", name="Next").count():
+        follow_link(page, "#sites", "Next")
+        names += list_row_names(page, "#sites")
+    assert len(set(names)) == len(names) == 900
+    search_text(page, " zÜr")
+    assert list_row_names(page, "main") == ["Zürich"]
+    search_text(page, "P-3999")
+    assert list_row_names(page, "main") == ["ap-3999", *(f"ap-3999{n}" for n in range(9))]
+    search_text(page, "ap")
+    follow_link(page, "#devices", "Next")
+    assert "101 to 200 of 39,999" in page.locator("#devices .pager").inner_text()
+
+
+def test_invalid_query_is_refused_with_its_cause(cluster):
+    authorization = f"Bearer {cluster.config.load_operator_token()}"
+    for name, value in (("page", "0"), ("page", "x"), ("condition", "x"), ("view", "base")):
+        status, _, body = cluster.send_request("GET", f"/?{name}={value}", authorization)
+        assert status == 400
+        assert name in body.decode()
+    for query in ("search=x", "site=x", "condition=silent&page=9", "view=sites&page=9"):
+        status, _, body = cluster.send_request("GET", f"/?{query}", authorization)
+        assert status == 200
+        assert "No matches." in body.decode()
 
 
 @given(st.integers(0, 10**6), st.integers(0, 10**6))

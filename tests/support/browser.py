@@ -7,8 +7,11 @@ from playwright.sync_api import sync_playwright
 
 
 @contextmanager
-def open_page(**context_options):
-    """Yield a page and the list of URLs that it requests. Fail on any dialog or console error."""
+def open_page(expected_errors=(), **context_options):
+    """Yield a page and the list of URLs that it requests. Fail on any dialog or console error.
+
+    `expected_errors` are the prefixes of console errors that a test provokes.
+    """
     executable_path = shutil.which("chromium")
     assert executable_path, "chromium is not on PATH; 'make test' installs it"
     requested_urls, problems = [], []
@@ -19,7 +22,7 @@ def open_page(**context_options):
         page.on("dialog", lambda dialog: (problems.append(dialog.message), dialog.dismiss()))
         page.on("console", lambda entry: entry.type == "error" and problems.append(entry.text))
         yield page, requested_urls
-    assert problems == []
+    assert [problem for problem in problems if not problem.startswith(expected_errors)] == []
 
 
 def is_scrollable_horizontally(page):

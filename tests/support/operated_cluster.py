@@ -117,7 +117,7 @@ class OperatedCluster:
     def run_command(self, command, *arguments):
         """Return the exit status, the standard output and the standard error of a command."""
         with redirect_stdout(io.StringIO()) as output, redirect_stderr(io.StringIO()) as errors:
-            status = main([command, "--config", str(self.config.directory), *map(str, arguments)])
+            status = main([command, *map(str, arguments), "--config", str(self.config.directory)])
         return status, output.getvalue(), errors.getvalue()
 
     def read_output(self, command, *arguments):

@@ -25,6 +25,8 @@ class DeviceFault(IntFlag):
     """The telemetry file is unreadable or ambiguous, lacks a column, or has invalid rows."""
     OUTPUT = 1 << 9
     """Forecasts could not be computed or written."""
+    BUSY = 1 << 10
+    """The busy signal is set. Unlike the others, this bit ends with its cause."""
 
 
 def list_fault_names(faults: int) -> list[str]:

@@ -1,0 +1,1 @@
+"""The read-only dashboard. Its pages use no external resources."""

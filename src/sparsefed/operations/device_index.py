@@ -1,0 +1,77 @@
+"""Finds devices by site, condition and part of the ID, without another scan of their records."""
+
+from array import array
+from collections import Counter
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.operations.device_status import DeviceState
+from sparsefed.protocol.faults import DeviceFault
+
+OVER_BUDGET = "over_budget"
+WITH_FAULTS = "with_faults"
+CONDITIONS = (*map(str, DeviceState), OVER_BUDGET, WITH_FAULTS)
+
+_BITS = {condition: 1 << index for index, condition in enumerate(CONDITIONS)}
+_FAULT_MASK = ~int(DeviceFault.BUSY)
+_SEPARATOR = b"\xff"  # UTF-8 never has this byte.
+
+
+class DeviceIndex:
+    """One scan's devices in the order of their numbers. Each takes 6 bytes and its ID."""
+
+    def __init__(self) -> None:
+        self._site_numbers: dict[str, int] = {}
+        self._sites = array("I")
+        self._conditions = array("B")
+        self._ids = bytearray()
+
+    def add_device(self, record: DeviceRecord, state: DeviceState, is_over_budget: bool) -> None:
+        self._sites.append(self._site_numbers.setdefault(record.site, len(self._site_numbers)))
+        bits = _BITS[state]
+        if is_over_budget:
+            bits |= _BITS[OVER_BUDGET]
+        if record.faults & _FAULT_MASK and not record.revoked:
+            bits |= _BITS[WITH_FAULTS]
+        self._conditions.append(bits)
+        self._ids += _encode_text(record.device_id) + _SEPARATOR
+
+    def count_by_site(self, condition: str) -> Counter[str]:
+        counts = np.bincount(np.asarray(self._sites)[self._match_condition(condition)])
+        return Counter(dict(zip(self._site_numbers, counts.tolist(), strict=False)))
+
+    def find_numbers(self, site: str, condition: str, text: str) -> NDArray[np.intp]:
+        """Return the numbers of the devices that match every argument that is not empty.
+
+        Active devices without another condition come last.
+        """
+        mask = np.ones(len(self._sites), bool)
+        if site:
+            mask &= np.asarray(self._sites) == self._site_numbers.get(site, -1)
+        if condition:
+            mask &= self._match_condition(condition)
+        if text:
+            mask &= self._match_text(_encode_text(text))
+        is_normal = np.asarray(self._conditions) == _BITS[DeviceState.ACTIVE]
+        return np.concatenate([np.flatnonzero(mask & ~is_normal), np.flatnonzero(mask & is_normal)])
+
+    def _match_condition(self, condition: str) -> NDArray[np.bool_]:
+        return np.asarray(np.asarray(self._conditions) & _BITS[condition], np.bool_)
+
+    def _match_text(self, pattern: bytes) -> NDArray[np.bool_]:
+        ids = np.frombuffer(self._ids, np.uint8)
+        if len(pattern) >= len(ids):
+            return np.zeros(len(self._sites), bool)
+        starts = np.append(0, np.flatnonzero(ids[:-1] == _SEPARATOR[0]) + 1)
+        is_match = ids == pattern[0]
+        for offset in range(1, len(pattern)):
+            is_match[:-offset] &= ids[offset:] == pattern[offset]
+            if not is_match.any():
+                break
+        return np.logical_or.reduceat(is_match, starts)
+
+
+def _encode_text(text: str) -> bytes:
+    return text.casefold().encode(errors="replace")
