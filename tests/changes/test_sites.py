@@ -110,6 +110,7 @@ def test_busy_device_gets_a_rollback_without_training(tmp_path):
             read_line_until(device, lambda line: line["model_version"] >= 2)
             busy_path.touch()
             wait_until(lambda: client.get_device("ap").last_reason == "cannot_train")
+            assert client.get_device("ap").state == "busy"
             version = client.rollback(1)
             read_line_until(device, lambda line: line["model_version"] == version)
         assert client.get_device("ap").last_verdict_version < version

@@ -34,6 +34,7 @@ COMMANDS = {
     "rollback": "Publish an earlier version's weights as a new version.",
     "replace-model": "Move the running fleet to another model.",
     "export": "Write a version and width as a safetensors file.",
+    "evaluate": "Score an export of the built-in forecaster against the baselines.",
     "backup": "Write a consistent backup of a running cluster to one file.",
     "restore": "Load a backup into a running, empty cluster.",
     "token": "Create, revoke or list named tokens for viewers and operators.",

@@ -17,7 +17,7 @@ from sparsefed.operations.access.routes import AccessRoutes
 from sparsefed.operations.authentication import DASHBOARD_PATH, METRICS_PATH, Authenticator
 from sparsefed.operations.backup.routes import BackupRoutes
 from sparsefed.operations.changes.routes import list_change_routes
-from sparsefed.operations.dashboard import Dashboard
+from sparsefed.operations.dashboard.pages import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
 from sparsefed.operations.metrics import MetricsExporter

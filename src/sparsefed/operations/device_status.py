@@ -9,12 +9,15 @@ from sparsefed.coordinator.gateway.quarantine import OPERATOR_CAUSE
 from sparsefed.coordinator.state.records import Contact, DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.registry import StoredDevice
-from sparsefed.protocol.faults import list_fault_names
+from sparsefed.protocol.faults import DeviceFault, list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.version import format_version_code
 
 # A device that misses its check-in tries again in each following round.
 _SILENCE_ROUND_COUNT = 2
+# A busy device first delays its check-in by two rounds.
+_BUSY_SILENCE_ROUND_COUNT = _SILENCE_ROUND_COUNT + 2
+_BUSY_BIT = DeviceFault.BUSY.value
 # A duplicate of a check-in also looks like a meter that has gone back.
 _DUPLICATE_CHECK_IN_BYTES = 2 * CONTACT_OVERHEAD_BYTES
 _EXHAUSTED_BUDGET_SHARE = 0.9
@@ -60,6 +63,7 @@ class DeviceState(StrEnum):
     NEVER_SEEN = "never_seen"
     REVOKED = "revoked"
     QUARANTINED = "quarantined"
+    BUSY = "busy"
 
 
 class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
@@ -98,6 +102,9 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     next_probe_time: float | None = None
     """From this time on, a quarantined device is selected, to test whether it has recovered."""
     agent_version: str | None = None
+    error_version: int | None = None
+    """The version that `error_percent` and `regression_percent` were measured on."""
+    is_over_budget: bool = False
 
 
 def get_device_state(record: DeviceRecord, view: ClusterView) -> DeviceState:
@@ -108,8 +115,19 @@ def get_device_state(record: DeviceRecord, view: ClusterView) -> DeviceState:
     if record.contact is None:
         return DeviceState.NEVER_SEEN
     expected_time = max(record.contact.next_check_in, record.contact.time)
-    is_overdue = view.time > expected_time + _SILENCE_ROUND_COUNT * view.control.plan.round_seconds
-    return DeviceState.SILENT if is_overdue else DeviceState.ACTIVE
+    is_busy = record.faults & _BUSY_BIT
+    round_count = _BUSY_SILENCE_ROUND_COUNT if is_busy else _SILENCE_ROUND_COUNT
+    if view.time > expected_time + round_count * view.control.plan.round_seconds:
+        return DeviceState.SILENT
+    return DeviceState.BUSY if is_busy else DeviceState.ACTIVE
+
+
+def is_over_budget(record: DeviceRecord, view: ClusterView) -> bool:
+    """Return whether the budget of `view` stops the device today, also if it was lowered."""
+    if record.contact is None or record.revoked or record.ledger.day != view.clock.day:
+        return False
+    used_bytes = max(get_bytes_today(record, view.clock.day))
+    return used_bytes > view.control.plan.daily_bytes or record.contact.reason == Reason.OVER_BUDGET
 
 
 def get_held_version(record: DeviceRecord, contact: Contact) -> int:
@@ -158,6 +176,8 @@ def describe_device(device: StoredDevice, view: ClusterView) -> DeviceStatus:
         last_verdict_version=receipt.base_version if receipt.verdict else None,
         regression_percent=record.error_report.regression_percent if record.error_report else None,
         faults=list_fault_names(record.faults),
+        error_version=record.error_report.version if record.error_report else None,
+        is_over_budget=is_over_budget(record, view),
         agent_version=format_version_code(record.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,
@@ -191,6 +211,13 @@ def _diagnose_device(record: DeviceRecord, state: DeviceState, view: ClusterView
             f"Its wire meter has forgotten about {ledger.unmetered_bytes:,} bytes today: its state "
             "directory is lost or restored when it restarts, or two devices share its credential. "
             "Keep its enrollment directory on persistent storage."
+        )
+    if is_over_budget(record, view):
+        return _REASON_EXPLANATIONS[Reason.OVER_BUDGET]
+    if state is DeviceState.BUSY:
+        return (
+            "Its busy signal was set at its last contact. It gets new versions, and trains again "
+            "once the firmware clears the signal."
         )
     if state is DeviceState.SILENT:
         used_bytes = max(get_bytes_today(record, view.clock.day))

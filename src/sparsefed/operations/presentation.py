@@ -26,6 +26,22 @@ def format_number(value: float | None, specification: str = ".2f") -> str:
     return MISSING if value is None else format(value, specification)
 
 
+def format_gain(gain: float | None) -> str:
+    return format_number(gain, "z.1%")
+
+
+def describe_report_age(group: GroupSummary) -> str:
+    """Return a suffix for the group's error ratio and gain."""
+    if not group.errors.report_count:
+        return ""
+    age = round(group.error_age_sum / group.errors.report_count)
+    return f" (measured {_format_version_count(age)} ago on average)"
+
+
+def _format_version_count(count: int) -> str:
+    return "1 version" if count == 1 else f"{count:,} versions"
+
+
 def format_time(time: float | None, now: float | None = None) -> str:
     """Return `time` in UTC, and its distance from `now` if that is given."""
     if time is None:
@@ -68,6 +84,10 @@ def list_round_fields(status: ClusterStatus) -> Fields:
 
 def list_device_fields(device: DeviceStatus) -> Fields:
     version = verdict = quarantine = MISSING
+    error_age = ""
+    if device.error_version is not None:
+        age = _format_version_count(device.head_version - device.error_version)
+        error_age = f" (measured on version {device.error_version}, {age} ago)"
     if device.version is not None:
         version = f"{device.version} (newest: {device.head_version})"
     if device.last_verdict:
@@ -83,14 +103,15 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         "Diagnosis": device.diagnosis,
         "Software": device.agent_version or MISSING,
         "Version": version,
-        "Error ratio": format_number(device.error_percent and device.error_percent / 100),
+        "Error ratio": format_number(device.error_percent and device.error_percent / 100)
+        + error_age,
         "Vs regression": format_number(
             device.regression_percent and device.regression_percent / 100
         ),
         "Faults": f"{', '.join(device.faults)} (see its log)" if device.faults else MISSING,
         "Quarantine": quarantine,
         "Bytes today": f"{device.charged_bytes:,} charged, {device.metered_bytes:,} metered, "
-        f"budget {device.daily_bytes:,}",
+        f"budget {device.daily_bytes:,}{' (over budget)' if device.is_over_budget else ''}",
         "Last verdict": verdict,
         "Last contact": format_time(device.last_contact, device.time),
         "Last reason": device.last_reason or MISSING,
@@ -98,8 +119,25 @@ def list_device_fields(device: DeviceStatus) -> Fields:
     }
 
 
+def list_site_fields(status: ClusterStatus, name: str, group: GroupSummary) -> Fields:
+    fields = {
+        "Devices": f"{group.device_count:,}" + (", none checks in" if group.has_outage else ""),
+        "Gain": format_gain(group.gain),
+        "Error ratio": format_number(group.errors.mean_ratio) + describe_report_age(group),
+    }
+    settings = tabulate_site_settings(status)
+    for row in settings.rows:
+        if row[0] == name:
+            fields.update(zip(settings.columns[1:], row[1:], strict=True))
+    return fields
+
+
 def tabulate_nodes(status: ClusterStatus) -> TextTable:
-    rows = [_format_node(node, status.leader) for node in status.nodes]
+    return tabulate_members(status.nodes, status.leader)
+
+
+def tabulate_members(nodes: Iterable[NodeStatus], leader_name: str | None) -> TextTable:
+    rows = [_format_node(node, leader_name) for node in nodes]
     return TextTable(("Node", "Address", "Role", "State", "Clock", "Disk free", "Software"), rows)
 
 
@@ -108,13 +146,20 @@ def tabulate_tiers(fleet: FleetSummary) -> TextTable:
     return _tabulate_groups("Tier", [*groups, ("All", fleet.total)])
 
 
+def sort_sites(fleet: FleetSummary) -> list[tuple[str, GroupSummary]]:
+    """Return outages first. Devices that were never seen count last: a rollout has many."""
+
+    def rank_site(item: tuple[str, GroupSummary]) -> tuple[bool, int, int, str]:
+        name, group = item
+        count = group.states[DeviceState.SILENT] + group.states[DeviceState.QUARANTINED]
+        never_seen_count = group.states[DeviceState.NEVER_SEEN]
+        return not group.has_outage, -count - group.over_budget_count, -never_seen_count, name
+
+    return sorted(fleet.sites.items(), key=rank_site)
+
+
 def tabulate_sites(fleet: FleetSummary) -> TextTable:
-    """Return one row per site, those with the most inactive devices first."""
-    groups = sorted(
-        fleet.sites.items(),
-        key=lambda item: (item[1].states[DeviceState.ACTIVE] - item[1].device_count, item[0]),
-    )
-    return _tabulate_groups("Site", groups)
+    return _tabulate_groups("Site", sort_sites(fleet))
 
 
 def tabulate_devices(devices: Iterable[DeviceStatus]) -> TextTable:

@@ -15,6 +15,7 @@ from sparsefed.coordinator.state.cluster_time import ClockReading, read_local_cl
 from sparsefed.operations.node import NodeStatus
 from sparsefed.storage.blob_transport import Frame, FrameType
 from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.version import UNREPORTED_VERSION, VERSION
 
 _MAXIMUM_ROUND_TRIP_SECONDS = 1.5
@@ -70,7 +71,10 @@ async def list_nodes(node: Node, stores: Stores) -> list[NodeStatus]:
             software_version=status.software_version if status else None,
         )
 
-    membership = await read_membership(node, stores)
+    try:
+        membership = await read_membership(node, stores)
+    except MetadataUnavailableError:
+        membership = node.membership.load()  # The dashboard names the nodes that a quorum lacks.
     return await asyncio.gather(*map(describe_member, membership.nodes))
 
 
