@@ -4,22 +4,18 @@ import dataclasses
 import math
 import ssl
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
-from sparsefed.forecasting.factory import create_forecaster
-from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.surge.flag import Surges
-from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.protocol.credentials import Credential
-from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
@@ -63,8 +59,11 @@ class SimulatedDevice(ABC):
         )
         self._context = context
         self._generator = create_generator(scenario.seed, RandomStream.DEVICE_FAULTS, profile.index)
-        self._views = CleanedViews(
-            self._apply_clock_skew(self.telemetry), self._count_readable_rows(math.inf)
+        self._model = (OwnModel if scenario.model.factory else BuiltInModel)(
+            scenario,
+            setup.manifest,
+            self._apply_clock_skew(self.telemetry),
+            self._count_readable_rows(math.inf),
         )
 
     @abstractmethod
@@ -98,44 +97,10 @@ class SimulatedDevice(ABC):
         """Return the device's outputs, with its weights and all local fits as of `time`."""
         weights = self._get_trained_weights() if uses_model else None
         model = None if weights is None else (weights, self.get_held_model()[1])
-        manifest, row_count = self._context.setup.manifest, self._count_readable_rows(time)
-        fitted_history = self._read_telemetry(time)
-        fitted_forecaster = create_forecaster(manifest, lambda: fitted_history)
-        guard = fitted_forecaster.fit_guard(model)
-        section = self._context.setup.scenario.telemetry
+        return self._model.create_predictor(model, self._count_readable_rows(time))
 
-        def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
-            for mask, history, view in self._views.generate_views(row_count, origin_rows):
-                forecaster = fitted_forecaster
-                if not np.array_equal(history.values, fitted_history.values, equal_nan=True):
-                    forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
-                yield mask, forecaster, view
-
-        def predict(origin_rows: Rows) -> Floats:
-            forecasts = np.empty(len(origin_rows), np.float32)
-            for mask, forecaster, view in generate_forecasters(origin_rows):
-                candidates = forecaster.predict_candidates(model, view, origin_rows[mask])
-                forecasts[mask] = guard.mix_candidates(candidates)
-            return forecasts
-
-        def predict_surges(origin_rows: Rows) -> Surges:
-            surges = Surges.from_prior(len(origin_rows))
-            for mask, forecaster, view in generate_forecasters(origin_rows):
-                classifier = forecaster.fit_surge_classifier(model, section.surge_margin)
-                part = forecaster.predict_surges(
-                    model, classifier, view, origin_rows[mask], section.false_alarms_per_day
-                )
-                surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
-            return surges
-
-        return DevicePredictor(predict, predict_surges)
-
-    def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster:
-        manifest = self._context.setup.manifest
-        return create_forecaster(manifest, lambda: self._read_telemetry(get_time()))
-
-    def _read_telemetry(self, time: float) -> Telemetry:
-        return self._views.get_history(self._count_readable_rows(time))
+    def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster | OwnModel:
+        return self._model.create_trainer(lambda: self._count_readable_rows(get_time()))
 
     def _count_readable_rows(self, time: float) -> int:
         test_start_time = self._context.setup.telemetry.test_start_time

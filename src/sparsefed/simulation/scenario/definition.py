@@ -1,6 +1,7 @@
 """The scenario file: its keys, their defaults and their limits."""
 
 import math
+import re
 from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -10,12 +11,13 @@ from msgspec import Meta, field
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe
-from sparsefed.documents import read_toml
+from sparsefed.documents import read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
     DEFAULT_FALSE_ALARMS_PER_DAY,
     MAXIMUM_FALSE_ALARMS_PER_DAY,
 )
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.scenario.fault_kinds import FaultKind, find_target_problem
 from sparsefed.telemetry.read_options import ReadOptions
@@ -94,6 +96,17 @@ class FleetSection(_Section, frozen=True):
 
 class ModelSection(_Section, frozen=True):
     parameter_count: Annotated[int, Meta(ge=15_000, le=16_250_000)] = 162_500
+    manifest: str | None = None
+    """With `factory`, a user's own model. Its size replaces `parameter_count`."""
+    factory: str | None = None
+    module_directory: str = "."
+    """Where the module of `factory` is, unless it is installed."""
+
+    def __post_init__(self) -> None:
+        if (self.manifest is None) != (self.factory is None):
+            raise InputError("manifest and factory need each other")
+        if self.factory is not None and not re.fullmatch(r"[\w.]+:[\w.]+", self.factory):
+            raise InputError(f"factory {self.factory!r} is not of the form module:function")
 
 
 class RoundsSection(_Section, frozen=True):
@@ -225,6 +238,7 @@ def load_scenario(path: Path | None) -> Scenario:
         # Without `strict`, a quoted number is accepted, and so are the tiers as table keys.
         scenario = msgspec.convert(document, Scenario, strict=False)
         scenario = _resolve_telemetry(scenario, path.resolve().parent)
+        scenario = _resolve_model(scenario, path.resolve().parent, set(document.get("model", ())))
         scenario = _resolve_fleet_size(scenario, set(document.get("fleet", ())))
         _check_consistency(scenario)
     except (msgspec.ValidationError, InputError) as error:
@@ -232,17 +246,24 @@ def load_scenario(path: Path | None) -> Scenario:
     return scenario
 
 
-def list_telemetry_files(directory: Path) -> list[Path]:
+def read_own_manifest(path: str) -> Manifest:
+    try:
+        return Manifest.from_json(read_text(Path(path)))
+    except (InputError, OSError) as error:
+        raise InputError(f"model.manifest {path}: {error}") from error
+
+
+def list_telemetry_files(directory: Path, key: str = "telemetry.directory") -> list[Path]:
     """Return the `<device_id>.csv` files of `directory`, sorted by name, without hidden files."""
     if not directory.is_dir():
-        raise InputError(f"telemetry.directory {directory} is not a directory")
+        raise InputError(f"{key} {directory} is not a directory")
     paths = sorted(
         path
         for path in directory.iterdir()
         if path.suffix.lower() == ".csv" and not path.name.startswith(".")
     )
     if not paths:
-        raise InputError(f"telemetry.directory {directory} has no <device_id>.csv file")
+        raise InputError(f"{key} {directory} has no <device_id>.csv file")
     return paths
 
 
@@ -265,11 +286,28 @@ def _normalize_document(value: Any, key: str = "") -> Any:
 def _resolve_telemetry(scenario: Scenario, base_directory: Path) -> Scenario:
     if scenario.telemetry.directory is None:
         return scenario
+    directory = _resolve_path("telemetry.directory", scenario.telemetry.directory, base_directory)
+    return replace(scenario, telemetry=replace(scenario.telemetry, directory=directory))
+
+
+def _resolve_model(scenario: Scenario, base_directory: Path, given_keys: set[str]) -> Scenario:
+    model = scenario.model
+    if model.manifest is None:
+        return scenario
+    if "parameter_count" in given_keys:
+        raise InputError("model.manifest has the model's size; remove model.parameter_count")
+    path = _resolve_path("model.manifest", model.manifest, base_directory)
+    directory = _resolve_path("model.module_directory", model.module_directory, base_directory)
+    count = read_own_manifest(path).parameter_count
+    model = replace(model, parameter_count=count, manifest=path, module_directory=directory)
+    return replace(scenario, model=model)
+
+
+def _resolve_path(key: str, path: str, base_directory: Path) -> str:
     try:
-        directory = base_directory / Path(scenario.telemetry.directory).expanduser()
+        return str(base_directory / Path(path).expanduser())
     except RuntimeError as error:
-        raise InputError(f"telemetry.directory {scenario.telemetry.directory}: {error}") from error
-    return replace(scenario, telemetry=replace(scenario.telemetry, directory=str(directory)))
+        raise InputError(f"{key} {path}: {error}") from error
 
 
 def _resolve_fleet_size(scenario: Scenario, given_keys: set[str]) -> Scenario:

@@ -10,7 +10,7 @@ from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings, get_default_daily_bytes, get_mode
 from sparsefed.forecasting.architecture import SGD_MULTIPLIERS, ForecasterConfig, create_manifest
 from sparsefed.model.manifest import Manifest
-from sparsefed.simulation.scenario.definition import Scenario, load_scenario
+from sparsefed.simulation.scenario.definition import Scenario, load_scenario, read_own_manifest
 from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
 from sparsefed.units import HOURS_PER_DAY, SECONDS_PER_DAY
@@ -65,12 +65,6 @@ class RunSetup:
 
 def create_setup(scenario: Scenario) -> RunSetup:
     telemetry = FleetTelemetry(scenario)
-    config = ForecasterConfig(
-        scenario.model.parameter_count,
-        telemetry.target_column,
-        telemetry.feature_columns,
-        scenario.telemetry.horizon_steps,
-    )
     preset = scenario.training.preset
     settings = Settings(
         preset=preset,
@@ -81,8 +75,20 @@ def create_setup(scenario: Scenario) -> RunSetup:
         paused=not get_mode(preset).is_federated,
         recipe=scenario.training.get_recipe(),
     )
-    manifest = create_recipe_manifest(config, scenario.seed, settings.get_recipe())
+    manifest = _create_run_manifest(scenario, telemetry, settings.get_recipe())
     return RunSetup(scenario, telemetry, manifest, settings)
+
+
+def _create_run_manifest(scenario: Scenario, telemetry: FleetTelemetry, recipe: Recipe) -> Manifest:
+    if scenario.model.manifest is not None:
+        return read_own_manifest(scenario.model.manifest)
+    config = ForecasterConfig(
+        scenario.model.parameter_count,
+        telemetry.target_column,
+        telemetry.feature_columns,
+        scenario.telemetry.horizon_steps,
+    )
+    return create_recipe_manifest(config, scenario.seed, recipe)
 
 
 def _get_daily_bytes(scenario: Scenario) -> int:
