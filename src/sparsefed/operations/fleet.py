@@ -13,11 +13,13 @@ from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import DeviceRecord, ErrorReports
 from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.operations.device_index import DeviceIndex
 from sparsefed.operations.device_status import (
     DeviceState,
     get_bytes_today,
     get_device_state,
     get_held_version,
+    is_over_budget,
 )
 from sparsefed.operations.quality import Comparison, store_quality, update_model_health
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
@@ -54,6 +56,21 @@ class GroupSummary(msgspec.Struct):
     maximum_used_bytes: int = 0
     version_lag_sum: int = 0
     """Over active devices."""
+    regression_errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
+    """Like `errors`, in percent of the error of each device's own regression."""
+    error_age_sum: int = 0
+    """Over the reports in `errors`, in versions."""
+    over_budget_count: int = 0
+
+    @property
+    def gain(self) -> float | None:
+        ratio = self.regression_errors.mean_ratio
+        return None if ratio is None else 1 - ratio
+
+    @property
+    def has_outage(self) -> bool:
+        has_contact = self.states[DeviceState.ACTIVE] or self.states[DeviceState.BUSY]
+        return self.states[DeviceState.SILENT] > 0 and not has_contact
 
     @property
     def device_count(self) -> int:
@@ -71,6 +88,10 @@ class GroupSummary(msgspec.Struct):
         self.used_bytes += other.used_bytes
         self.maximum_used_bytes = max(self.maximum_used_bytes, other.maximum_used_bytes)
         self.version_lag_sum += other.version_lag_sum
+        reports = other.regression_errors
+        self.regression_errors.add(reports.percent_sum, reports.report_count)
+        self.error_age_sum += other.error_age_sum
+        self.over_budget_count += other.over_budget_count
 
 
 class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -89,6 +110,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices that have not exchanged their secret since the last rotation."""
     agent_versions: dict[str, int] = {}
     """Devices by the software version of their last check-in."""
+    maximum_budget_share: float = 0.0
+    """The largest share of its own budget that a device has used today."""
 
 
 class FleetMonitor:
@@ -97,6 +120,8 @@ class FleetMonitor:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._summary: FleetSummary | None = None
+        self.index = DeviceIndex()
+        """Of the same scan as the newest summary."""
         self._expiry_time = self._scrape_expiry_time = 0.0
         self._scan: asyncio.Task[None] | None = None
 
@@ -134,7 +159,7 @@ class FleetMonitor:
             for first_number in range(0, device_count, DEVICE_PAGE_SIZE):
                 for device in await read_device_page(metadata, first_number):
                     aggregator.add_device(device.record)
-            self._summary = aggregator.create_summary()
+            self._summary, self.index = aggregator.create_summary(), aggregator.index
             self._expiry_time = start_time + _REUSE_FACTOR * (time.monotonic() - start_time)
             reuse_seconds = _SCRAPE_REUSE_SECONDS_PER_DEVICE * device_count
             self._scrape_expiry_time = start_time + min(reuse_seconds, _QUALITY_INTERVAL_SECONDS)
@@ -154,16 +179,22 @@ class _FleetAggregator:
         self._budget_counts = [0] * (len(BUDGET_BOUNDS) + 1)
         self._fault_counts: Counter[str] = Counter()
         self._version_counts: Counter[int] = Counter()
+        self._site_views = {site: view.select_site(site) for site in view.sites}
+        self._maximum_budget_share = 0.0
+        self.index = DeviceIndex()
         self.comparisons: list[Comparison] = []
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
             lambda: defaultdict(ErrorReports)
         )
 
     def add_device(self, record: DeviceRecord) -> None:
-        view, contact = self._view, record.contact
+        view, contact = self._site_views.get(record.site, self._view), record.contact
         group = self._groups[record.site, record.tier]
         state = get_device_state(record, view)
         group.states[state] += 1
+        has_spent_budget = is_over_budget(record, view)
+        group.over_budget_count += has_spent_budget
+        self.index.add_device(record, state, has_spent_budget)
         if record.secret_generation < self._secret_generation and not record.revoked:
             self._retired_secret_count += 1
         if contact is None or record.revoked:
@@ -171,7 +202,8 @@ class _FleetAggregator:
         used_bytes = max(get_bytes_today(record, view.clock.day))
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
-        used_share = used_bytes / view.select_site(record.site).control.plan.daily_bytes
+        used_share = used_bytes / view.control.plan.daily_bytes
+        self._maximum_budget_share = max(self._maximum_budget_share, used_share)
         self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
         lag = view.head.version - get_held_version(record, contact)
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
@@ -184,7 +216,9 @@ class _FleetAggregator:
             group.version_lag_sum += lag
             if report:
                 group.errors.add(report.percent)
+                group.error_age_sum += view.head.version - report.version
             if report and report.regression_percent is not None:
+                group.regression_errors.add(report.regression_percent)
                 self.comparisons.append(Comparison(report.version, report.regression_percent > 100))
 
     def create_summary(self) -> FleetSummary:
@@ -206,5 +240,6 @@ class _FleetAggregator:
                 format_version_code(code): count
                 for code, count in sorted(self._version_counts.items())
             },
+            maximum_budget_share=self._maximum_budget_share,
             retired_secret_count=self._retired_secret_count,
         )
