@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from sparsefed.model.layout import unflatten_slice as unflatten_slice
     from sparsefed.model.manifest import Manifest as Manifest
     from sparsefed.model.manifest import TensorSpec as TensorSpec
+    from sparsefed.telemetry.measurements import Telemetry as Telemetry
 
 _MODULES = {
     "Agent": "device.agent",
@@ -28,6 +29,7 @@ _MODULES = {
     "Manifest": "model.manifest",
     "Observer": "device.observer",
     "Proxy": "device.routing.proxy",
+    "Telemetry": "telemetry.measurements",
     "TensorSpec": "model.manifest",
     "Trainer": "device.trainer",
     "flatten_slice": "model.layout",

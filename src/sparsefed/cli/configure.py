@@ -56,13 +56,18 @@ def run_command(arguments: argparse.Namespace) -> int:
         state = client.update_settings(**changes) if changes else client.get_status()
     for name in SETTING_OPTIONS:
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
-        print(f"{name} = {getattr(state.plan, name):.10g} ({source})")
+        print(f"{name} = {_format_value(getattr(state.plan, name), source)} ({source})")
     if addresses := state.settings.device_addresses:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
     device_count = sum(tier.device_count for tier in state.plan.tiers.values())
     if state.plan.quorum > device_count:
         print(f"No version can commit yet: {device_count} devices are enrolled.", file=sys.stderr)
     return 0
+
+
+def _format_value(value: float, source: str) -> str:
+    """Round only what the planner has computed. The result is valid as an option's value."""
+    return f"{round(value, 1) if source == _AUTOMATIC and value >= 1 else value:.15g}"
 
 
 def _allow_automatic(parse_number: Callable[[str], float]) -> Callable[[str], float | None]:

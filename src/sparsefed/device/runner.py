@@ -32,6 +32,7 @@ from sparsefed.device.transport import (
 )
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError
+from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import (
     Action,
     CheckIn,
@@ -174,13 +175,14 @@ class Runner:
             size + tunnel_bytes for size in self.meter.get_unavailable_bytes()
         )
         error_percent = self._measure_error_percent()
+        is_busy = self._host.is_busy()
         message = self._agent.create_check_in(
             self.meter.day,
             spent_bytes,
             carried_bytes,
             error_percent,
-            self._host.has_training_data() and not self._host.is_busy(),
-            self._host.get_faults(),
+            self._host.has_training_data() and not is_busy,
+            self._host.get_faults() | (DeviceFault.BUSY.value if is_busy else 0),
             None if error_percent is None else self._measure_regression_percent(),
         )
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
