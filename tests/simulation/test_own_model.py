@@ -66,7 +66,8 @@ def test_pytorch_example_learns_in_an_audited_simulation(tmp_path):
     assert report["parameter_count"] == Manifest.from_json(manifest).parameter_count
     persistence_error = report["baselines"]["persistence"]["log_rmse"]
     assert report["baselines"]["alone"]["log_rmse"] == persistence_error
-    assert report["quality"][-1]["log_rmse"] < 0.95 * persistence_error
+    first, *_, last = (point["log_rmse"] for point in report["quality"])
+    assert last < min(first, 0.98 * persistence_error)
 
 
 def test_model_gets_the_target_first_and_only_the_rows_that_have_arrived(tmp_path):
