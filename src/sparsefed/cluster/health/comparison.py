@@ -19,8 +19,8 @@ _SUSTAINED_SAMPLE_COUNT = 3
 # A write quorum needs no particular disk, so devices gain little from an early decision.
 _DISK_SAMPLE_COUNT = 6
 _RETRANSMISSION_SAMPLE_COUNT = 4
-_MINIMUM_RETRANSMISSION_SHARE = 0.01
-_SLOW_RETRANSMISSION_SHARE = 0.02
+# Most segments can be acknowledgements, which are never retransmitted.
+_MINIMUM_RETRANSMISSION_SHARE = 0.002
 _LOSS_FACTOR = 2
 _TOLERATED_STALL_COUNT = 1
 
@@ -94,7 +94,7 @@ class SampleWindow:
         share, stall_count = self._get_retransmission_share(), self._samples[-1].stall_count
         limits = [_LOSS_FACTOR * r.stall_count for r in reports if r.retransmission_share < share]
         has_stalls = _exceeds_limits(stall_count, _TOLERATED_STALL_COUNT, limits, quorum)
-        if has_stalls and share > _SLOW_RETRANSMISSION_SHARE:
+        if has_stalls and share > _MINIMUM_RETRANSMISSION_SHARE:
             return Anomaly(f"it retransmits {share:.0%} of its packets")
         limits = [_LATENCY_FACTOR * report.sync_seconds for report in reports]
         if _exceeds_limits(sync_seconds, SLOW_SECONDS, limits, quorum):

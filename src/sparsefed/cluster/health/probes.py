@@ -19,7 +19,8 @@ from sparsefed.storage.blobs import BlobUnavailableError
 _TIMEOUT_SECONDS = 5.0
 _REPEAT_SECONDS = 0.003
 _STALL_WINDOW_SECONDS = 2.0
-_ROUND_TRIP_COUNT = 16
+_MINIMUM_STALL_SHARE = 0.04
+_ROUND_TRIP_COUNT = 256
 
 
 class Probe(ABC):
@@ -83,15 +84,19 @@ class PeerProbe(Probe):
         self._address = address
         self._report: HealthReport | None = None
         self._report_time = 0.0
-        self._round_trip_seconds: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
-        self._stall_times: deque[float] = deque(maxlen=_ROUND_TRIP_COUNT)
+        self._round_trips: deque[tuple[float, float]] = deque(maxlen=_ROUND_TRIP_COUNT)
+        """The end time and the duration of each."""
 
     def find_report(self, maximum_age_seconds: float) -> HealthReport | None:
         return self._report if time.monotonic() - self._report_time <= maximum_age_seconds else None
 
     def count_stalls(self) -> int:
+        """Return the number of recent round trips that were much longer, unless they are rare."""
         oldest_time = time.monotonic() - _STALL_WINDOW_SECONDS
-        return sum(stall_time > oldest_time for stall_time in self._stall_times)
+        durations = [seconds for end_time, seconds in self._round_trips if end_time > oldest_time]
+        limit_seconds = min(durations, default=0.0) + SLOW_SECONDS
+        count = sum(seconds > limit_seconds for seconds in durations)
+        return count if count >= _MINIMUM_STALL_SHARE * len(durations) else 0
 
     async def _run_operation(self) -> None:
         request = Frame(FrameType.HEALTH, body=msgspec.json.encode(self.has_devices))
@@ -102,9 +107,7 @@ class PeerProbe(Probe):
             raise
         self._report = msgspec.json.decode(response, type=HealthReport)
         self._report_time = time.monotonic()
-        self._round_trip_seconds.append(self._report_time - self._start_time)
-        if self._round_trip_seconds[-1] > min(self._round_trip_seconds) + SLOW_SECONDS:
-            self._stall_times.append(self._report_time)
+        self._round_trips.append((self._report_time, self._report_time - self._start_time))
 
 
 def read_segment_counts() -> tuple[int, int]:
