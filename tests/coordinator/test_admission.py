@@ -7,7 +7,9 @@ from msgspec.structs import replace
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.ledger import MAXIMUM_REPEAT_COUNT
 from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.head_transitions import seal_round
 from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.view import write_head
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from sparsefed.storage.metadata import FailoverError
@@ -46,6 +48,17 @@ async def test_conflict_of_one_device_does_not_fail_its_batch(harness):
     verdicts = [reply.verdict for reply in await asyncio.gather(*uploads)]
     assert verdicts == [Verdict.ACKNOWLEDGED, Verdict.REFUSED, Verdict.ACKNOWLEDGED]
     assert await count_staged(harness) == 2
+
+
+async def test_device_that_finds_a_late_version_trains_in_the_same_round(harness):
+    view = await harness.read_view()
+    deadline = view.schedule.get_deadline(view.time)
+    await write_head(harness.context, view, seal_round(view.head, deadline, 0))
+    reply = await harness.devices[0].check_in()
+    assert reply.reason is Reason.ROUND_CLOSING
+    assert reply.time < reply.next_check_in < deadline - reply.round_seconds / 2
+    await harness.advance_time(reply.next_check_in - reply.time)
+    assert (await harness.devices[0].check_in()).assignment.deadline == deadline
 
 
 async def test_upload_that_races_with_the_seal_is_refused(harness):

@@ -109,7 +109,6 @@ class _Device(Observer):
         seed: int,
         should_continue: Callable[[], bool],
     ) -> bool:
-        self._finish_check_in()
         change = np.zeros(len(weights), np.int32)
         add_payload(change, select_payload(self._group.payloads, seed + (seed >> 32), shell_count))
         indices = np.flatnonzero(change)
@@ -131,6 +130,8 @@ class _Device(Observer):
             if self._agent.updates.pending and contact.upload_time is None:
                 contact.upload_time = time.time()
             error_count, self._next_uptime = len(contact.errors), next(self._steps)
+            if error_count == len(contact.errors):
+                self._finish_check_in()
             seconds = self._get_wait_seconds()
             is_over = time.time() + seconds > self._group.end_time + _LAST_CONTACT_SECONDS
             if is_over or (seconds and error_count == len(contact.errors)):

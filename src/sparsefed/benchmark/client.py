@@ -19,6 +19,7 @@ from sparsefed.protocol.messages import (
     CheckIn,
     Part,
     PartialDownload,
+    Reason,
     Reply,
     ShellProgress,
     UpdateHeader,
@@ -148,6 +149,12 @@ class Contact:
                 self._result.acknowledged_shell_count = self._pending.shell_count
                 self._result.acknowledgement_seconds = time.monotonic() - self._upload_time
                 self._result.base_version = self._pending.base_version
+        # While a version is late, the gateway names another time in the same round.
+        wait_seconds = reply.next_check_in - reply.time
+        is_sealed = reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
+        if is_sealed and endpoints.has_agent_options:
+            await asyncio.sleep(wait_seconds)
+            return False
         return True
 
     def _create_update(self, base_version: int, assignment: Assignment) -> None:

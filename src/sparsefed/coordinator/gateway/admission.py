@@ -180,8 +180,8 @@ class Admission:
         self, sender: Sender, clock: RequestClock, is_retry: bool
     ) -> _Read:
         read = await self._read(sender, clock, is_retry)
-        if (view := read.context.view).head.sealed:
-            await self._publication.wait_for_new_head(view.revisions[HEAD_KEY])
+        view = read.context.view
+        if view.head.sealed and await self._publication.wait_for_new_head(view.revisions[HEAD_KEY]):
             read = await self._read(sender, clock, is_retry=True)
         return read
 

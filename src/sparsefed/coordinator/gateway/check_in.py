@@ -150,7 +150,12 @@ async def _decide_transfer(
         # The empty transfer keeps a delayed duplicate of this check-in from being charged.
         closed = ledger.charge_download(record.ledger, check_in.transfer_number, ())
         record = replace(record, due_time=context.time, ledger=closed)
-        return Decision(context.create_reply(record, reason=exclusion), record)
+        reply = context.create_reply(record, reason=exclusion)
+        if retry_time := selection.find_retry_time(context):
+            reply = dataclasses.replace(
+                reply, next_check_in=context.view.convert_to_utc(retry_time)
+            )
+        return Decision(reply, record)
     return await _start_transfer(context, record, check_in, exclusion, read_difference)
 
 

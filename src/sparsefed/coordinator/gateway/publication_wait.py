@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import time
 
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import HEAD_KEY
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.watches import watch_keys
 
-# Waiting for the next version is cheaper for a device than another contact.
-_TIMEOUT_SECONDS = 2.0
+# Waiting for the next version is cheaper for a device than another contact. A version that takes
+# longer needs a new leader, and check-ins that wait for it would keep others from being accepted.
+_TIMEOUT_SECONDS = 1.2
 _POLL_SECONDS = 0.5
 
 
@@ -17,15 +19,22 @@ class PublicationWait:
     def __init__(self, context: CoordinatorContext) -> None:
         self._metadata = context.metadata
         self._task: asyncio.Task[None] | None = None
-        self._waiting_count = 0
+        self._waiting_count = self._sealed_revision = 0
+        self._deadline = 0.0
 
-    async def wait_for_new_head(self, sealed_revision: int) -> None:
-        """Return once the head has changed, or after a timeout or a failure."""
+    async def wait_for_new_head(self, sealed_revision: int) -> bool:
+        """Return True once the head may have changed, or False after the timeout."""
+        if sealed_revision != self._sealed_revision:
+            self._sealed_revision = sealed_revision
+            self._deadline = time.monotonic() + _TIMEOUT_SECONDS
+        if (timeout_seconds := self._deadline - time.monotonic()) <= 0:
+            return False
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._watch_head(sealed_revision))
         self._waiting_count += 1
         try:
-            await asyncio.wait([self._task], timeout=_TIMEOUT_SECONDS)
+            done, _ = await asyncio.wait([self._task], timeout=timeout_seconds)
+            return bool(done)
         finally:
             self._waiting_count -= 1
             if not self._waiting_count:
