@@ -8,8 +8,8 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
-install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool \
-		$(EMULATED_PYTHONS)
+install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool
+	@$(MAKE) --silent --jobs 2 $(EMULATED_PYTHONS)
 	@command -v chromium >/dev/null || scripts/install_system_packages.sh chromium fonts-dejavu-core
 
 demo: install
