@@ -45,6 +45,8 @@ class Shell:
         self, index: int, lattice: Lattice, storage: StateStorage, observer: Observer
     ) -> None:
         self.version = self.checksum = 0
+        self.foreign_version = 0
+        """The last version in a file that has the size of another model's shell."""
         self._lattice = lattice
         self._storage = storage
         self._observer = observer
@@ -148,6 +150,9 @@ class Shell:
         if snapshot and record.is_deflated:
             snapshot = zlib.decompress(snapshot, bufsize=self._lattice.nbytes)
         if len(snapshot) != self._lattice.nbytes:
+            self.foreign_version = record.version
+            for frame in frames:
+                self.foreign_version = decode_record(_LogEntry, frame).version
             raise DecodeError(f"the shell has {len(snapshot)} bytes, not {self._lattice.nbytes}")
         self._lattice[:] = np.frombuffer(snapshot, self._lattice.dtype)
         self.version = record.version
