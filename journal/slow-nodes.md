@@ -1,0 +1,55 @@
+# Slow and silent nodes
+
+## Problem
+
+On separate machines, with real agents: 300 ms of delay on etcd's leader removed 95% of the
+acknowledgements while every node stayed ready. A paused node stalled its agents for 30 s. Agents
+stayed on the last node that had worked, so after each node had failed once, all were on one.
+
+## The agent's timeout
+
+A fixed timeout of about 1 s would also abandon a slow link, and a gateway that waits for an
+election or a batch. Each such retry of an upload costs its bytes again. The kernel's counters separate
+the first case, but not the second: a paused process still acknowledges bytes. So a running gateway sends
+an interim response after 0.7 s, and the agent gives up after 1.2 s of silence.
+
+Three contacts on each of six emulated links with real TCP, from 8 to 480 kbit/s, with up to 700 ms of
+round trip and up to 10% of loss: no transfer timed out. Two connection attempts did. One of them
+showed that the meter missed the late responses to its SYNs, by 49 of 64,358 bytes; it now charges them.
+
+## Who decides that a node is slow
+
+The node itself, by comparing its probes with those of the voters. The latency of requests cannot
+decide it, because a slow leader makes every node's requests slow. It closes its port instead of
+answering 503, which would cost a device a handshake over the slow link. It resets open connections,
+because its kernel would go on delivering a buffered download.
+
+With 300 ms of delay, the node is out after 0.75 to 0.9 s, and etcd has a new leader after 1.2 to 1.4 s.
+At 20 IOPS, etcd had elected another leader by itself in two of three cases.
+
+Packet loss took three attempts:
+
+| Rule | Result with 10% of loss |
+|---|---|
+| Retransmitted share above 1% and twice the peers', confirmed by stalled probes | 1.2 to 2.6 s under light load, because the peers retransmit too when their acknowledgements are lost. Up to 5.7 s at real size, and the node returned while the loss went on |
+| Above 2%, and twice the peers' stalls | 0.9 to 1.5 s under light load. But at real size the share was only 1 to 4%, since most segments are acknowledgements |
+| Above 0.2%, 4% of the probes stall, and twice the peers' stalls (chosen) | 1.0 to 2.8 s at a load average of 120 on 32 cores |
+
+With equal loss on all three nodes for 20 s, none left at 1%, also at 60 ms of round trip. One left at 10%.
+
+## A fault at the seal
+
+At real size and 280 contacts/s, with a delay or a pause 0.8 s before a round's end, verdicts had a p99
+of at most 1.04 s, but check-ins 3.5 to 5.3 s, and whole rounds were lost. There were three causes:
+
+- The slow leader sealed and then released its lease. Its successor replayed for 8 s with the head
+  sealed. A slow leader now first publishes a version that is due.
+- Each check-in waited 2 s for the version. They filled the listener's backlog, so that further
+  handshakes timed out. They now share one wait of 1.2 s for each sealed head.
+- After that wait a device came back only in the next round. It now gets a time in the same one.
+
+The successor of a paused or killed leader still needs 2 to 10 s for its replay. A standby that merges
+every version would avoid that, for twice the merge's CPU and memory. It was not built.
+
+A wrong measurement: the tool's check-in time first ended in the trainer, so it included the agent's
+computation of 16 million weights. The check-in figures above have that error.
