@@ -89,6 +89,11 @@ model alone. So the guard starts from a prior and needs evidence to leave it. On
 is never trained on, so that a small fleet cannot fool its own guards; one in 7 cost about 0.5 on the
 generator.
 
+Three more ideas for `wifi` did not pay. Moving a forecast toward persistence when its scale is 1.5
+times the history's gained 0.26, but lost 0.77 on `cesnet` and left 3 more devices over 5% worse.
+Averaging two versions half a day apart, or two passes at half and twice the scale, gained about 0.2
+each, for a second slice in memory or a second pass.
+
 ## The recipe and stc
 
 The default is flat: 30 random draws of 11 constants gave 8.3 to 9.5 on `wifi` after 0.6 days, and 9.9
