@@ -33,7 +33,8 @@ class DevicePredictor:
     """A device's outputs, as functions of origin rows in its whole telemetry."""
 
     predict: Predictor
-    predict_surges: Callable[[Rows], Surges]
+    predict_surges: Callable[[Rows], Surges] | None = None
+    """None: the flag is a calibrated threshold on the forecast."""
 
 
 def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
@@ -111,7 +112,7 @@ class DeviceEvaluation:
         rows = self._all_origin_rows
         timestamps = self._telemetry.timestamps[rows + self._horizon_steps]
         forecasts = self.predict_rows(predictor.predict, rows)
-        return timestamps, forecasts, predictor.predict_surges(rows)
+        return timestamps, forecasts, self._predict_surges(predictor)
 
     def create_baselines(self) -> dict[str, Predictor]:
         telemetry, horizon_steps = self._telemetry, self._horizon_steps
@@ -162,7 +163,7 @@ class DeviceEvaluation:
         """Record the device's surge flags and upper forecasts."""
         interval_seconds = self._telemetry.interval_seconds
         upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
-        flags = predictor.predict_surges(self._all_origin_rows).flags
+        flags = self._predict_surges(predictor).flags
         flags = flags[np.searchsorted(self._all_origin_rows, self.origin_rows)]
         sums.device_days += len(flags) * interval_seconds / SECONDS_PER_DAY
         sums.row_count += len(flags)
@@ -175,6 +176,15 @@ class DeviceEvaluation:
         following = self._target[self.origin_rows[is_detected, None] + steps]
         lead_steps = steps[(following > self._thresholds[is_detected, None]).argmax(axis=1)]
         sums.lead_seconds += (lead_steps * float(interval_seconds)).tolist()
+
+    def _predict_surges(self, predictor: DevicePredictor) -> Surges:
+        rows = self._all_origin_rows
+        if predictor.predict_surges is not None:
+            return predictor.predict_surges(rows)
+        thresholds = compute_onset_thresholds(self._target, rows, self._margin)
+        scores = self.predict_rows(predictor.predict, rows) - apply_log_scale(thresholds)
+        flags = scores > self._fit_baseline_threshold(predictor.predict)
+        return Surges(probabilities=flags.astype(np.float32), flags=flags)
 
     def _compute_upper_forecasts(self, predict: Predictor, forecasts: Forecasts) -> Forecasts:
         """Recalibrate as often as a device does, on the evaluated rows whose outcome it knows."""
