@@ -162,7 +162,8 @@ def test_backups_and_enrollments_follow_a_pretrained_model(tmp_path, node_count)
     np.save(weights_path, np.linspace(-1, 1, LARGER.parameter_count, dtype=np.float32))
     with run_separate_nodes(create_config(tmp_path, node_count=node_count)) as cluster:
         old = ReplacingAgent(cluster, "old")
-        old.train_once()
+        for _ in range(2):
+            old.train_once()
         replace_manifest(cluster, LARGER, "--initial-weights", weights_path)
         new = ReplacingAgent(cluster, "new")
         new.train_once()
@@ -176,6 +177,7 @@ def test_backups_and_enrollments_follow_a_pretrained_model(tmp_path, node_count)
         for agent in (old, new):
             agent.train_once()
             agent.check_export(cluster)
+        assert old.active_versions == sorted(old.active_versions)
         assert (old.retirement_count, new.retirement_count) == (1, 0)
 
 

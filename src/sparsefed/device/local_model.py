@@ -56,7 +56,9 @@ class LocalModel:
     @property
     def version(self) -> int:
         """The number of the active weights. It only increases, even if the cluster is restored."""
-        return self.published_version + self._epochs.record.version_offset
+        # New model files cannot load the old model's state, whose number stays until it is retired.
+        foreign_version = 0 if self._has_cluster_digest() else self._shells[0].foreign_version
+        return max(self.published_version, foreign_version) + self._epochs.record.version_offset
 
     @property
     def published_version(self) -> int:
