@@ -25,4 +25,47 @@ A version record has 716 bytes, most of them the recipe. 4,000 of them grew an e
 each, because appended keys leave its pages half full. Deleting the records outside the retention window
 would level that off, and neither catch-up nor rollback needs them. But the audit needs every version's
 digests and checksums, and a simulated run of 10 days already has 4,770 versions. A window long enough
-for the audit would not level off within any test, and 0.3 GB a year is no problem, so they stay.
+for the audit would not level off within any test, and 0.3 GB a year is no problem, so they stayed at
+first. They are now [archived](version-archive.md).
+
+## Memory
+
+The leader's node in `bench fleet --contacts-per-second 280 --duration-seconds 80`: PSS in MiB at its peak,
+setup and verification included, one run each on a busy machine. The first row already has a merge buffer of
+40 MiB instead of 96 and a checkpoint with one copy.
+
+| | Controller | etcd | Member | 2 gateways | Storage | Node |
+|---|---|---|---|---|---|---|
+| Before | 750 | 274 | 93 | 148 | 59 | 1,343 |
+| After | 444 | 115 | 25 | 180 | 34 | 817 |
+
+The changes were made together, but each acts mostly on one process:
+
+- Controller: one malloc arena with fixed thresholds, fewer concurrent reads of large segments, and no
+  merge buffer during the selection of moves. 138 of the 750 were a merge during a checkpoint.
+- etcd: `GOGC=60` instead of 200, and smaller scrub pages. Its CPU rose from 51 to 57 s. One member with
+  2,000,000 keys needs 1,338 MiB instead of 2,301, 15% more CPU per transaction and 40% more time for the
+  bulk load. Its longest stall was 0.25 s, against 0.29.
+- Member: scrub pages of 2,048 to 4,000 keys instead of 16,384, and no list of the database's records.
+- Gateways: caches of 48 MiB instead of 112. A run this short does not fill them.
+
+A checkpoint could have no copy at all, if the arrays were its blob. But a slow third replica still reads
+a blob after the write has returned, so the next version would change it meanwhile. Instead, the leader
+frees the sum, which is as large and is garbage then, and the next merge waits for the checkpoint.
+
+Only a longer run showed that the blob scrub read a whole checkpoint, 140 MiB more. It now reads chunks.
+
+With 1,000,000 devices the node reached 2,633 MiB, of which etcd had 1,753. Its live heap is about 700 MB,
+mostly the index of two keys per device, so no collector setting can reach 2 GiB. One key per device might.
+
+## Differences
+
+Sorting keys that pack an index and its move replaces `argsort` and, up to 12 versions, the dense scan.
+For a first shell of 1,500,000 parameters and 5,177 moves per version, in ms:
+
+| Versions | 3 | 10 | 20 | 40 |
+|---|---|---|---|---|
+| Dense scan | 1.5 | 3.0 | 6.2 | 6.2 |
+| Packed sort | 0.7 | 2.0 | 4.0 | 6.5 |
+
+With malloc's default thresholds, page faults made the sort the slower one from 20 versions on.
