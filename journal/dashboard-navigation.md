@@ -19,6 +19,14 @@ Records are stored by device number, so a site's silent devices need a scan of t
 A page selects numbers from the arrays and reads only its 100 records, so its rows are current. The
 search compares bytes in NumPy, so a text that is in every ID creates no object for each match.
 
+Six pages, five loads each in Chromium, with 900 sites of enrolled devices that never checked in, on a
+busy machine. No page exceeds 56 kB.
+
+| Devices | Nodes | Load | First scan | Controller's RSS, before the scan and after the pages |
+|---|---|---|---|---|
+| 40,000 | 3 | 0.17 to 0.59 s | 0.9 s | 108 and 118 MiB |
+| 1,000,000 | 1 | 0.07 to 0.48 s | 11.7 s | 101 and 128 MiB |
+
 ## Refresh
 
 `<meta http-equiv="refresh">` lost the input and the scroll position, and ended for good on the browser's

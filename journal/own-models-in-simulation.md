@@ -16,10 +16,15 @@ A user's model could be trained on a real fleet, but not judged before that.
 The second call finds an index that is off by one, and statistics of the whole series that move that
 forecast by over 0.1%. It does not stop a model that cheats on purpose.
 
+The first surge flag was "the forecast exceeds the onset threshold". The example never reached it, and
+the baselines are compared at the flag's false alarm rate, so the whole plot was zero. The flag now uses
+the baselines' calibrated threshold.
+
 The runner treats an `OSError` as a failed exchange and tries again, which would hide a user's missing
 file behind a run without versions. Every call therefore converts exceptions into one `InputError`.
 
 ## evaluate
 
 It uses the simulator's predictor and recorder. It reads only the sampled files, so its time does not
-grow with the directory.
+grow with the directory. With an export of 0.1.0 and Wi-Fi traffic, on two cores of a busy machine:
+1.9 s for 4 files, 16 s for 100, and 25 s for 256 of 40,000.

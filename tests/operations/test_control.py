@@ -138,3 +138,12 @@ def test_export_holds_the_published_weights_of_each_width(tmp_path):
     assert lattice.any()
     shells = np.split(lattice, MANIFEST.shell_bounds[1:-1])
     assert list(map(compute_shell_checksum, shells)) == record.checksums
+
+
+def test_configure_rounds_planned_values_but_not_fixed_ones(cluster):
+    cluster.client.enroll_devices((f"ap-{n}", "Oslo", 128) for n in range(997))
+    output = cluster.read_output("configure", "--daily-bytes", 30_000, "--round-seconds", 61.25)
+    cohort_size = cluster.client.get_status().plan.cohort_size
+    assert cohort_size != round(cohort_size, 1)
+    assert f"cohort_size = {round(cohort_size, 1):g} (auto)" in output
+    assert "round_seconds = 61.25 (fixed)" in output

@@ -48,7 +48,7 @@ def exercise_model(scenario_path):
     """Return the error ratio and the forecasts of a device whose target is its row number."""
     values = np.column_stack([np.zeros(400), np.arange(400)]).astype(np.float32)
     telemetry = Telemetry(0.0, 300.0, ("client_count", "downlink_mbps"), values)
-    model = OwnModel(load_scenario(scenario_path), MANIFEST, telemetry, training_row_count=300)
+    model = OwnModel(load_scenario(scenario_path), MANIFEST, telemetry)
     trainer, weights = model.create_trainer(lambda: 200), np.zeros(20_000, np.float32)
     trainer.train(weights, 1, 1, 0.1, 0, lambda: True)
     forecasts = model.create_predictor((weights, 1), 300).predict(ORIGIN_ROWS)
@@ -68,6 +68,8 @@ def test_pytorch_example_learns_in_an_audited_simulation(tmp_path):
     assert report["baselines"]["alone"]["log_rmse"] == persistence_error
     first, *_, last = (point["log_rmse"] for point in report["quality"])
     assert last < min(first, 0.98 * persistence_error)
+    assert report["surges"]["onset_recall"] > 0
+    assert 1 < report["surges"]["false_alarms_per_day"] < 3
 
 
 def test_model_gets_the_target_first_and_only_the_rows_that_have_arrived(tmp_path):

@@ -143,12 +143,12 @@ def _check_devices(fleet: FleetSummary) -> Iterator[Finding]:
     states = fleet.total.states
     seen_count = fleet.total.device_count - states[DeviceState.NEVER_SEEN]
     if outages := sorted(name for name, site in fleet.sites.items() if site.has_outage):
-        others = f" and {len(outages) - 1:,} more" if len(outages) > 1 else ""
+        sites = f"{len(outages):,} sites" if len(outages) > 1 else f"the site {outages[0]}"
         yield Finding(
             Severity.NOTICE,
-            f"No device checks in at the site {outages[0]}{others}.",
+            f"No device checks in at {sites}.",
             "Check the uplink and the power.",
-            {"view": "sites"} if others else {"site": outages[0]},
+            {"view": "sites"} if len(outages) > 1 else {"site": outages[0]},
         )
     checks = (
         (

@@ -9,8 +9,6 @@ import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import ModelSlice
-from sparsefed.forecasting.surge.flag import Surges
-from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
 from sparsefed.model.manifest import Manifest
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
@@ -23,19 +21,15 @@ _FORECAST_TOLERANCE = 1e-3
 
 
 class OwnModel:
-    """The rows of `telemetry` after the first `training_row_count` are test rows."""
+    """Shows the user's object only the rows that have arrived, and checks its results."""
 
-    def __init__(
-        self, scenario: Scenario, manifest: Manifest, telemetry: Telemetry, training_row_count: int
-    ) -> None:
+    def __init__(self, scenario: Scenario, manifest: Manifest, telemetry: Telemetry) -> None:
         section = scenario.telemetry
         columns = tuple(dict.fromkeys([section.target_column, *telemetry.columns]))
         values = telemetry.select_columns(columns).values.view()
         values.flags.writeable = False  # The evaluation reads the same rows.
         self._telemetry = replace(telemetry, columns=columns, values=values)
         self._target = values[:, 0]
-        default_margin = compute_default_margin(self._target[:training_row_count])
-        self._margin = default_margin if section.surge_margin is None else section.surge_margin
         self._row_count = 0
         self._get_row_count: Callable[[], int] = lambda: 0
         self._model = call_model(
@@ -87,14 +81,7 @@ class OwnModel:
 
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model` on a device that has the first `row_count` rows."""
-        predict = partial(self._predict, model, row_count)
-
-        def predict_surges(origin_rows: Rows) -> Surges:
-            thresholds = compute_onset_thresholds(self._target, origin_rows, self._margin)
-            flags = predict(origin_rows) > apply_log_scale(thresholds)
-            return Surges(probabilities=flags.astype(np.float32), flags=flags)
-
-        return DevicePredictor(predict, predict_surges)
+        return DevicePredictor(partial(self._predict, model, row_count))
 
     def _measure_ratio(self, method_name: str, weights: Floats, shell_count: int) -> float | None:
         if not hasattr(self._model, method_name):
