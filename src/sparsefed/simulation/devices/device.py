@@ -59,11 +59,11 @@ class SimulatedDevice(ABC):
         )
         self._context = context
         self._generator = create_generator(scenario.seed, RandomStream.DEVICE_FAULTS, profile.index)
-        self._model = (OwnModel if scenario.model.factory else BuiltInModel)(
-            scenario,
-            setup.manifest,
-            self._apply_clock_skew(self.telemetry),
-            self._count_readable_rows(math.inf),
+        rows = self._apply_clock_skew(self.telemetry)
+        self._model = (
+            OwnModel(scenario, setup.manifest, rows)
+            if scenario.model.factory
+            else BuiltInModel(scenario, setup.manifest, rows, self._count_readable_rows(math.inf))
         )
 
     @abstractmethod
