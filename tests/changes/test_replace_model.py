@@ -15,6 +15,7 @@ import safetensors.numpy
 from msgspec.structs import replace
 
 import sparsefed
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
@@ -293,6 +294,7 @@ def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
             wait_until(lambda: client.get_status().version > status.model_version + 1)
 
         assert status.settings.recipe is None
+        assert client.update_settings().progress.pace is Pace.FAST
         assert status.plan.recipe.step_count == Recipe().step_count
         wait_until(lambda: client.get_fleet().agent_versions.get(VERSION) == 2)
         assert cluster.run_cli("status").count(VERSION) == 4

@@ -76,6 +76,7 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Deadline": format_time(status.deadline, status.time),
         "Rounds": f"{plan.round_seconds:,.0f} s each, cohort {plan.cohort_size:,.0f}, "
         f"{status.aborted_count:,} aborted{participants}",
+        "Pace": plan.pace.value,
         "Model": f"{status.parameter_count:,} parameters",
         "Quality": describe_model_health(status),
         "Budget": f"{plan.daily_bytes:,} bytes per device and day",

@@ -1,10 +1,14 @@
 """Publishes the initial weights of another model as the next version, in a new epoch."""
 
 import asyncio
+import dataclasses
+from typing import Any
 
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.budget.pace import Pace
+from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
@@ -16,9 +20,18 @@ from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 
 _logger = structlog.get_logger()
+
+
+def plan_new_model(
+    manifest: Manifest, view: ClusterView, changes: dict[str, Any]
+) -> records.Control:
+    """Return the control record with which `manifest` starts, or raise InputError."""
+    view = dataclasses.replace(view, control=replace(view.control, progress=Progress(Pace.FAST)))
+    return apply_settings(manifest, view, apply_changes(view.control.settings, changes))
 
 
 async def publish_replacement(
@@ -27,8 +40,7 @@ async def publish_replacement(
     """Try it in one transaction. The sealed head of `view` must have no staged update."""
     manifest, version = decompress_manifest(replacement.model.manifest), view.head.version + 1
     try:
-        settings = apply_changes(view.control.settings, replacement.setting_changes)
-        control = apply_settings(manifest, view, settings)
+        control = plan_new_model(manifest, view, replacement.setting_changes)
     except InputError as error:  # The settings or the fleet have changed since the request.
         _logger.warning("model_replacement_cancelled", error=str(error))
         await write_head(context, view, head_transitions.cancel_rollback(view.head))

@@ -7,10 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
-from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.head_transitions import request_rollback
 from sparsefed.coordinator.state.records import (
@@ -59,7 +60,7 @@ async def request_replacement(context: CoordinatorContext, request: ModelRequest
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
     replacement = Replacement(StoredModel(0, digest, compressed_manifest), changes)
-    _check_budgets(view, manifest, apply_changes(view.control.settings, changes))
+    _check_budgets(view, manifest, plan_new_model(manifest, view, changes).plan)
     staged_count = count_updates(await read_segments(context.metadata, view.head.version))
     lacks_quorum = 0 < staged_count < view.control.plan.quorum and not request.allow_below_quorum
     if view.head.sealed or lacks_quorum:
@@ -93,8 +94,7 @@ def _decode_weights(data: bytes | None, manifest: Manifest) -> NDArray[np.float3
     return weights
 
 
-def _check_budgets(view: ClusterView, manifest: Manifest, settings: Settings) -> None:
-    plan = apply_settings(manifest, view, settings).plan
+def _check_budgets(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
     site_budgets = {name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes}
     for name, daily_bytes in site_budgets.items():
         check_site_budget(name, daily_bytes, plan)
