@@ -61,6 +61,23 @@ the first batch decides the date order. Without `shutil`, which `tempfile` and `
 would be 0.4 MB less. `madvise` could drop library pages after the start, but they are clean and
 reclaimable anyway, so only the figure would improve.
 
+### With the added inputs and the surge classifier
+
+These figures are from a real `sparsefed device` process with Debian 13's Python, over 2 to 5 contacts
+with a new row every 0.3 s. Results stayed identical, by a digest of forecasts and trained weights.
+
+| Change, each on top of the last | Arrays at the peak, MB | Peak RSS, MB | With 10 columns |
+|---|---|---|---|
+| Start | 6.7 | 65.6 | 77.9 |
+| One series for a forecast instead of three; stacking without a second copy; batches drawn first, so that the training set is freed | 4.5 | 65.0 | 71.3 |
+| The surge inputs are built after the distances are freed | 3.5 | 64.1 | 74.2 |
+| `malloc_trim` before each forecast | | 62.8 to 64.4 | 70.4 |
+| `urllib.parse` only with a proxy | | 61.5 to 62.3 | 69.9 |
+
+Halving the arrays gained little at first, because 3.5 MB of free heap stayed resident beside the
+mapped arrays. An `M_MMAP_THRESHOLD` of 16 KiB gained 1.3 MB, and made a forecast 50% slower. A forecast
+went from 0.100 to 0.049 CPU seconds on a busy machine; a quarter of the rest replays the surge flag.
+
 ## Calibration in steps
 
 Calibrating the surge flag takes 1,024 forecasts: 1 s at full width with OpenBLAS, so it ran in one
@@ -69,6 +86,8 @@ signal was ignored. It now runs 32 rows at a time while the agent is idle. Each 
 and the local regression again, so the total with OpenBLAS rose from 0.1 to 0.4 s in the smallest tier.
 
 ## Flash writes
+
+[A later design](flash-writes.md) replaced this one for large models.
 
 The first version rewrote every shell and the residual at each contact.
 
