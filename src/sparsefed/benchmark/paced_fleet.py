@@ -28,6 +28,7 @@ from sparsefed.units import SECONDS_PER_DAY
 _HISTORY_DEVICE_COUNT = 60
 _HISTORY_ROUND_SECONDS = 1.0
 _MAXIMUM_HISTORY_VERSION_COUNT = 24
+_MAXIMUM_HISTORY_ROUND_COUNT = 300
 _MAXIMUM_ROUND_SECONDS = 20.0
 _MINIMUM_ROUND_SECONDS = 2.0
 _MINIMUM_ROUND_COUNT = 3
@@ -151,19 +152,31 @@ class FleetBenchmark:
             round_seconds=_HISTORY_ROUND_SECONDS,
             quorum=1,
         )
-        schedule = fleet.read_schedule()
         period = max(tier.period_slots for tier in plan.tiers.values())
-        while fleet.client.get_status().version < min(period + 2, _MAXIMUM_HISTORY_VERSION_COUNT):
+        while True:
+            self._run_history_rounds(min(period + 2, _MAXIMUM_HISTORY_VERSION_COUNT))
+            self._first_version = fleet.publish_staged_updates()
+            control = fleet.client.update_settings(paused=True, round_seconds=SECONDS_PER_DAY - 1)
+            # If the leader has taken some of them for absent, it would plan for the others only.
+            if control.participant_counts is None:
+                return
+            fleet.client.update_settings(paused=False, round_seconds=_HISTORY_ROUND_SECONDS)
+
+    def _run_history_rounds(self, last_version: float) -> None:
+        fleet, schedule = self._fleet, self._fleet.read_schedule()
+        for _ in range(_MAXIMUM_HISTORY_ROUND_COUNT):
+            status = fleet.client.get_status()
+            if status.version >= last_version and status.participant_count is None:
+                return
             slot = schedule.get_slot(time.time()) + 1
             arrival_time = _convert_to_monotonic(schedule.get_check_in_time(slot, rank=0))
             arrivals = [Arrival(device, arrival_time) for device in fleet.devices]
             results = self._load.run_arrivals(self._workload, arrivals)
             fleet.update_devices(result.device for result in results)
-        self._first_version = fleet.publish_staged_updates()
+        raise TimeoutError(f"the machine is too slow for rounds of {_HISTORY_ROUND_SECONDS:g} s")
 
     def _start_schedule(self) -> Schedule:
         fleet = self._fleet
-        fleet.client.update_settings(paused=True, round_seconds=SECONDS_PER_DAY - 1)
         time.sleep(2 * _HISTORY_ROUND_SECONDS)  # The last short round keeps its deadline.
         history_count = len(fleet.devices)
         if self._options.device_count > history_count:
