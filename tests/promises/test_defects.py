@@ -121,20 +121,25 @@ def test_retries_exceed_the_budget_only_with_a_defective_meter(tmp_path, monkeyp
 
 
 def send_duplicate_uploads(fleet):
-    """Every gateway gets a copy of every upload at the same time, each in another order."""
+    """Every gateway gets a copy of each upload at the same time, each in another order.
+
+    Gateways time large batches independently, so small groups are the most likely to race.
+    """
     addresses = fleet.devices[0].credential.addresses
-    for _ in range(3):
+    for group_size in (len(fleet.devices), 3, 3, 2, 2):
         for device in fleet.devices:
             device.train()
-        uploads = [(device, device.create_upload()) for device in fleet.devices]
-        requests = [
-            (*uploads[(index + shift) % len(uploads)], address)
-            for index in range(len(uploads))
-            for shift, address in enumerate(addresses)
-        ]
-        with ThreadPoolExecutor(len(requests)) as pool:
-            responses = [pool.submit(device.post, *arguments) for device, *arguments in requests]
-        assert {response.result()[0] for response in responses} == {HTTPStatus.OK}
+        for start in range(0, len(fleet.devices), group_size):
+            group = fleet.devices[start : start + group_size]
+            uploads = [(device, device.create_upload()) for device in group]
+            requests = [
+                (*uploads[(index + shift) % len(uploads)], address)
+                for index in range(len(uploads))
+                for shift, address in enumerate(addresses)
+            ]
+            with ThreadPoolExecutor(len(requests)) as pool:
+                responses = [pool.submit(device.post, *request) for device, *request in requests]
+            assert {response.result()[0] for response in responses} == {HTTPStatus.OK}
         for device in fleet.devices:
             assert device.upload().verdict is Verdict.ACKNOWLEDGED
         fleet.finish_round()
