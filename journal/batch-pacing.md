@@ -44,3 +44,52 @@ event loop take 24% of the samples and TLS writes 22%. The rest is flat: aiohttp
 function of ours above 2%. Two ideas were estimated but not built: an HTTP protocol of our own
 (1.3 s), and skipping the read before an upload (larger batches, but no fewer calls per cycle).
 Neither closes a gap of 9 s.
+
+## Timed batches
+
+The pacing above acts only near saturation, so at a [fleet's pace](fleet-benchmark.md) batches were
+nearly empty. It was replaced. Requests now wait up to 0.45 s for one shared read. Their decisions
+then run back to back, and one transaction commits the check-ins and the uploads together. Up to three
+batches overlap, so a slow round trip does not delay the next batch.
+
+A timer harms clients that wait for each response. So the delay starts when requests overlap, ends
+early when arrivals stop, and backs off if it gathered few. Retries, queries for a verdict and
+simulated devices have none. Each of them also ends the delay of the others in its batch, so a fleet
+that loses many responses has smaller batches; that cost was not measured.
+
+CPU ms per update of `bench fleet --contacts-per-second 280 --duration-seconds 30`. The variants of a
+group ran at the same time on separate cores of a quiet VM, or in two such sets. Compare within a group.
+
+| Group | Change | Runs | Kept |
+|---|---|---|---|
+| A | None | 12.7, 13.0 | |
+| A | Timed batches with one transaction | 8.9, 9.0 | Yes |
+| A | Also validation in a Numba kernel | 8.0, 8.1 | Yes |
+| A | Both, and cached records for uploads | 8.4, 7.7 | No |
+| A | Both, and one gateway per node | 8.1, 7.7 | No: 30% less throughput in `bench round` |
+| B | Both, one wait for a publication, secrets in the batch's read, and the leader's watches | 6.9 | Yes; these three were not measured apart |
+| B | Connections are accepted every 0.1 s | 6.4 | Yes, under load |
+| B | An idle event loop sleeps for 15 ms | 7.0 | No |
+| B | One gateway, batches of 256 | 6.6 | No: p99 1.2 s |
+| B | Cached records for uploads | 7.1 | No |
+
+We expected cached records (`experiments/cluster/cached_records.patch`) to halve the reads. But a device
+checks in about hourly, at any gateway, so a check-in needs the read, and the uploads of its batch then
+cost only keys. A verdict would also rest on older settings. [Logs](segment-storage.md) lost their gain
+for the same reason: the cost is per call, and there are now few calls.
+
+Check-ins that waited for a publication had each read their record ten times a second. The kernel is
+compiled before the supervisor forks, so that all processes share its memory.
+
+Medians of 3, with the worst run. The second column includes the work on the leader and on idle time.
+
+| | 68db5b3 | 2b43b3a | Goal |
+|---|---|---|---|
+| 280 contacts/s, ms per update | 15.7 (16.7) | 5.8 (6.1) | 4 |
+| Its acknowledgement p99, s | 0.50 (0.54) | 0.57 (0.65) | 1 |
+| The planner's pace, cores | 1.02 and 1.04 | 0.33 (0.33) | 0.25 |
+
+`bench round` did not gain, because its batches were already full: 25.9 CPU seconds at 1,216 updates/s,
+against 24.6 at 1,495 for 0.1.0, which has no integrity checks, and Flower's 19.3 at 259. Two thirds of
+the lost time are after the seal. The gateways alone take 16 s, more than the goal of 13.5 for
+everything: about 4.8 in the interpreter, 3.8 in TLS and 3.6 in the kernel.

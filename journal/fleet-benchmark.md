@@ -1,0 +1,26 @@
+# The fleet benchmark
+
+## Problem
+
+`bench round` saturates the cluster for three seconds. A fleet is paced, so its batches were nearly
+empty, and it also pays for idle time, differences and background checks. An update cost 4.9 ms in
+the round, 16 ms at 280 contacts/s and 104 ms at the planner's pace.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| Payloads | 16 per tier from real training, replayed | Training 40,000 devices would need far more CPU than the cluster. Real updates have dozens of blocks, which generated ones hid |
+| Mixed versions | 60 devices first publish up to 24 versions in rounds of 1 s | At the planner's pace, that history takes an hour |
+| A chosen rate | The mean over whole rounds of at most 20 s, with a budget that scales with it | A gateway assigns no training in the second half of a round, so check-ins arrive at 2.3 times the mean |
+| Absences | 10% miss their round, and 5% upload on a new connection | A round then ends at its deadline, as in a real fleet |
+| Interval | Whole rounds | Nearly all work is in a round's first third |
+
+## Faults of the benchmark itself
+
+- A run was reported as not verified. Downloads were compared with the digest of one encoding, but a
+  gateway may send a chain of moves instead. That is the likely cause; the run kept no evidence.
+  Samples are now decoded, and 18 later runs were all verified.
+- One run had 35,890 updates in a round instead of 1,781. That fits a leader that took some of the
+  first 60 devices for absent and planned a small ring. The measurement now starts only with a plan
+  for the whole fleet.
