@@ -244,3 +244,17 @@ async def test_new_leader_does_not_seal_before_its_replay_has_succeeded(harness)
     with pytest.raises(ReplayError):
         await harness.run_round()
     assert not (await harness.read_view()).head.sealed
+
+
+async def test_failed_read_of_a_later_group_keeps_the_earlier_groups(harness, monkeypatch):
+    monkeypatch.setattr("sparsefed.coordinator.leader.merge._GROUP_BYTES", 1)
+    updates = [await device.contribute() for device in harness.devices]
+    segments = await read_segments(harness.context.metadata, 0)
+    *earlier_keys, key = segments
+    missing = replace(segments[key], blob=replace(segments[key].blob, key=f"segment/0/{'0' * 32}"))
+    merge = Merge(harness.manifest)
+    with pytest.raises(BlobUnavailableError):
+        await merge.add_segments(harness.context.blobs, segments | {key: missing})
+    assert list(merge.segments) == earlier_keys
+    await merge.add_segments(harness.context.blobs, segments)
+    assert np.array_equal(merge.sums, compute_dense_sum(harness.manifest, updates))

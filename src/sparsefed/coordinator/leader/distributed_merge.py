@@ -81,7 +81,7 @@ class DistributedMerge:
             for fetch in fetches.values():
                 fetch.cancel()
         await self._merge.add_segments(self._context.blobs, segments)
-        self._merge.release_buffer()  # The selection of moves needs as much memory.
+        self._merge.release_buffers()  # The selection of moves needs as much memory.
         return self._merge
 
     def release_memory(self) -> None:

@@ -17,11 +17,11 @@ from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 # Each call of the kernel passes over the whole sum, which only enough payload repays.
 _PASS_BYTES_PER_PARAMETER = 1.5
-# Bounds the payloads that are in memory at a time.
+# Bounds the payloads of one call of the kernel. The next group is read meanwhile.
 _GROUP_BYTES = 40 << 20
 # More reads would queue on the link until they are hedged, which multiplies the traffic.
 _CONCURRENT_READ_COUNT = 12
-_CONCURRENT_READ_BYTES = 8 << 20
+_CONCURRENT_READ_BYTES = 4 << 20
 # Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.
 _KERNEL_UPDATE_COUNT = 1000
 
@@ -33,7 +33,7 @@ class Merge:
         self.sums = np.zeros(manifest.parameter_count, "<i8")
         self.segments: Segments = {}
         self._shell_bounds = manifest.shell_bounds
-        self._buffer = memoryview(b"")  # Reused, because new pages cost as much as decoding.
+        self._buffers: list[NDArray[np.uint8]] = []  # Reused, to avoid page faults.
 
     async def retain_subset(self, segments: Segments) -> None:
         """Clear the sum unless it holds only some of `segments`."""
@@ -51,13 +51,23 @@ class Merge:
     async def add_segments(self, blobs: BlobStore, segments: Segments) -> None:
         """Add the segments that are not yet in the sum. A failed read leaves the sum consistent."""
         update_count = count_updates(self.segments | segments)
-        for group in _split_groups(self.select_missing(segments)):
-            payloads = await self._read_payloads(blobs, group)
-            await asyncio.to_thread(_add_payloads, self.sums, payloads, update_count)
-            self.segments |= group
+        groups = _split_groups(self.select_missing(segments))
+        reads = (asyncio.create_task(self._read_payloads(blobs, group)) for group in groups)
+        read, added_count = next(reads, None), 0
+        try:
+            while read is not None:
+                buffer, size = await read
+                read = next(reads, None)
+                await asyncio.to_thread(_add_payloads, self.sums, buffer[:size].data, update_count)
+                self.segments |= groups[added_count]
+                added_count += 1
+                self._buffers.append(buffer)
+        finally:
+            if read is not None:
+                read.cancel()
 
-    def release_buffer(self) -> None:
-        self._buffer = memoryview(b"")
+    def release_buffers(self) -> None:
+        self._buffers.clear()
 
     async def add_partial_sum(self, partial_sum: PartialSum, segments: Segments) -> None:
         """Add `partial_sum` if it is the sum of exactly `segments`, and all of them are missing."""
@@ -77,21 +87,25 @@ class Merge:
             for start, stop in pairwise(self._shell_bounds)
         ]
 
-    async def _read_payloads(self, blobs: BlobStore, segments: Segments) -> memoryview:
-        """Return the staged payloads, concatenated in any order. The next call overwrites them."""
-        if len(self._buffer) < count_bytes(segments):
-            self._buffer = np.empty(max(count_bytes(segments), _GROUP_BYTES), np.uint8).data
+    async def _read_payloads(
+        self, blobs: BlobStore, segments: Segments
+    ) -> tuple[NDArray[np.uint8], int]:
+        """Return a buffer that starts with the staged payloads, in any order, and their size.
+
+        A failure drops the buffer, because a thread may still write into it.
+        """
+        buffer = self._buffers.pop() if self._buffers else np.empty(_GROUP_BYTES, np.uint8)
+        if len(buffer) < count_bytes(segments):
+            buffer = np.empty(count_bytes(segments), np.uint8)
         remaining_segments, size = iter(segments.values()), 0
 
         async def read_remaining() -> None:
             nonlocal size
             for segment in remaining_segments:
+                target = buffer[size:]
+                size += sum(update.size for update in segment.updates)
                 content = memoryview(await blobs.read(segment.blob))
-                await asyncio.to_thread(_verify_payloads, segment, content)
-                for update in segment.updates:
-                    payload = content[update.offset : update.offset + update.size]
-                    self._buffer[size : size + update.size] = payload
-                    size += update.size
+                await asyncio.to_thread(_copy_payloads, segment, content, target)
 
         largest_size = max(segment.blob.size for segment in segments.values())
         reader_count = min(
@@ -103,8 +117,7 @@ class Merge:
         finally:
             for reader in readers:
                 reader.cancel()
-            await asyncio.wait(readers)  # A late reader would write into the next call's payloads.
-        return self._buffer[:size]
+        return buffer, size
 
 
 def compile_merge(manifest: Manifest) -> None:
@@ -113,8 +126,8 @@ def compile_merge(manifest: Manifest) -> None:
     _add_payloads(sums, encode_dense(np.ones(1, np.int8)), version_update_count=1)
 
 
-def _verify_payloads(segment: Segment, content: memoryview) -> None:
-    """Check that each payload is the one that its device sent and the gateway validated."""
+def _copy_payloads(segment: Segment, content: memoryview, target: NDArray[np.uint8]) -> None:
+    """Copy each payload, if it is the one that its device sent and the gateway validated."""
     for update in segment.updates:
         payload = content[update.offset : update.offset + update.size]
         if len(payload) != update.size or compute_digest(payload) != update.digest:
@@ -122,6 +135,8 @@ def _verify_payloads(segment: Segment, content: memoryview) -> None:
                 f"blob {segment.blob.key} does not hold the acknowledged update of device "
                 f"{update.device_number} at offset {update.offset}"
             )
+        target[: update.size] = np.frombuffer(payload, np.uint8)
+        target = target[update.size :]
 
 
 def _add_payloads(sums: NDArray[np.int64], payloads: BlobData, version_update_count: int) -> None:
