@@ -35,8 +35,11 @@ class ScheduledFleet:
                     if reply.action == Action.TRAIN and device.number < uploading_count:
                         await device.upload(*device.create_update(reply))
             await harness.set_time(deadline)
-            await self._monitor.update_plan(await harness.read_view(), harness.publisher, deadline)
-            await harness.advance_time(0)
+            for _ in range(2):  # The leader also calls the monitor after a publication.
+                await self._monitor.update_plan(
+                    await harness.read_view(), harness.publisher, deadline
+                )
+                await harness.advance_time(0)
             view = await harness.read_view()
         return view.control.plan, view.head.version - first_view.head.version
 
@@ -89,3 +92,15 @@ def test_one_running_agent_of_400_enrolled_devices_gets_versions(tmp_path):
         with start_agent(enroll_device(cluster, tmp_path / "ap", 128)):
             wait_until(lambda: client.get_status().version >= 2)
         assert client.get_status().participant_count == 1
+
+
+async def test_round_with_quorum_is_published_before_the_scan(fleet, monkeypatch):
+    count_participants, scanned_versions = ParticipationMonitor._count_participants, []
+
+    async def record_scan(monitor, view, *arguments):
+        scanned_versions.append(view.head.version)
+        return await count_participants(monitor, view, *arguments)
+
+    monkeypatch.setattr(ParticipationMonitor, "_count_participants", record_scan)
+    await fleet.run_rounds(DEVICE_COUNT, 1)
+    assert scanned_versions == [1]

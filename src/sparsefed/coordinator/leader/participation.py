@@ -7,6 +7,7 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
@@ -56,12 +57,18 @@ class ParticipationMonitor:
         self._scan_time = -math.inf
         self._scanned_deadline: float | None = None
         self._opening_head: Head | None = None
+        self._is_scan_deferred = False
 
     async def update_plan(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
         """Return True if the plan in `view` is out of date, and the view must be read again."""
         if self._opening_head is None or self._opening_head.version != view.head.version:
             self._opening_head = view.head
-        if not await self._is_scan_due(view, publisher, now):
+        was_deferred = self._is_scan_deferred
+        if view.head.sealed or not (was_deferred or await self._is_scan_due(view, publisher, now)):
+            return False
+        # A scan can take seconds, so a round that has its quorum is published first.
+        self._is_scan_deferred = await _is_seal_due(view, publisher, now)
+        if self._is_scan_deferred:
             return False
         aborted_count = view.head.aborted_count - self._opening_head.aborted_count
         is_reduced = view.control.participant_counts is not None
@@ -70,7 +77,8 @@ class ParticipationMonitor:
         counts = choose_participant_counts(view.control, found_counts)
         is_changed = counts != view.control.participant_counts
         if not is_changed or await self._write_plan(view, counts, now):
-            self._scan_time, self._scanned_deadline = now, view.head.deadline
+            self._scan_time = now
+            self._scanned_deadline = None if was_deferred else view.head.deadline
         return is_changed
 
     async def _is_scan_due(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
@@ -140,6 +148,11 @@ def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[
     if is_near(control.participant_counts or control.device_counts, _TOLERATED_SHARE):
         return control.participant_counts
     return counts
+
+
+async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
+    segments = await publisher.read_segments(view.head.version)
+    return decide_round(view, segments, now, can_seal_early=False).sealed
 
 
 def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
