@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from http import HTTPStatus
 
-from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_DAY
 
 from ..history import Enrollment, Exchange, Operation
@@ -17,12 +16,7 @@ _MAXIMUM_WAIT_SECONDS = 120
 
 def check_revocations(timeline: Timeline) -> Iterator[str]:
     """Operations: a revoked device gets no model bytes, assignment or new acknowledgement."""
-    enrollments = timeline.list_events(Enrollment)
-    numbers = {name: number for item in enrollments for name, number in item.device_numbers.items()}
-    for operation in timeline.list_events(Operation):
-        if operation.path != REVOKE_PATH:
-            continue
-        number = numbers[operation.body[0]]
+    for number, operation in _find_revocations(timeline).items():
         for request, reply in timeline.list_replies():
             is_later = request.device_number == number and request.start > operation.end
             if is_later and (reply.parts or reply.assignment):
@@ -45,8 +39,9 @@ def check_settings(timeline: Timeline) -> Iterator[str]:
 def check_schedule(timeline: Timeline) -> Iterator[str]:
     """Failure model: no fault postpones a contact by days, or by minutes if bytes are ample."""
     scarcity_time = timeline.list_changes("daily_bytes")[1].start
+    end_times = {number: item.start for number, item in _find_revocations(timeline).items()}
     for request, reply in timeline.list_replies():
-        is_due = request.end < scarcity_time and reply.reason != Reason.REVOKED
+        is_due = request.end < end_times.get(request.device_number, scarcity_time)
         if is_due and (seconds := reply.next_check_in - reply.time) > _MAXIMUM_WAIT_SECONDS:
             yield f"device {request.device_number} must wait {seconds:.0f} s at {request.end:.1f}"
         if (day_count := (reply.next_check_in - reply.time) / SECONDS_PER_DAY) > 2:
@@ -58,6 +53,14 @@ def check_statuses(timeline: Timeline) -> Iterator[str]:
     for exchange in timeline.list_events(Exchange):
         if exchange.status not in _EXPECTED_STATUSES and not _is_too_large(timeline, exchange):
             yield f"status {exchange.status} at {exchange.end:.1f}"
+
+
+def _find_revocations(timeline: Timeline) -> dict[int, Operation]:
+    """Return each revocation, by device number."""
+    enrollments = timeline.list_events(Enrollment)
+    numbers = {name: number for item in enrollments for name, number in item.device_numbers.items()}
+    operations = timeline.list_events(Operation)
+    return {numbers[item.body[0]]: item for item in operations if item.path == REVOKE_PATH}
 
 
 def _is_too_large(timeline: Timeline, exchange: Exchange) -> bool:
