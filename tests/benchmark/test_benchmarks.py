@@ -1,6 +1,9 @@
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -10,9 +13,10 @@ from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
 from sparsefed.benchmark.updates import UpdateSpec, generate_update
 from sparsefed.cli.main import main
-from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
+from tests.support.polling import wait_until
 
 SMALL_CLUSTER = "--parameter-count 162500 --gateway-count 1 --process-count 1 --json"
 
@@ -40,7 +44,35 @@ def test_round_downloads_twelve_bytes_per_nonzero(capsys):
     assert result["downlink_bytes"] == pytest.approx(12 * nonzero_count, rel=0.15)
 
 
-def test_nothing_is_lost_when_the_leader_is_killed_under_load(capsys):
+@pytest.fixture
+def fault_during_contacts(monkeypatch):
+    """Injects the fault after the first acknowledgement, and before the last 50 contacts."""
+    run_contacts = LoadGenerator.run_contacts
+    timers = []
+
+    def create_timer(benchmark, _delay_seconds, inject_fault):
+        def inject_after_acknowledgement():
+            with create_operator_client(benchmark._cluster.config) as client:
+                wait_until(lambda: client.get_status().staged_update_count)
+            inject_fault()
+
+        timers.append(threading.Thread(target=inject_after_acknowledgement))
+        return timers[-1]
+
+    def schedule_fault(benchmark, fault, original=RoundBenchmark._schedule_fault):
+        with mock.patch("threading.Timer", partial(create_timer, benchmark)):
+            original(benchmark, fault)
+
+    def run_in_two_batches(load, workload, devices, on_ready):
+        results = run_contacts(load, workload, devices[:-50], on_ready)
+        timers[0].join()
+        return results + run_contacts(load, workload, devices[-50:])
+
+    monkeypatch.setattr(RoundBenchmark, "_schedule_fault", schedule_fault)
+    monkeypatch.setattr(LoadGenerator, "run_contacts", run_in_two_batches)
+
+
+def test_nothing_is_lost_when_the_leader_is_killed_under_load(capsys, fault_during_contacts):
     result = run_benchmark(
         capsys,
         "round --update-count 150 --device-count 150 --node-count 3 --arrival-rate 50 "
