@@ -86,7 +86,8 @@ class ParticipationMonitor:
         minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
         if head.sealed or control.settings.paused or elapsed_seconds < minimum_seconds:
             return False
-        if control.participant_counts and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
+        can_shorten_round = control.participant_counts and control.settings.round_seconds is None
+        if can_shorten_round and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
             return True
         if head.deadline is None or now < head.deadline or head.deadline == self._scanned_deadline:
             return False
