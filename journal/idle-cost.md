@@ -21,6 +21,8 @@ a load average of 60 to 120. Each row adds one change to the row above.
 | That check every 3 s while nothing but the lease is written | 0.122 to 0.128 | 0.022 |
 | gRPC's older transport, without bandwidth probes | 0.110 | 0.012 |
 
+Three later runs of 60 s, with the health probes of slow nodes, gave 0.133, 0.101 and 0.108. The goal was 0.1.
+
 A watch only wakes a loop, which then reads through the checksums and two members as before. A silent
 watch costs time: at most 11 s for the round, whose deadline has its own timer, and 30 s otherwise.
 

@@ -55,8 +55,22 @@ frees the sum, which is as large and is garbage then, and the next merge waits f
 
 Only a longer run showed that the blob scrub read a whole checkpoint, 140 MiB more. It now reads chunks.
 
-With 1,000,000 devices the node reached 2,633 MiB, of which etcd had 1,753. Its live heap is about 700 MB,
-mostly the index of two keys per device, so no collector setting can reach 2 GiB. One key per device might.
+With Numba in every process, a later run at 280 contacts/s reached 867 MiB before it was stopped.
+
+With 1,000,000 devices, in a run that was stopped at its seal, the node reached 2,633 MiB, of which
+etcd had 1,753. Its live heap is about 700 MB,
+mostly the index of two keys per device, so a collector setting is unlikely to reach 2 GiB. One key per device might.
+
+## After the last update
+
+On a quiet machine, `bench round` published 0.73 s after its last verdict, against 0.23 in the previous
+release. We blamed the smaller merge buffer, but alone the merge was as fast as with the large one: 1.1 s
+for 5,000 updates. Reading the next group during the kernel made that 0.75 s, for 33 MiB more while the
+merge is behind, and did not change the benchmark. Timestamps showed 0.2 s from the seal to the publication,
+and 0.65 s before the seal, in which the leader counted the participants.
+
+A round that has its quorum is now published before that scan, and a fixed round length needs no scan in
+the middle of a round. On a busy machine, 0.86 and 0.92 s became 0.53 (one run).
 
 ## Differences
 

@@ -153,7 +153,7 @@ def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[
 
 async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
     segments = await publisher.read_segments(view.head.version)
-    return decide_round(view, segments, now, can_seal_early=False).sealed
+    return decide_round(view, segments, now).sealed
 
 
 def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
