@@ -13,7 +13,7 @@ from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher
 from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_identity
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
-from sparsefed.coordinator.gateway.epoch_cache import EpochCache
+from sparsefed.coordinator.gateway.epoch_cache import EpochCache, VersionEntry
 from sparsefed.coordinator.gateway.pacing import Pacer
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
@@ -202,7 +202,9 @@ class Admission:
         self, numbers: list[int]
     ) -> list[tuple[ClusterView, EpochCache, Entry | None]]:
         cache = self._epoch_cache
-        version_key = get_version_key(cache.newest_version if cache else 0)
+        # Batches overlap, so `cache.newest` can advance during the read.
+        expected = cache.newest if cache else VersionEntry()
+        version_key = get_version_key(expected.version)
         keys = [SECRETS_KEY, EPOCH_KEY, version_key, *map(get_device_key, numbers)]
         start_time = time.monotonic()
         view, all_entries = await read_view_with(self._context, keys)
@@ -210,7 +212,7 @@ class Admission:
         if self._secrets is not None:
             self._secrets.record_read(decode_secrets(self._context, secrets_entry), start_time)
         epoch = decode_epoch(epoch_entry)
-        if cache is None or not cache.is_valid(epoch, version_entry):
+        if cache is None or epoch != cache.epoch or version_entry != expected.entry:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
         await cache.record_head(view.head)
         self._update_upload_limit(view)

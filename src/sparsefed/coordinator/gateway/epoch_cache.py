@@ -1,5 +1,7 @@
 """What a gateway remembers about one epoch, and whether a device is in that epoch."""
 
+from typing import NamedTuple
+
 import structlog
 
 from sparsefed.aggregation.screening import UpdateScreen
@@ -12,8 +14,15 @@ from sparsefed.storage.metadata import Entry
 _logger = structlog.get_logger()
 
 
+class VersionEntry(NamedTuple):
+    """A version's stored record. It changes if old data directories are copied to the voters."""
+
+    version: int = 0
+    entry: Entry | None = None
+
+
 class EpochCache:
-    """An instance that is no longer valid is replaced as a whole."""
+    """It is replaced as a whole if the stored values of `epoch` or `newest` differ."""
 
     def __init__(self, context: CoordinatorContext, epoch: Epoch) -> None:
         self.epoch = epoch
@@ -22,21 +31,14 @@ class EpochCache:
         self._shell_count = context.manifest.shell_count
         self._highest_lost_version = 0
         self._metadata = context.metadata
-        self.newest_version = 0
-        self._newest_entry: Entry | None = None
-
-    def is_valid(self, epoch: Epoch, newest_entry: Entry | None) -> bool:
-        """Return whether `epoch` and the stored entry of `newest_version` are the cached ones.
-
-        The entry changes if old data directories are copied to the voters while this node runs.
-        """
-        return epoch == self.epoch and newest_entry == self._newest_entry
+        self.newest = VersionEntry()
 
     async def record_head(self, head: Head) -> None:
-        """Extend `is_valid` to `head`, before any of its versions is cached."""
-        if head.version != self.newest_version:
-            (self._newest_entry,) = await self._metadata.read([get_version_key(head.version)])
-            self.newest_version = head.version
+        """Advance `newest` to `head`, before any of its versions is cached."""
+        if head.version > self.newest.version:
+            (entry,) = await self._metadata.read([get_version_key(head.version)])
+            if head.version > self.newest.version:  # A concurrent call may have advanced it.
+                self.newest = VersionEntry(head.version, entry)
 
     async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
         """Return the coordinator's identity if `message` has the fingerprint of another.
