@@ -65,6 +65,22 @@ async def test_faulty_device_gets_downloads_and_only_probes_also_from_other_proc
     assert (await read_quarantines(fleet))[0]
 
 
+async def test_overlapping_reads_of_a_new_version_keep_the_screening_history(fleet, monkeypatch):
+    metadata = fleet.context.metadata
+    read = metadata.read
+
+    async def read_during_another_check_in(keys):
+        monkeypatch.setattr(metadata, "read", read)
+        entries = await read(keys)
+        await fleet.devices[2].check_in()
+        return entries
+
+    for _ in range(PROBE_PERIOD_COUNT):
+        monkeypatch.setattr(metadata, "read", read_during_another_check_in)
+        await run_round(fleet)
+    assert await read_quarantines(fleet) == [True] + [False] * (DEVICE_COUNT - 1)
+
+
 async def test_quarantine_ends_after_normal_probes(fleet):
     await run_until_quarantine(fleet)
     selections = [await run_round(fleet, is_faulty=False) for _ in range(2 * PROBE_PERIOD_COUNT)]
