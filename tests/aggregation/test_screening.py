@@ -55,12 +55,45 @@ def test_stuck_update_is_repeated_also_below_the_norm_bound(norm_share):
     assert anomalies == ({"repeated"}, {None})
 
 
+@pytest.mark.parametrize(
+    ("norm_share", "median_share", "expected"),
+    [(1.0, 0.15, "repeated"), (0.6, 0.15, None), (1.0, 0.45, None)],
+)
+def test_weak_repetition_counts_only_at_a_bound_far_above_the_median(
+    norm_share, median_share, expected
+):
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    for _ in range(DEVICE_COUNT):
+        screen.assess_update(create_payload(generator), median_share, b"")
+    sketch = b""
+    for start in (0, 90):  # The two updates share 70 of their 160 values.
+        payload = encode_sparse(start + np.arange(VALUE_COUNT), np.full(VALUE_COUNT, 9))
+        anomaly, sketch = screen.assess_update(payload, norm_share, sketch)
+    assert anomaly == expected
+
+
 def test_minority_against_a_common_direction_is_opposed():
     anomalies = list_anomalies(
         lambda generator: (create_payload(generator, 200, positive_share=0), 1.0),
         lambda generator: (create_payload(generator, 200, positive_share=1), 0.3),
     )
     assert anomalies == ({"opposed"}, {None})
+
+
+def test_saturated_update_is_opposed_without_repetition():
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    for _ in range(DEVICE_COUNT):
+        screen.assess_update(create_payload(generator, 200, positive_share=1), 0.15, b"")
+    payload = create_payload(generator, 200, positive_share=0)
+    assert screen.assess_update(payload, 1.0, b"").anomaly == "opposed"
+    assert screen.assess_update(payload, 0.6, b"").anomaly is None
+
+
+def test_rare_indices_are_no_anomaly_at_a_normal_norm():
+    anomalies = list_anomalies(
+        lambda generator: (create_payload(generator, SLICE_SIZE), 0.15), create_small_update
+    )
+    assert anomalies == ({None}, {None})
 
 
 def test_every_large_update_is_assessed_when_few_are_sampled():

@@ -26,11 +26,14 @@ _MINIMUM_HISTORY_LENGTH = 12
 _REFERENCE_DECAY = 0.985
 _CLIPPED_NORM_SHARE = 0.99
 _LARGE_NORM_FACTOR = 2.0
+# An update is saturated if its norm is at the bound and at least this multiple of the median.
+_SATURATED_NORM_FACTOR = 3.0
 # Small enough that faulty devices cannot shape the reference, unless all updates are large.
 _LARGE_UPDATE_WEIGHT = 0.02
 
 _OVERLAP_LIMIT = 0.3
 _SIMILARITY_LIMIT = 0.52
+_SATURATED_SIMILARITY_LIMIT = 0.4
 _SIMILARITY_MARGIN = 0.2
 _AGREEMENT_LIMIT = 0.35
 _OPPOSITION_LIMIT = -0.5
@@ -69,23 +72,18 @@ class UpdateScreen:
         self._history: deque[_Measurement] = deque(maxlen=_HISTORY_LENGTH)
 
     def assess_update(
-        self,
-        payload: bytes,
-        norm_share: float,
-        previous_sketch: bytes,
-        sampling_interval: int = 1,
-        is_suspect: bool = False,
+        self, payload: bytes, norm_share: float, previous_sketch: bytes, sampling_interval: int = 1
     ) -> Assessment | None:
         """Assess a valid `payload` whose norm is `norm_share` of the bound.
 
         One in `sampling_interval` updates joins the statistics. The others are decoded only if they
-        are large or their device `is_suspect`. Return None until enough updates are known.
+        are large. Return None until enough updates are known.
         """
         typical, has_history = self._medians, len(self._history) >= _MINIMUM_HISTORY_LENGTH
         is_large = norm_share >= min(_LARGE_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
         self._update_count += 1
         is_sampled = self._update_count % sampling_interval == 0 or not has_history
-        if not (is_sampled or is_large or is_suspect):
+        if not (is_sampled or is_large):
             return Assessment(None, b"")
         indices, values = _decode_prefix(payload, len(self._direction))
         if len(indices) < _MINIMUM_VALUE_COUNT:
@@ -102,7 +100,8 @@ class UpdateScreen:
             self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
             self._history.append(measurement)
             self._medians = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
-        return Assessment(_find_anomaly(measurement, typical), sketch) if has_history else None
+        anomaly = _find_anomaly(measurement, typical) if is_large else None
+        return Assessment(anomaly, sketch) if has_history else None
 
     def _add_to_reference(
         self, indices: NDArray[np.int64], values: NDArray[np.float32], weight: float
@@ -122,21 +121,25 @@ class UpdateScreen:
 
 
 def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly | None:
-    if measurement.norm_share < min(typical.norm_share, _CLIPPED_NORM_SHARE):
-        return None
+    """Return the anomaly of a large update, given the medians of the fleet's recent ones."""
     # If most updates repeat, most devices may be faulty, and the healthy ones are the outliers.
     is_fleet_repeating = typical.similarity > _SIMILARITY_LIMIT
     if is_fleet_repeating and measurement.similarity < typical.similarity:
         return None
     if measurement.overlap < _OVERLAP_LIMIT * typical.overlap:
         return "unrelated"
+    saturated_share = max(_SATURATED_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
+    is_saturated = measurement.norm_share >= saturated_share
+    if is_saturated and measurement.agreement < _OPPOSITION_LIMIT:
+        return "opposed"
     # Error feedback makes a healthy device's next update differ from its last one. They are alike
     # if its residual keeps growing in one direction, which is normal only if the fleet's does too.
     if measurement.similarity < typical.similarity + _SIMILARITY_MARGIN:
         return None
     if measurement.agreement < _OPPOSITION_LIMIT:
         return "opposed" if measurement.similarity >= _OPPOSED_SIMILARITY_LIMIT else None
-    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= _SIMILARITY_LIMIT:
+    limit = _SATURATED_SIMILARITY_LIMIT if is_saturated else _SIMILARITY_LIMIT
+    if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= limit:
         return "repeated"
     return None
 

@@ -41,7 +41,7 @@ def screen_update(
     screening, quarantine = record.screening or Screening(), record.quarantine
     sampling_interval = math.ceil(context.view.control.plan.cohort_size / _SAMPLED_UPDATE_COUNT)
     assessment = screen.assess_update(
-        payload, norm_share, screening.sketch, max(sampling_interval, 1), screening.score > 0
+        payload, norm_share, screening.sketch, max(sampling_interval, 1)
     )
     if assessment is None or screening.is_exempt:
         return record
