@@ -53,3 +53,8 @@ every version would avoid that, for twice the merge's CPU and memory. It was not
 
 A wrong measurement: the tool's check-in time first ended in the trainer, so it included the agent's
 computation of 16 million weights. The check-in figures above have that error.
+
+After these changes, at a tenth of the size and 20 replayed contacts/s on one machine, with the fault on
+the lease holder: check-in p99 1.7 s for a delay and 1.9 s for a pause. That round still had only 48% and
+77% of its updates. Every device of the tool is in every round, so those that come before the late seal
+have already contributed. The next round had 94%.
