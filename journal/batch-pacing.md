@@ -93,3 +93,7 @@ Medians of 3, with the worst run. The second column includes the work on the lea
 against 24.6 at 1,495 for 0.1.0, which has no integrity checks, and Flower's 19.3 at 259. Two thirds of
 the lost time are after the seal. The gateways alone take 16 s, more than the goal of 13.5 for
 everything: about 4.8 in the interpreter, 3.8 in TLS and 3.6 in the kernel.
+
+At 7a3727e the leader reads segments during its kernel, and scans participants after the publication.
+The time after the seal fell from 0.73 to 0.31 s, and the round reached 1,322 updates/s for 26.1 CPU
+seconds. Accepting in bursts makes no difference to it: 1,217 updates/s with, and 1,253 without.
