@@ -22,12 +22,13 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import LoggingObserver
 from sparsefed.device.storage import DirectoryStorage
+from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.read_options import ReadOptions
 
 TELEMETRY_FILE_NAME = "telemetry.csv"
 ACTIVATIONS_FILE_NAME = "activations.txt"
 _FIXED_POINT_SCALE = 2.0**20
-_MAXIMUM_EXACT_SIZE = 180_000
+_MINIMUM_ROUNDED_PARAMETER_COUNT = 180_000
 _REBOOT_SECONDS = 0.2
 _FLASH_ERROR_PROBABILITY = 0.02
 
@@ -42,15 +43,16 @@ class _RebootError(Exception):
 
 
 class _RoundingObserver(LoggingObserver):
-    """A large change becomes produced mass only after its rounding, which must be unbiased."""
+    """A large model's change is produced mass only after its rounding, which must be unbiased."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._manifest = Manifest.from_json((directory / "manifest.json").read_text())
 
     def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
         path = get_change_path(self._directory, sequence)
         exact = np.load(path).astype(np.float64)
-        if len(exact) > _MAXIMUM_EXACT_SIZE:
+        if self._manifest.parameter_count >= _MINIMUM_ROUNDED_PARAMETER_COUNT:
             if abs(change[: len(exact)] @ exact - exact @ exact) > 0.02 * (exact @ exact):
                 raise SystemExit(f"the rounding of change {sequence} is biased")
             np.save(path, change)
