@@ -25,6 +25,9 @@ KEY_PATTERN = re.compile(r"[a-z_]{1,40}/\d{1,18}/[0-9a-f]{32}")
 # No write takes this long, so an older temporary file belongs to a process that crashed.
 TEMPORARY_FILE_LIFETIME_SECONDS = 600
 _CHUNK_BYTES = 1 << 20
+# Linux caches a write in folios of its size. A VM returns free blocks of 2 MiB to its host, so
+# such folios cost six times the CPU. See journal/round-cost.md.
+_WRITE_BYTES = 256 << 10
 
 
 class BlobDirectory:
@@ -46,8 +49,10 @@ class BlobDirectory:
 
     def write(self, key: str, data: BlobData) -> None:
         """Store `data` durably."""
+        view = memoryview(data).cast("B")
+        chunks = (view[start : start + _WRITE_BYTES] for start in range(0, len(view), _WRITE_BYTES))
         try:
-            write_atomically(self.get_path(key), [memoryview(data)])
+            write_atomically(self.get_path(key), chunks)
         except OSError as error:
             raise BlobUnavailableError(f"cannot write blob {key}: {error}") from error
 
