@@ -121,3 +121,47 @@ About 100 devices, 162,500 parameters, evaluated every 2 hours. `tools/faulty_fl
 The lowest gain comes before the quarantine, so the device's guard decides it. Figures in parentheses
 are from a later revision of that guard. Raising its `EVIDENCE_RATE` from 1.5 to 2.5 changed the last
 row to -1.6%.
+
+## A regression: the gateway dropped its history
+
+After requests were batched, the simulation test found 1 to 4 of its 6 flipping devices. The first
+guess, noisier local training, was wrong: a run that found 1 of 6 found all 6 when its recorded updates
+were replayed through the same rules. In the gateway, the screen was replaced every 3 to 4 versions, and
+a new one assesses nothing for 12 updates. Read batches overlap. One read the record of version N, another
+advanced the `EpochCache` to N + 1, and the first took the difference for restored data. A batch now
+compares its entry with the one that it expected before the read. That alone gave 6 of 6.
+
+The recordings also showed three narrow margins:
+
+| Measurement | Change |
+|---|---|
+| With 3 flips among 160 devices, their similarity stayed at 0.42 to 0.63 for several updates. All were at the bound, and healthy devices with such similarities were below half of it. | The limit is 0.4 for a saturated update: at the bound, and 3 times the median. |
+| At 1,625,000 parameters one flipping device left quarantine, with a similarity of 0.3 and an agreement of -0.6 to -0.77. | A saturated update is `opposed` without repetition. |
+| At that size, healthy 512 MB devices were now and then `unrelated`, at 1 to 1.8 times the median norm. | Only a large update is anomalous. |
+
+Rejected:
+
+- A saturated limit of 0.35: the sketches of independent updates sometimes reach it.
+- Adding similarity to opposition for saturated updates. On `wifi` at 1,625,000 parameters, where the
+  similarity alternates between 0.3 and 0.85, the slowest detection took 4 updates instead of 11. But it
+  quarantined 1 of 111 healthy `abilene` devices with `norm_bound = 0.07`, against none without it.
+
+Results in `simulate`, one run each. No healthy device was quarantined. Detection took a median of
+about 4 faulty updates, and at most 8.
+
+| Traffic, seed, days | Flipping share, start day | Faulty quarantined |
+|---|---|---|
+| Generated, 160 devices, 5, 1.2 | 1%, 0.3 | 2 of 2 |
+| `wifi` times 1,000, 12, 1 | 1%, 0 | 1 of 1 |
+| `wifi` divided by 1,000, 13, 1 | 1%, 0 | 1 of 1 |
+| `abilene`, 12, 0.9 | 1%, 0.3 | 1 of 1 |
+| Generated, 9, 0.4 | 20%, 0 | 20 of 20 |
+| `wifi`, 7, 1.3 | 20%, 0.6 | 20 of 20 |
+| `wifi`, 1,625,000 parameters, 3, 0.3 | 20%, 0.05 | 20 of 20 |
+| `abilene`, 8, 0.7 | 35%, 0 | 39 of 39 |
+| `cesnet`, 1, 1 | 35%, 0.3 | 35 of 35 |
+| Generated, 8, 1.1 | 35%, 0.4 | 34 of 35; the other sent only 4 faulty updates |
+
+Two margins remain narrow. At 1,625,000 parameters, two healthy devices reached a score of 2. With
+quarantine disabled and 35% flips on `cesnet`, the median norm rose to 0.9 of the bound, and a replay
+quarantined one healthy device.
