@@ -13,6 +13,7 @@ from contextlib import aclosing, closing
 from pathlib import Path
 from typing import NamedTuple
 
+from sparsefed.budget.recipe import Recipe
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.credentials import Credential
@@ -111,7 +112,8 @@ class _Recorder:
             await self._make_random_change()
 
         daily_bytes = _SCARCE_BYTES_PER_PARAMETER * self._manifest.parameter_count
-        await operator.change_settings(daily_bytes=daily_bytes, quorum=1, recipe=recipe or None)
+        sparse_recipe = {name: getattr(Recipe(), name) for name in _DENSE_RECIPE}
+        await operator.change_settings(daily_bytes=daily_bytes, quorum=1, recipe=sparse_recipe)
         await self._start_scripted_devices(len(TIERS), is_greedy=True)
         await self._start_agents(len(TIERS), is_rebooting=True)
         await asyncio.sleep(_SCARCITY_SECONDS)
