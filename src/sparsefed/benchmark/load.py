@@ -8,7 +8,7 @@ import resource
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from operator import methodcaller
+from operator import attrgetter, methodcaller
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -93,7 +93,7 @@ class LoadGenerator:
         workload: Workload,
         devices: Sequence[DeviceState],
         on_ready: Callable[[], None] = lambda: None,
-    ) -> list[ContactResult]:
+    ) -> None:
         """Generate all updates, call `on_ready`, and then run one contact for each device."""
         workers = range(self._process_count)
         self._pool.call_workers(
@@ -103,7 +103,12 @@ class LoadGenerator:
             }
         )
         on_ready()
-        responses = self._pool.call_workers(dict.fromkeys(workers, methodcaller("run_contacts")))
+        self._pool.call_workers(dict.fromkeys(workers, methodcaller("run_contacts")))
+
+    def collect_results(self) -> list[ContactResult]:
+        """Return the results of `run_contacts`. Their transfer would distort a timing."""
+        workers = range(self._process_count)
+        responses = self._pool.call_workers(dict.fromkeys(workers, attrgetter("results")))
         return [result for worker in workers for result in responses[worker]]
 
     def train_payloads(self, manifest: Manifest, plan: Plan) -> Payloads:
@@ -147,6 +152,7 @@ class _Worker:
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
         self._contacts: list[Contact] = []
+        self.results: list[ContactResult] = []
         self._payloads: Payloads = {}
 
     def handle_request(self, request: Callable[[Self], object]) -> object:
@@ -193,13 +199,14 @@ class _Worker:
             get_own_payload = functools.partial(get_payload, device.number)
             self._contacts.append(Contact(device, endpoints, get_own_payload))
 
-    def run_contacts(self) -> list[ContactResult]:
+    def run_contacts(self) -> None:
         options, contacts, self._contacts = self._options, self._contacts, []
         if options.arrival_rate is not None:
             rate = options.arrival_rate / options.process_count
-            return uvloop.run(_run_open_loop(contacts, rate))
-        concurrency = math.ceil(options.concurrency / options.process_count)
-        return uvloop.run(_run_closed_loop(contacts, concurrency))
+            self.results = uvloop.run(_run_open_loop(contacts, rate))
+        else:
+            concurrency = math.ceil(options.concurrency / options.process_count)
+            self.results = uvloop.run(_run_closed_loop(contacts, concurrency))
 
 
 async def _run_closed_loop(contacts: Sequence[Contact], concurrency: int) -> list[ContactResult]:

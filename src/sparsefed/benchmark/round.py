@@ -117,9 +117,7 @@ class RoundBenchmark:
         workload = fleet.create_workload(schedule, base_version)
         cohort = self._select_cohort(schedule)
         own_devices = cohort[options.shard_index :: options.shard_count]
-        results = self._load.run_contacts(
-            workload, own_devices, lambda: self._start_measurement(deadline)
-        )
+        self._load.run_contacts(workload, own_devices, lambda: self._start_measurement(deadline))
         seal_time = time.monotonic()
         with ThreadPoolExecutor(1) as executor:
             clock = executor.submit(fleet.advance_clock, deadline)
@@ -127,6 +125,7 @@ class RoundBenchmark:
             end_time = time.monotonic()
             usage = self._summarize_usage()
         clock.result()
+        results = self._load.collect_results()
         fleet.update_devices(result.device for result in results)
         specs = [workload.describe_update(device.number, len(device.shells)) for device in cohort]
         return {

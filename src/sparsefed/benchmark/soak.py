@@ -92,7 +92,8 @@ class SoakBenchmark:
         deadline = max(schedule.get_deadline(fleet.window.start), fleet.window.end)
         indices = self._select_online_devices(schedule, deadline)
         workload = fleet.create_workload(schedule, self._version)
-        results = self._load.run_contacts(workload, [fleet.devices[index] for index in indices])
+        self._load.run_contacts(workload, [fleet.devices[index] for index in indices])
+        results = self._load.collect_results()
         fleet.update_devices(result.device for result in results)
         self._due_times[indices] = [fleet.devices[index].next_check_in for index in indices]
         self._staged_updates += [
