@@ -17,3 +17,23 @@ likely cost is the host's page faults. CPU seconds for 50 files of 4 MiB with fs
 | 4 MiB, then `POSIX_FADV_DONTNEED` | 0.14, 0.13 | No: the merge and a new leader would read the disk |
 
 Bare metal probably gains nothing; it was not measured.
+
+## Wall time
+
+A timeline of the samples showed idle gateways during accept pauses and the last batches, and then
+0.35 s in which only the benchmark ran: it unpickled the contacts' results before it ended the round.
+Single runs, while other work fell from about 12 cores to 4, so the rows overstate the gains:
+
+| Change | Updates/s | CPU s | Kept |
+|---|---|---|---|
+| Blob writes only | 1,108 | 26.2 | |
+| No accept pauses at all | 1,348 | 23.9 | No: they save a fleet 7% |
+| Instead, with 160 waiting requests: no pauses, and a delay of 0.1 s | 1,337 | 26.0 | Yes |
+| Also, results are collected after the timing | 1,435 | 25.2 | Yes |
+| Also, that delay shrinks with the number of waiting requests | 1,647 | 22.1 | Yes |
+| The same with 0.05 s | 1,642 | 25.2 | No |
+| The same with 0.15 s | 1,606 | 22.8 | No |
+
+Collecting later corrects the measurement, and makes the product no faster. A fair comparison gives
+0.1.0 the same correction. Screening has 2% of the nodes' Python samples, and garbage collection 0.5%
+of a gateway's, so neither was changed.

@@ -90,3 +90,16 @@ def test_clients_that_wait_for_each_response_are_hardly_delayed(clock, client_co
         total_delay += clock.now - start_time
         clock.now += 0.02
     assert total_delay <= delay_share * 100
+
+
+@pytest.mark.parametrize(("call_count", "is_saturated"), [(100, False), (200, True)])
+def test_delay_is_short_only_while_the_gateway_is_saturated(clock, call_count, is_saturated):
+    pacer = pacing.Pacer()
+    pacer.call_count = call_count
+    pacer.record_arrival(is_overlapping=True)
+    assert (pacer.choose_delay(50, 0.2) == 0) == is_saturated
+
+    clock.now += 10
+    pacer.call_count = 50
+    pacer.record_arrival(is_overlapping=True)
+    assert pacer.choose_delay(50, 0.2) > 0

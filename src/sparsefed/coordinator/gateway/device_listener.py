@@ -107,7 +107,7 @@ class Listener:
     def choose_pause(self) -> float:
         """Return the seconds for which no connection is accepted."""
         is_busy = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
-        return _ACCEPT_PAUSE_SECONDS if is_busy else 0
+        return _ACCEPT_PAUSE_SECONDS if is_busy and not self._gateway.is_saturated() else 0
 
     def _close_longest_idle(self) -> None:
         stream, _ = self._idle_streams.popitem(last=False)

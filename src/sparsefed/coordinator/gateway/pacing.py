@@ -22,6 +22,11 @@ _GAP_SMOOTHING = 1 / 32
 _SMALL_BATCH_SIZE = 16
 _FIRST_BACKOFF_SECONDS = 0.1
 _MAXIMUM_BACKOFF_SECONDS = 4.0
+# With this many waiting requests, batches are large without a long delay, which would only leave
+# the process idle. The state outlasts the burst, so that its last requests hardly wait.
+_SATURATED_CALL_COUNT = 160
+_SATURATION_SECONDS = 2.0
+_SATURATED_DELAY_SECONDS = 0.1
 
 
 class Pacer:
@@ -35,6 +40,11 @@ class Pacer:
         self._mean_gap_seconds = 0.0
         self._backoff_seconds = _FIRST_BACKOFF_SECONDS
         self._backoff_end_time = 0.0
+        self._saturation_end_time = 0.0
+
+    def is_saturated(self) -> bool:
+        """Return whether more requests than a batch holds have recently waited at once."""
+        return time.monotonic() < self._saturation_end_time
 
     def limit_delay(self, round_seconds: float) -> None:
         """Keep the delay from using up a short round."""
@@ -55,6 +65,8 @@ class Pacer:
         self._mean_gap_seconds += _GAP_SMOOTHING * (gap_seconds - self._mean_gap_seconds)
         self._arrival_time = now
         self._is_delaying |= is_overlapping and now >= self._backoff_end_time
+        if self.call_count >= _SATURATED_CALL_COUNT:
+            self._saturation_end_time = now + _SATURATION_SECONDS
 
     def choose_delay(self, request_count: int, age_seconds: float) -> float:
         """A `batching.DelayFunction`."""
@@ -63,6 +75,9 @@ class Pacer:
         if age_seconds >= self._delay_seconds:
             self._backoff_seconds = _FIRST_BACKOFF_SECONDS
             return 0
+        if self.is_saturated():
+            seconds = _SATURATED_DELAY_SECONDS * min(self.call_count / _SATURATED_CALL_COUNT, 1)
+            return max(min(seconds, self._delay_seconds) - age_seconds, 0)
         now = time.monotonic()
         idle_seconds = max(_IDLE_GAP_COUNT * self._mean_gap_seconds, _MINIMUM_IDLE_SECONDS)
         idle_time = self._arrival_time + min(idle_seconds, _MAXIMUM_IDLE_SECONDS)
