@@ -8,7 +8,7 @@ import resource
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from operator import attrgetter, methodcaller
+from operator import methodcaller
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -106,9 +106,9 @@ class LoadGenerator:
         self._pool.call_workers(dict.fromkeys(workers, methodcaller("run_contacts")))
 
     def collect_results(self) -> list[ContactResult]:
-        """Return the results of `run_contacts`. Their transfer would distort a timing."""
+        """Return the results since the last call. Their transfer would distort a timing."""
         workers = range(self._process_count)
-        responses = self._pool.call_workers(dict.fromkeys(workers, attrgetter("results")))
+        responses = self._pool.call_workers(dict.fromkeys(workers, methodcaller("pop_results")))
         return [result for worker in workers for result in responses[worker]]
 
     def train_payloads(self, manifest: Manifest, plan: Plan) -> Payloads:
@@ -152,7 +152,7 @@ class _Worker:
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
         self._contacts: list[Contact] = []
-        self.results: list[ContactResult] = []
+        self._results: list[ContactResult] = []
         self._payloads: Payloads = {}
 
     def handle_request(self, request: Callable[[Self], object]) -> object:
@@ -203,10 +203,14 @@ class _Worker:
         options, contacts, self._contacts = self._options, self._contacts, []
         if options.arrival_rate is not None:
             rate = options.arrival_rate / options.process_count
-            self.results = uvloop.run(_run_open_loop(contacts, rate))
+            self._results += uvloop.run(_run_open_loop(contacts, rate))
         else:
             concurrency = math.ceil(options.concurrency / options.process_count)
-            self.results = uvloop.run(_run_closed_loop(contacts, concurrency))
+            self._results += uvloop.run(_run_closed_loop(contacts, concurrency))
+
+    def pop_results(self) -> list[ContactResult]:
+        results, self._results = self._results, []
+        return results
 
 
 async def _run_closed_loop(contacts: Sequence[Contact], concurrency: int) -> list[ContactResult]:
