@@ -64,9 +64,9 @@ def fault_during_contacts(monkeypatch):
             original(benchmark, fault)
 
     def run_in_two_batches(load, workload, devices, on_ready):
-        results = run_contacts(load, workload, devices[:-50], on_ready)
+        run_contacts(load, workload, devices[:-50], on_ready)
         timers[0].join()
-        return results + run_contacts(load, workload, devices[-50:])
+        run_contacts(load, workload, devices[-50:])
 
     monkeypatch.setattr(RoundBenchmark, "_schedule_fault", schedule_fault)
     monkeypatch.setattr(LoadGenerator, "run_contacts", run_in_two_batches)
