@@ -38,6 +38,9 @@ A fault is named within the last day on 2.7% of `wifi`'s samples (mostly `zeros`
 
 Of 1,500 random mixtures of up to 4 faults, 3 left more than 12 wrong values (at most 42). Two faults
 with a few valid hours between them were first taken for one span; a span is now split at a return.
+The property test later found a weekend in kbit/s that was missed whole: the weekday profile hid its
+first rows, so its start did not look abrupt. Edges now extend to the nearest jump. Of 8,000 random
+mixtures, 11 still break one of the test's bounds, against 14 before.
 
 A call takes 1.7 ms for 28 days of 2 columns, on a busy machine. Summing between threshold crossings
 and computing the profile from hourly means brought that down from 2.1 ms.

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
@@ -137,6 +137,7 @@ def test_smooth_gauge_of_any_sign_is_no_fault(offset):
         unique_by=lambda fault: fault[0],
     ),
 )
+@example(index=74, faults=[(6, "kilobits", 0, 188)])  # A weekend.
 def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(index, faults):
     telemetry, expected = create_telemetry(index, 28), create_telemetry(index, 28).values
     for slot, name, column, offset in faults:

@@ -75,7 +75,7 @@ def find_level_shift(
     for threshold, sign in itertools.product(_SEARCH_THRESHOLDS, (1, -1)):
         rise = _find_rise(sign * levels, rows_per_day, threshold)
         if rise and rise.shift >= _MINIMUM_SHORT_SHIFT and not is_sparse:
-            rise = _split_at_return(rise, sign * levels)
+            rise = _align_edges(_split_at_return(rise, sign * levels), sign * logs)
         if (
             rise
             and rise.shift >= minimum_shift
@@ -141,6 +141,19 @@ def _split_at_return(rise: _Rise, levels: Floats) -> _Rise:
     is_split = min(stop - start, rise.length - stop) >= _MINIMUM_REFERENCE_LENGTH
     later_part = _Rise(rise.start + stop, rise.stop, rise.shift)
     return later_part if is_split and inside[stop] - inside[stop - 1] > rise.shift / 2 else rise
+
+
+def _align_edges(rise: _Rise, logs: Floats) -> _Rise:
+    """Extend `rise` to nearby jumps. On an unusual day, the daily profile hides its outer rows."""
+    steps = np.diff(logs, prepend=logs[:1], append=logs[-1:])
+
+    def count_hidden_rows(outward_steps: Floats) -> int:
+        return int(np.argmax(outward_steps[:_MINIMUM_REFERENCE_LENGTH] > rise.shift / 2))
+
+    start = rise.start - count_hidden_rows(steps[rise.start :: -1])
+    stop = rise.stop + count_hidden_rows(-steps[rise.stop :])
+    has_reference = len(logs) - (stop - start) >= _MINIMUM_REFERENCE_LENGTH
+    return _Rise(start, stop, rise.shift) if has_reference else rise
 
 
 def _find_highest_span(levels: Floats, threshold: float) -> Span:
