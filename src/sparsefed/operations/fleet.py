@@ -69,7 +69,7 @@ class GroupSummary(msgspec.Struct):
 
     @property
     def has_outage(self) -> bool:
-        has_contact = self.states[DeviceState.ACTIVE] or self.states[DeviceState.BUSY]
+        has_contact = self.states[DeviceState.ACTIVE] or self.states.get(DeviceState.BUSY)
         return self.states[DeviceState.SILENT] > 0 and not has_contact
 
     @property
