@@ -19,7 +19,7 @@ import numpy as np
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.device.agent import Agent
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault

@@ -20,7 +20,7 @@ from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Verdict

@@ -12,7 +12,7 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import compress_update
-from sparsefed.device.residual_frames import encode_frames
+from sparsefed.device.state.residual_frames import encode_frames
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.fixed_point import to_fixed_point

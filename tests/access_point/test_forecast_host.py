@@ -8,7 +8,7 @@ import pytest
 
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault

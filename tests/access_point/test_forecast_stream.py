@@ -7,7 +7,7 @@ import pytest
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster

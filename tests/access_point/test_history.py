@@ -9,7 +9,7 @@ from sparsefed.access_point.history import (
     SAVE_INTERVAL_SECONDS,
     TelemetryHistory,
 )
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 
 TELEMETRY = generate_telemetry(0, 0, 0, day_count=42)

@@ -23,7 +23,7 @@ from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.downloads.catch_up import find_route
 from sparsefed.coordinator.state.records import Head
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, UnusableModelError
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster

@@ -7,7 +7,7 @@ import pytest
 
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
-from sparsefed.device.epochs import IdentityError
+from sparsefed.device.state.epochs import IdentityError
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.support.device_coordinator import ThreadedCoordinator

@@ -7,8 +7,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, overwrite_record
-from sparsefed.device.storage import COPY_OFFSET, DirectoryStorage
+from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.device.state.storage import COPY_OFFSET, DirectoryStorage
 from sparsefed.protocol.messages import PartialDownload, Verdict
 from tests.device.test_state import create_agent, give_verdict, reboot, train
 from tests.support.device_doubles import PowerLoss, create_square_manifest

@@ -11,7 +11,7 @@ from sparsefed.device.meter import (
     write_first_meter,
 )
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR

@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from sparsefed.device.residual_frames import add_frames, encode_frames
+from sparsefed.device.state.residual_frames import add_frames, encode_frames
 
 LARGE_SIZE = 1 << 20
 

@@ -5,7 +5,7 @@ import pytest
 
 from sparsefed.device.observer import Observer
 from sparsefed.device.schedule import ContactSchedule
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.device_doubles import ManualHost

@@ -12,7 +12,7 @@ from sparsefed.compression.codec import encode_dense, encode_sparse, inspect_upd
 from sparsefed.compression.update import Compression
 from sparsefed.device.agent import Agent
 from sparsefed.device.service import open_agent
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.operations.enrollment_directory import write_enrollment_directory

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from sparsefed.device import state_files
 from sparsefed.device.agent import Agent
 from sparsefed.device.runner import Runner
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state import state_files
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import ShellProgress

@@ -14,7 +14,7 @@ import pytest
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.device.service import open_agent, run_agent
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_HOUR

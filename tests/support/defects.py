@@ -106,7 +106,7 @@ def forget_failed_exchanges():
 def lose_refused_mass():
     from sparsefed.protocol.messages import Verdict
 
-    @wrap_function("device.updates", "UpdateStore.record_verdict")
+    @wrap_function("device.state.updates", "UpdateStore.record_verdict")
     def treat_refusal_as_acknowledgement(original, self, verdict, sequence):
         original(self, Verdict.ACKNOWLEDGED if verdict is Verdict.REFUSED else verdict, sequence)
 
@@ -122,7 +122,7 @@ def treat_timeout_as_refusal():
 
 
 def lose_model_in_reboot():
-    @wrap_function("device.shell", "Shell._load_lattice")
+    @wrap_function("device.state.shell", "Shell._load_lattice")
     def load_nothing(original, self):
         pass
 

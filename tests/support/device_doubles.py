@@ -17,7 +17,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.observer import Observer
 from sparsefed.device.runner import Runner
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol.messages import UpdateHeader, Verdict

@@ -18,7 +18,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.records import Window
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest, TensorSpec

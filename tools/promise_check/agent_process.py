@@ -21,7 +21,7 @@ from sparsefed import open_agent, run_agent
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import LoggingObserver
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.read_options import ReadOptions
 

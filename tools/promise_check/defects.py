@@ -49,7 +49,7 @@ DEFECTS = {
     ),
     "lose_refused_mass": Defect(
         "check_mass",
-        "device/updates.py",
+        "device/state/updates.py",
         "_record = UpdateStore.record_verdict\n"
         "UpdateStore.record_verdict = lambda self, _, n: _record(self, Verdict.ACKNOWLEDGED, n)",
     ),

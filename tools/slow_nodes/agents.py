@@ -15,7 +15,7 @@ from sparsefed.benchmark.load import Payloads, select_payload
 from sparsefed.compression.codec import add_payload
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.credentials import Credential

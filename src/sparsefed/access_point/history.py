@@ -10,8 +10,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.device.state_files import append_frame, read_state, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import append_frame, read_state, write_state
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.telemetry.follower import FOLLOWED_SECONDS

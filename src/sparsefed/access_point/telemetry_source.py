@@ -7,7 +7,7 @@ from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.freshness import FreshnessMonitor
 from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
 from sparsefed.device.host import Host
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.faults import DeviceFault

@@ -10,10 +10,10 @@ from dataclasses import dataclass, replace
 
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, overwrite_record
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.device.state.storage import StateStorage
+from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.trainer import Trainer
-from sparsefed.device.updates import UpdateStore
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential

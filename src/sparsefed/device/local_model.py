@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.device.allocation import allocate_weights
-from sparsefed.device.epochs import EpochStore, IdentityError
 from sparsefed.device.observer import Observer
-from sparsefed.device.shell import Lattice, Shell
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.epochs import EpochStore, IdentityError
+from sparsefed.device.state.shell import Lattice, Shell
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights, compute_weights, generate_weight_chunks

@@ -12,8 +12,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, overwrite_record
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
 from sparsefed.units import SECONDS_PER_DAY

@@ -14,14 +14,14 @@ from sparsefed.device.enrollment.model_replacement import (
     find_offer,
 )
 from sparsefed.device.enrollment.renewal import CredentialRenewal
-from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.metered_socket import estimate_wire_bytes
 from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.schedule import ContactSchedule
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.epochs import IdentityError
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.training_timer import BUSY_POLL_SECONDS, TrainingTimer
 from sparsefed.device.transport import (

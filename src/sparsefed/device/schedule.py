@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, overwrite_record
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.framing import PROTOCOL_VERSION
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR

@@ -15,14 +15,14 @@ from sparsefed.device.enrollment.exchange import open_renewal_storage
 from sparsefed.device.enrollment.first_boot import FirstBoot
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
 from sparsefed.device.enrollment.renewal import open_renewal
-from sparsefed.device.epochs import IdentityError
 from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.runner import Runner
-from sparsefed.device.state_files import check_format, load_record, write_state
-from sparsefed.device.state_origin import discard_copied_meter
-from sparsefed.device.storage import DirectoryStorage, MemoryStorage
+from sparsefed.device.state.epochs import IdentityError
+from sparsefed.device.state.origin import discard_copied_meter
+from sparsefed.device.state.state_files import check_format, load_record, write_state
+from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile

@@ -12,9 +12,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.device.epochs import write_first_epoch
 from sparsefed.device.meter import write_first_meter
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.epochs import write_first_epoch
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (

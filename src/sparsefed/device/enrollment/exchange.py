@@ -8,8 +8,8 @@ from pathlib import Path
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
-from sparsefed.device.storage import DirectoryStorage, StateStorage
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.device.transport import Transport
 from sparsefed.files import write_atomically
 from sparsefed.protocol import framing

@@ -18,8 +18,8 @@ from sparsefed.device.meter import BudgetExhaustedError, WireMeter, has_meter, w
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.schedule import ContactSchedule
-from sparsefed.device.state_origin import discard_copied_meter, has_started
-from sparsefed.device.storage import DirectoryStorage, MemoryStorage
+from sparsefed.device.state.origin import discard_copied_meter, has_started
+from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.device.training_timer import BUSY_POLL_SECONDS
 from sparsefed.device.transport import StatusError, Transport, create_ssl_context
 from sparsefed.protocol.binary import DecodeError

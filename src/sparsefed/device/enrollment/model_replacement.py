@@ -11,11 +11,11 @@ from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.renewal import EnrollmentChanged
-from sparsefed.device.epochs import EpochStore
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.epochs import EpochStore
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.protocol.manifest_transfer import decompress_manifest

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing.router import Router
-from sparsefed.device.state_files import load_record, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.addresses import compute_address_checksum, parse_address
 from sparsefed.protocol.messages import Reply
 

@@ -9,7 +9,7 @@ from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.device import ShardContext, SimulatedDevice

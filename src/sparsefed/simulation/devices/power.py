@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from sparsefed.device.storage import MemoryStorage
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.units import SECONDS_PER_DAY
 
 # A contact has about this many writes and socket operations.

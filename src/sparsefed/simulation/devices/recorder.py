@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.device.observer import Observer
+from sparsefed.device.state.updates import UpdateStore
 from sparsefed.device.transport import StatusError
-from sparsefed.device.updates import UpdateStore
 from sparsefed.protocol.messages import CheckIn, Reason, Reply, UpdateHeader, Verdict
 from sparsefed.simulation.devices.link import Link
 from sparsefed.simulation.evaluation.results import DeviceTotals

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from sparsefed.compression.change import RoundedChange
 from sparsefed.compression.codec import decode_blocks
-from sparsefed.device.residual_frames import add_frames, encode_frames, list_chunks
-from sparsefed.device.state_files import append_frame, read_state, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.residual_frames import add_frames, encode_frames, list_chunks
+from sparsefed.device.state.state_files import append_frame, read_state, write_state
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 from sparsefed.protocol.messages import UpdateHeader
 

@@ -3,8 +3,8 @@
 import contextlib
 from dataclasses import dataclass
 
-from sparsefed.device.state_files import append_frame, read_state, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import append_frame, read_state, write_state
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import Part, PartialDownload
 

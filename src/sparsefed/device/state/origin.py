@@ -9,8 +9,8 @@ from pathlib import Path
 
 from sparsefed.device.meter import METER_FILE_NAME, has_meter
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
-from sparsefed.device.storage import DirectoryStorage
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.files import write_atomically
 
 _ANCHOR_FILE_NAME = "anchor"

@@ -4,8 +4,8 @@ import dataclasses
 from dataclasses import dataclass
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import load_record, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import StateStorage
 
 EPOCH_FILE_NAME = "epoch"
 

@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from typing import BinaryIO, TypeVar
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.storage import COPY_OFFSET, StateStorage
+from sparsefed.device.state.storage import COPY_OFFSET, StateStorage
 from sparsefed.protocol.binary import (
     DecodeError,
     decode_record,

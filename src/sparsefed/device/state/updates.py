@@ -15,10 +15,10 @@ from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import compress_update
 from sparsefed.device.allocation import allocate_weights
 from sparsefed.device.observer import Observer
-from sparsefed.device.residual_frames import find_peak, list_chunks
-from sparsefed.device.state_files import load_record, overwrite_record
-from sparsefed.device.storage import StateStorage
-from sparsefed.device.update_file import UPDATE_FILE_NAME, LogEntry, UpdateFile, UpdateRecord
+from sparsefed.device.state.residual_frames import find_peak, list_chunks
+from sparsefed.device.state.state_files import load_record, overwrite_record
+from sparsefed.device.state.storage import StateStorage
+from sparsefed.device.state.update_file import UPDATE_FILE_NAME, LogEntry, UpdateFile, UpdateRecord
 from sparsefed.model.fixed_point import SCALE, to_fixed_point
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.binary import DecodeError

@@ -11,10 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.compression.codec import CodecError, add_payload
-from sparsefed.device.download import Download
 from sparsefed.device.observer import Observer
-from sparsefed.device.state_files import append_frame, read_state, write_state
-from sparsefed.device.storage import StateStorage
+from sparsefed.device.state.download import Download
+from sparsefed.device.state.state_files import append_frame, read_state, write_state
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
 from sparsefed.protocol.messages import Part, ShellProgress

@@ -1,0 +1,1 @@
+"""The agent's persistent state: its files on flash, and their formats."""
