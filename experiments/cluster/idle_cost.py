@@ -5,7 +5,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from sparsefed.benchmark.fleet import Fleet
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -21,7 +21,7 @@ with (
     LocalCluster.create(Path(directory, "cluster"), 3, manifest) as cluster,
 ):
     if arguments.device_count:
-        Fleet(cluster.config).enroll_devices(arguments.device_count)
+        ReplayFleet(cluster.config).enroll_devices(arguments.device_count)
     time.sleep(10)
     monitor = ResourceMonitor(cluster)
     start = monitor.sample_processes()

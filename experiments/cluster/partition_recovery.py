@@ -19,7 +19,7 @@ from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest, TensorSpec
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 
 NODES = [NodeConfig(name=f"node{index}", host=f"10.0.0.{index + 1}") for index in range(3)]
 
@@ -45,7 +45,9 @@ def start_node(stack, node, directory):
     command = [shutil.which("ip"), "netns", "exec", namespace, sys.executable, "-m", "sparsefed"]
     command += ["node", f"--config={directory}", f"--name={node.name}"]
     log_file = stack.enter_context((directory / f"{node.name}.log").open("wb"))
-    process = subprocess.Popen(tie_to_this_process(command), stdout=log_file, stderr=log_file)
+    process = subprocess.Popen(
+        wrap_with_parent_death_signal(command), stdout=log_file, stderr=log_file
+    )
     stack.enter_context(process)
     stack.callback(process.terminate)
 

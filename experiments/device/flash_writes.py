@@ -26,8 +26,8 @@ from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Verdict
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.units import SECONDS_PER_DAY
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import NoiseTrainer, VirtualDevice
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import NoiseTrainer, VirtualDevice
 
 CONFIG = ForecasterConfig(16_250_000)
 

@@ -1,8 +1,8 @@
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from tests.support.injection import inject_patch
+from tests.support.patches.short_retention import shorten_retention
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import run_fleet
-from tests.support.short_retention import shorten_retention
 
 
 def test_archived_versions_pass_the_audit_and_survive_a_repair_and_a_restore(tmp_path, monkeypatch):

@@ -9,10 +9,10 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.protocol.messages import Verdict
-from tests.support.device_processes import SPARSEFED, enroll_device, run_command
+from tests.support.devices.device_processes import SPARSEFED, enroll_device, run_command
+from tests.support.devices.recording_agent import RecordingAgent
 from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.polling import wait_until
-from tests.support.recording_agent import RecordingAgent
 
 NAMES = ("behind", "ahead", "applied", "staged", "unsent", "lost")
 

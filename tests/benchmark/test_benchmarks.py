@@ -8,7 +8,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from sparsefed.benchmark.fleet import Fleet, start_cluster
+from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
 from sparsefed.benchmark.updates import UpdateSpec, generate_update
@@ -89,7 +89,7 @@ def test_soak_verifies_every_version(capsys):
 
 def test_verification_notices_a_wrong_sum_and_a_used_cluster_is_refused():
     with start_cluster(1, 15_000, 1) as cluster, LoadGenerator(LoadOptions(1)) as load:
-        fleet = Fleet(cluster.config)
+        fleet = ReplayFleet(cluster.config)
         benchmark = RoundBenchmark(fleet, load, RoundOptions(3, 3), cluster=None)
         [result] = benchmark.run_rounds()
         workload = fleet.create_workload(fleet.read_schedule(), base_version=1)
@@ -118,7 +118,7 @@ def test_impossible_options_are_rejected(capsys, arguments, message):
 def test_devices_use_the_clusters_load_balancer(tmp_path):
     arguments = ["init", str(tmp_path / "cluster"), "--device-address", "localhost:8439"]
     assert main([*arguments, "--parameter-count", "15000"]) == 0
-    fleet = Fleet(load_config(tmp_path / "cluster"))
+    fleet = ReplayFleet(load_config(tmp_path / "cluster"))
     workload = fleet.create_workload(Schedule(None, 0), base_version=0)
     assert list(workload.addresses) == ["localhost:8439"]
 
@@ -126,7 +126,7 @@ def test_devices_use_the_clusters_load_balancer(tmp_path):
 def test_any_shard_can_drive_the_device_that_staged_version_1():
     def run_shard(shard_index):
         options = RoundOptions(3, 3, round_count=3, shard_index=shard_index, shard_count=3)
-        fleet = Fleet(cluster.config, shard_index, options.shard_count)
+        fleet = ReplayFleet(cluster.config, shard_index, options.shard_count)
         return list(RoundBenchmark(fleet, loads[shard_index], options, cluster=None).run_rounds())
 
     with ExitStack() as stack:

@@ -35,7 +35,7 @@ from sparsefed.protocol.manifest_transfer import compress_manifest
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.version import VERSION, VERSION_CODE, format_version_code
-from tests.support.device_processes import (
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     SPARSEFED,
     enroll_device,
@@ -43,9 +43,9 @@ from tests.support.device_processes import (
     start_agent,
     start_process,
 )
+from tests.support.devices.recording_agent import PowerLoss, RecordingAgent
 from tests.support.operated_cluster import MANIFEST
 from tests.support.polling import wait_until
-from tests.support.recording_agent import PowerLoss, RecordingAgent
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 from tests.support.telemetry_files import write_telemetry_file
@@ -267,12 +267,12 @@ def test_forecast_file_stays_whole_and_current_while_a_new_column_is_missing(tmp
             forecast_path.unlink()
             wait_until(forecast_path.exists)
 
-        (leftover_path := tmp_path / ".forecast.json.abcdefgh.tmp").touch()
+        (temporary_path := tmp_path / ".forecast.json.abcdefgh.tmp").touch()
         cluster.cluster.stop()
         with start_process(*command) as device:
             assert read_line_until(device)["model_version"] >= versions[-1] > first_version
     assert versions == sorted(versions)
-    assert not leftover_path.exists()
+    assert not temporary_path.exists()
 
 
 def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):

@@ -18,7 +18,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.requests import update_site
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
-from tests.support.device_processes import (
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
     SPARSEFED,
@@ -26,8 +26,8 @@ from tests.support.device_processes import (
     read_line_until,
     start_process,
 )
+from tests.support.devices.recording_agent import PowerLoss, RecordingAgent
 from tests.support.polling import wait_until
-from tests.support.recording_agent import PowerLoss, RecordingAgent
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 

@@ -16,7 +16,7 @@ from tests.support.etcd import (
     write_value,
 )
 from tests.support.injection import inject_patch
-from tests.support.node_patches import set_snapshot_interval
+from tests.support.patches.node_patches import set_snapshot_interval
 from tests.support.polling import wait_until
 
 DATABASE_PATH = "etcd/member/snap/db"

@@ -23,8 +23,8 @@ from tests.support.etcd import (
     wait_for_reason,
 )
 from tests.support.injection import inject_patch
-from tests.support.node_patches import report_etcd_version
 from tests.support.operated_cluster import MANIFEST, SETTINGS
+from tests.support.patches.node_patches import report_etcd_version
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ import pytest
 from sparsefed.cluster.health.comparison import Sample, SampleWindow
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
 from tests.support.polling import wait_until
 
 FAST = Sample(0.001, 0.005, segment_count=1_000)

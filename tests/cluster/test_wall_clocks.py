@@ -6,10 +6,10 @@ import time
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
-from tests.support.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
 from tests.support.injection import inject_patch
+from tests.support.patches.wall_clocks import ERROR_PATH_VARIABLE, shift_wall_clock
 from tests.support.polling import wait_until
-from tests.support.wall_clocks import ERROR_PATH_VARIABLE, shift_wall_clock
 
 TOLERANCE_SECONDS = 600
 

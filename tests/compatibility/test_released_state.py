@@ -15,7 +15,7 @@ import sparsefed
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.compression.codec import add_payload
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support.device_processes import SPARSEFED, run_command, start_agent
+from tests.support.devices.device_processes import SPARSEFED, run_command, start_agent
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 

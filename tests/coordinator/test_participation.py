@@ -7,7 +7,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import Action
 from tests.support.coordinator_harness import CoordinatorHarness
-from tests.support.device_processes import enroll_device, start_agent
+from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.polling import wait_until
 
 SETTINGS = Settings(daily_bytes=100_000)

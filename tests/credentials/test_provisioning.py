@@ -9,17 +9,17 @@ from sparsefed.device.enrollment.renewal import EnrollmentChanged
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
-from tests.support.credential_agents import RenewingAgent, send_check_in
-from tests.support.device_processes import (
+from tests.support.devices.credential_agents import RenewingAgent, send_check_in
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
     SPARSEFED,
     read_line_until,
     start_process,
 )
+from tests.support.devices.recording_agent import PowerLoss
 from tests.support.operated_cluster import ScriptedDevice
 from tests.support.polling import wait_until
-from tests.support.recording_agent import PowerLoss
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 
 KEY_A, KEY_B = "a" * 32, "b" * 32

@@ -16,8 +16,8 @@ from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
 from sparsefed.operations.access.tokens import derive_metrics_token
 from sparsefed.protocol.credentials import derive_device_secret, get_enrollment_id, load_credential
 from sparsefed.protocol.messages import SecretExchange
-from tests.support.credential_agents import RenewingAgent, send_check_in, send_message
-from tests.support.device_processes import enroll_device, start_agent
+from tests.support.devices.credential_agents import RenewingAgent, send_check_in, send_message
+from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.peer_requests import is_answered
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports

@@ -2,8 +2,8 @@ import contextlib
 
 import pytest
 
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import HOURLY, VirtualDevice, create_square_manifest
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import HOURLY, VirtualDevice, create_square_manifest
 
 
 @pytest.fixture

@@ -19,8 +19,8 @@ from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload
 from sparsefed.device.agent import Agent
 from sparsefed.protocol.messages import Action, CheckIn, Verdict
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import (
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import (
     CrashingStorage,
     MassObserver,
     NoiseTrainer,

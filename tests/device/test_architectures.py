@@ -10,8 +10,8 @@ import sparsefed
 from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support import emulated_agent
-from tests.support.device_processes import (
+from tests.support.devices import emulated_agent
+from tests.support.devices.device_processes import (
     EXAMPLE_TELEMETRY_PATH,
     enroll_device,
     read_line_until,

@@ -16,7 +16,7 @@ from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
-from tests.support.device_processes import (
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     SPARSEFED,
     enroll_device,

@@ -10,8 +10,8 @@ from sparsefed.budget.settings import Settings
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.units import SECONDS_PER_HOUR
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import VirtualDevice, create_square_manifest, run_devices
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import VirtualDevice, create_square_manifest, run_devices
 
 RECIPE = Recipe(server_rate=64.0)
 HOURLY = Settings(daily_bytes=10**8, round_seconds=SECONDS_PER_HOUR, quorum=1, recipe=RECIPE)

@@ -12,7 +12,11 @@ from sparsefed.errors import InputError
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
-from tests.support.device_doubles import count_acknowledgements, replace_credential, run_devices
+from tests.support.devices.device_doubles import (
+    count_acknowledgements,
+    replace_credential,
+    run_devices,
+)
 from tests.support.relays import ConnectProxy, Relay
 
 

@@ -10,8 +10,8 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import COPY_OFFSET, DirectoryStorage
 from sparsefed.protocol.messages import PartialDownload, Verdict
-from tests.device.test_state import create_agent, give_verdict, reboot, train
-from tests.support.device_doubles import PowerLoss, create_square_manifest
+from tests.device.test_state import create_agent, deliver_verdict, reboot, train
+from tests.support.devices.device_doubles import PowerLoss, create_square_manifest
 
 # Changes of the two wider slices are rounded, and those of the narrowest are not.
 MANIFEST = create_square_manifest(512)
@@ -28,7 +28,7 @@ def create_trained_agent(update_count, manifest=MANIFEST):
     agent = create_agent(manifest=manifest)
     for index in range(update_count):
         train(agent, 1e-5, nonzero_count=manifest.parameter_count // 100)
-        give_verdict(agent, Verdict.ACKNOWLEDGED if index % 5 else Verdict.REFUSED)
+        deliver_verdict(agent, Verdict.ACKNOWLEDGED if index % 5 else Verdict.REFUSED)
     return agent
 
 
@@ -45,7 +45,7 @@ def test_mass_reconciles_after_a_power_loss_at_any_write(contacts):
         agent.storage.is_write_durable = is_write_durable
         try:
             train(agent, shell_count=shell_count, nonzero_count=2000)
-            give_verdict(agent, agent.observer.verdicts.get(agent.updates.sequence, verdict))
+            deliver_verdict(agent, agent.observer.verdicts.get(agent.updates.sequence, verdict))
         except PowerLoss:
             agent = reboot(agent)
         agent.observer.assert_mass_reconciles(agent.updates)

@@ -9,10 +9,10 @@ import pytest
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.units import SECONDS_PER_DAY
-from tests.support import device_link
 from tests.support.coordinator_harness import START_TIME
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import (
+from tests.support.devices import device_link
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import (
     HOURLY,
     VirtualDevice,
     count_acknowledgements,

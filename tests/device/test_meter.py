@@ -15,7 +15,7 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
-from tests.support.device_doubles import ManualHost
+from tests.support.devices.device_doubles import ManualHost
 
 FIRST_DAY = 20_000
 
@@ -46,7 +46,7 @@ class MeteredDevice:
         self.meter.reserve(size)
         if has_reply:
             self.receive_reply()
-        self.meter.settle_bytes(size)
+        self.meter.commit_bytes(size)
 
 
 def test_spent_budget_is_refused_without_a_network_and_after_a_reboot():
@@ -67,7 +67,7 @@ def test_reservation_counts_as_spent_after_a_crash():
 def test_settling_returns_the_unused_reservation():
     device = MeteredDevice()
     device.meter.reserve(2_000, possible_bytes=60_000)
-    device.meter.settle_bytes(2_500)
+    device.meter.commit_bytes(2_500)
     device.reboot()
     assert device.meter.get_spent_bytes() == 2_500
 
@@ -202,5 +202,5 @@ def test_no_true_day_exceeds_the_budget(daily_bytes, hour, schedule):
         if outcome == "crash":
             device.reboot()
         else:
-            device.meter.settle_bytes(size)
+            device.meter.commit_bytes(size)
     assert max(totals.values(), default=0) <= daily_bytes

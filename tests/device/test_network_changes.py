@@ -9,7 +9,7 @@ from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.credentials import load_credential
-from tests.support.device_processes import (
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
     SPARSEFED,

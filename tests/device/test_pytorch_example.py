@@ -6,7 +6,7 @@ import pytest
 from sparsefed import Manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.traffic import generate_telemetry
-from tests.support.device_processes import (
+from tests.support.devices.device_processes import (
     EVERY_SECOND,
     SPARSEFED,
     enroll_device,

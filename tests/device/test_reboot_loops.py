@@ -9,8 +9,8 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support.device_doubles import ManualHost, NoiseTrainer
-from tests.support.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.devices.device_doubles import ManualHost, NoiseTrainer
+from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
 from tests.support.polling import wait_until
 
 

@@ -12,7 +12,7 @@ from sparsefed.errors import InputError
 from sparsefed.protocol.messages import CheckIn, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
-from tests.support.device_doubles import (
+from tests.support.devices.device_doubles import (
     FAST_RECIPE,
     count_acknowledgements,
     replace_credential,

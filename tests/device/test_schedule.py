@@ -8,7 +8,7 @@ from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.protocol.messages import Reply
 from sparsefed.units import SECONDS_PER_DAY
-from tests.support.device_doubles import ManualHost
+from tests.support.devices.device_doubles import ManualHost
 
 ROUND_SECONDS = 600
 

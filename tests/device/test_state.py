@@ -18,7 +18,7 @@ from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Assignment, Part, PartialDownload, Reply, Verdict
-from tests.support.device_doubles import (
+from tests.support.devices.device_doubles import (
     CrashingStorage,
     MassObserver,
     NoiseTrainer,
@@ -48,7 +48,7 @@ def train(agent, scale=0.01, **changes):
     agent.train(NoiseTrainer(scale), reply, lambda: True)
 
 
-def give_verdict(agent, verdict):
+def deliver_verdict(agent, verdict):
     reply = create_reply(agent, verdict=verdict)
     agent.observer.record_reply(agent.updates.pending, reply)
     agent.receive_verdict(reply)
@@ -70,7 +70,7 @@ def test_verdict_does_not_rewrite_the_residual():
     agent = create_agent()
     train(agent)
     written_bytes = agent.storage.written_bytes["update"]
-    give_verdict(agent, Verdict.REFUSED)
+    deliver_verdict(agent, Verdict.REFUSED)
     assert agent.storage.written_bytes["update"] == written_bytes
     agent.observer.assert_mass_reconciles(reboot(agent).updates)
 
@@ -78,7 +78,7 @@ def test_verdict_does_not_rewrite_the_residual():
 def test_refused_wide_update_returns_to_the_residual_of_a_narrower_one():
     agent = create_agent()
     train(agent)
-    give_verdict(agent, Verdict.REFUSED)
+    deliver_verdict(agent, Verdict.REFUSED)
     train(agent, shell_count=1)
     agent.observer.assert_mass_reconciles(agent.updates)
     assert (
@@ -125,7 +125,7 @@ def test_residual_does_not_overflow_under_endless_refusals():
     agent = create_agent()
     for _ in range(1_000):
         train(agent, scale=10.0)
-        give_verdict(agent, Verdict.REFUSED)
+        deliver_verdict(agent, Verdict.REFUSED)
     assert 2**29 < np.abs(agent.updates.read_residual()).max() <= 2**30
     agent.observer.assert_mass_reconciles(agent.updates)
 
@@ -142,7 +142,7 @@ def test_mass_reconciles_across_reboots_with_a_deflated_residual():
     agent = create_agent(manifest=create_square_manifest(1_100))
     for verdict in (Verdict.REFUSED, Verdict.ACKNOWLEDGED):
         train(agent, scale=5e-5, nonzero_count=110_000)  # Such a change is not rounded.
-        give_verdict(agent, verdict)
+        deliver_verdict(agent, verdict)
         agent = reboot(agent)
     assert 1_100**2 < len(agent.storage.files["update"]) < 1.2 * 1_100**2
     agent.observer.assert_mass_reconciles(agent.updates)
@@ -241,7 +241,7 @@ def test_corrupt_state_file_is_never_used_and_never_stops_the_agent(data):
     agent.model.receive_part(part, payload[:10])
     agent.finish_transfer(create_reply(agent))
     train(agent, shell_count=1)
-    give_verdict(agent, Verdict.ACKNOWLEDGED)
+    deliver_verdict(agent, Verdict.ACKNOWLEDGED)
     residual = agent.updates.read_residual()
 
     name = data.draw(st.sampled_from(sorted(agent.storage.files)))
@@ -259,7 +259,7 @@ def test_corrupt_state_file_is_never_used_and_never_stops_the_agent(data):
         agent.updates.read_residual(), [] if name == "update" else residual
     )
     if agent.updates.pending is not None:
-        give_verdict(agent, Verdict.ACKNOWLEDGED)
+        deliver_verdict(agent, Verdict.ACKNOWLEDGED)
     train(agent, shell_count=1)
     assert agent.updates.pending.sequence == 2
 

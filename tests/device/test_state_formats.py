@@ -12,7 +12,7 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import ShellProgress
-from tests.support.device_doubles import (
+from tests.support.devices.device_doubles import (
     ManualHost,
     MassObserver,
     NoiseTrainer,

@@ -18,8 +18,8 @@ from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_HOUR
-from tests.support.device_coordinator import ThreadedCoordinator
-from tests.support.device_doubles import (
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import (
     ManualHost,
     MassObserver,
     NoiseTrainer,

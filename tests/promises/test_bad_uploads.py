@@ -79,12 +79,12 @@ def test_invalid_updates_are_refused_and_rounds_go_on(fleet):
 
 
 def test_forged_and_cut_uploads_write_no_verdict(fleet):
-    victim, other, _ = fleet.devices
-    victim.train()
-    body = victim.create_upload()
-    payload = victim.agent.updates.read_payload()
+    target_device, other, _ = fleet.devices
+    target_device.train()
+    body = target_device.create_upload()
+    payload = target_device.agent.updates.read_payload()
     signature = slice(framing.REQUEST_PREFIX_BYTES - 16, framing.REQUEST_PREFIX_BYTES)
-    in_another_name = dataclasses.replace(other.credential, device_number=victim.number)
+    in_another_name = dataclasses.replace(other.credential, device_number=target_device.number)
     not_enrolled = dataclasses.replace(other.credential, device_number=1000)
     requests = {
         "unsigned": (body[: signature.start] + bytes(16) + body[signature.stop :], 401),
@@ -98,36 +98,36 @@ def test_forged_and_cut_uploads_write_no_verdict(fleet):
         "short_body": (body[:-1], 400),
         "long_body": (body + b"\0", 400),
         "empty_body": (b"", 400),
-        "oversized": (sign_upload(victim.credential, b"", size=2**40), 413),
+        "oversized": (sign_upload(target_device.credential, b"", size=2**40), 413),
         "other_protocol_version": (b"\x01" + body[1:], 426),
     }
-    record = fleet.client.get_device_records([victim.number])
+    record = fleet.client.get_device_records([target_device.number])
 
-    statuses = {name: victim.post(request)[0] for name, (request, _) in requests.items()}
+    statuses = {name: target_device.post(request)[0] for name, (request, _) in requests.items()}
     for size in (0, framing.REQUEST_PREFIX_BYTES, len(body) - len(payload), len(body) - 1):
-        send_cut_request(victim, body, size)
+        send_cut_request(target_device, body, size)
 
     assert statuses == {name: HTTPStatus(status) for name, (_, status) in requests.items()}
-    assert fleet.client.get_device_records([victim.number]) == record
+    assert fleet.client.get_device_records([target_device.number]) == record
     assert fleet.client.list_staged_updates() == []
-    assert victim.check_in().action is Action.UPLOAD
-    assert victim.upload().verdict is other.contribute().verdict is Verdict.ACKNOWLEDGED
+    assert target_device.check_in().action is Action.UPLOAD
+    assert target_device.upload().verdict is other.contribute().verdict is Verdict.ACKNOWLEDGED
     fleet.finish_round()
     result = fleet.run_audit()
     assert (result.violations, result.gaps, result.applied_count) == ([], [], 2)
 
 
 def test_cut_upload_of_a_closed_version_returns_to_the_residual(fleet):
-    victim, *others = fleet.devices
-    victim.train()
-    body = victim.create_upload()
-    send_cut_request(victim, body, len(body) - 1)
+    target_device, *others = fleet.devices
+    target_device.train()
+    body = target_device.create_upload()
+    send_cut_request(target_device, body, len(body) - 1)
     for device in others:
         device.contribute()
     fleet.finish_round()
 
-    reply = victim.check_in()
-    delayed_reply, _ = decode_response(victim.post(body)[1])
+    reply = target_device.check_in()
+    delayed_reply, _ = decode_response(target_device.post(body)[1])
 
     assert (reply.verdict, reply.verdict_reason) == (Verdict.REFUSED, Reason.VERSION_CLOSED)
     assert delayed_reply.verdict is Verdict.REFUSED

@@ -11,8 +11,8 @@ import pytest
 from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.operations.connection import ClusterUnavailableError
 from sparsefed.protocol.messages import Verdict
-from tests.support import defects
 from tests.support.injection import inject_patch, run_simulate
+from tests.support.patches import defects
 from tests.support.scripted_fleet import run_fleet
 
 # Every device is selected in each of 12 rounds, and dozens of replies to uploads are lost.

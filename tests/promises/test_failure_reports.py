@@ -14,7 +14,7 @@ from sparsefed.budget.recipe import PRESETS
 from sparsefed.coordinator.gateway.handler import MAXIMUM_REQUEST_COUNT
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from tests.support.injection import inject_patch
-from tests.support.node_patches import set_progress_timeout
+from tests.support.patches.node_patches import set_progress_timeout
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import (
     MANIFEST,

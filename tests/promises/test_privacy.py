@@ -10,7 +10,7 @@ from sparsefed.forecasting.features import fit_scaling
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.telemetry.measurements import Telemetry
 from tests.support.injection import inject_patch, run_simulate
-from tests.support.node_patches import capture_requests
+from tests.support.patches.node_patches import capture_requests
 
 DEVICE_COUNT = 12
 ROW_COUNT = 1200

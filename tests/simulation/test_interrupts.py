@@ -9,9 +9,9 @@ import pytest
 
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.setup import prepare_run
-from tests.support.audit_patches import block_audit
 from tests.support.histories import ScriptedRun
 from tests.support.injection import inject_patch
+from tests.support.patches.audit_patches import block_audit
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.simulations import start_sparsefed, wait_for_line, write_scenario
 

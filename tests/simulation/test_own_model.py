@@ -44,7 +44,7 @@ def write_model(directory, source=SOURCE, keys='factory = "user_model:Model"'):
     return path
 
 
-def exercise_model(scenario_path):
+def evaluate_model(scenario_path):
     """Return the error ratio and the forecasts of a device whose target is its row number."""
     values = np.column_stack([np.zeros(400), np.arange(400)]).astype(np.float32)
     telemetry = Telemetry(0.0, 300.0, ("client_count", "downlink_mbps"), values)
@@ -73,7 +73,7 @@ def test_pytorch_example_learns_in_an_audited_simulation(tmp_path):
 
 
 def test_model_gets_the_target_first_and_only_the_rows_that_have_arrived(tmp_path):
-    row_count, forecasts = exercise_model(write_model(tmp_path))
+    row_count, forecasts = evaluate_model(write_model(tmp_path))
     assert row_count == 200
     np.testing.assert_allclose(forecasts, np.log1p(ORIGIN_ROWS), rtol=1e-6)
 
@@ -91,7 +91,7 @@ def test_model_gets_the_target_first_and_only_the_rows_that_have_arrived(tmp_pat
 )
 def test_invalid_model_keys_are_named(tmp_path, keys, expected):
     with pytest.raises(InputError, match=expected):
-        exercise_model(write_model(tmp_path, keys=keys))
+        evaluate_model(write_model(tmp_path, keys=keys))
 
 
 @pytest.mark.parametrize(
@@ -112,7 +112,7 @@ def test_invalid_model_keys_are_named(tmp_path, keys, expected):
 )
 def test_broken_contract_is_named(tmp_path, old, new, expected):
     with pytest.raises(InputError, match=f"model.factory: .*{expected}"):
-        exercise_model(write_model(tmp_path, SOURCE.replace(old, new)))
+        evaluate_model(write_model(tmp_path, SOURCE.replace(old, new)))
 
 
 def test_error_during_training_ends_the_simulation_with_one_line(tmp_path):

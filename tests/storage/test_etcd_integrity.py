@@ -165,14 +165,14 @@ async def test_comparison_that_holds_only_on_a_corrupt_member_is_no_commit(clust
 
 @pytest.mark.parametrize("field", ["key", "mod_revision"])
 async def test_copy_of_a_corrupt_leader_gets_no_vote(cluster, members, entry, field):
-    leader, joiner, _ = members
+    leader, joining_member, _ = members
     # The flipped key will equal this one.
     await leader.store.transact({}, {entry.key[:-1] + chr(ord(entry.key[-1]) ^ 1): VALUE})
     with pause_process(leader.node, "member"):
         record = await leader.corrupt_field(entry.key, field)
-        joiner.node.wipe_disk()
-        joiner.node.start()
-        wait_until(lambda: any(joiner.node.data_directory.glob("etcd/member/snap/*.snap")))
+        joining_member.node.wipe_disk()
+        joining_member.node.start()
+        wait_until(lambda: any(joining_member.node.data_directory.glob("etcd/member/snap/*.snap")))
 
     await wait_for_repair(cluster, members, record)
 

@@ -9,7 +9,7 @@ from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.storage import metadata
-from sparsefed.storage.etcd_client import Endpoint
+from sparsefed.storage.etcd_client import EtcdEndpoint
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
@@ -152,7 +152,7 @@ async def test_concurrent_writes_share_one_quorum_probe(cluster, monkeypatch):
 
 
 async def test_stale_answer_of_an_etcd_member_is_never_returned(cluster, monkeypatch):
-    call_member = Endpoint.call
+    call_member = EtcdEndpoint.call
     stale_addresses = set()
 
     async def replay_old_response(endpoint, method, request, timeout_seconds):
@@ -166,7 +166,7 @@ async def test_stale_answer_of_an_etcd_member_is_never_returned(cluster, monkeyp
         old_response = await client.read("Txn", rpc_pb2.TxnRequest(success=[operation]))
         revision = await store.transact({}, {"stale/a": b""})
         stale_addresses.add((await client.probe_quorum()).address)
-        monkeypatch.setattr(Endpoint, "call", replay_old_response)
+        monkeypatch.setattr(EtcdEndpoint, "call", replay_old_response)
 
         assert await store.read_range("stale/", "stale0") == [Entry("stale/a", b"", revision)]
 

@@ -10,7 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
-from tests.support.device_processes import SPARSEFED, run_command
+from tests.support.devices.device_processes import SPARSEFED, run_command
 from tests.support.operated_cluster import MANIFEST, SETTINGS, OperatedCluster
 from tests.support.polling import wait_until
 

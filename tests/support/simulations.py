@@ -6,7 +6,7 @@ import msgspec
 
 from sparsefed.simulation.run.local_run import RunOptions, run_simulation
 from sparsefed.simulation.scenario.definition import load_scenario
-from tests.support.device_processes import SPARSEFED
+from tests.support.devices.device_processes import SPARSEFED
 
 SMALL_SCENARIO = {
     "days": 0.5,

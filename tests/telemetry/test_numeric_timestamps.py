@@ -35,7 +35,7 @@ def inspect_cells(tmp_path):
 def follow_cells(tmp_path):
     """Append one row before each poll, and return the last telemetry."""
 
-    def follow(cells, **options):
+    def poll_cells(cells, **options):
         path = tmp_path / "growing.csv"
         with (
             path.open("w", buffering=1) as file,
@@ -47,7 +47,7 @@ def follow_cells(tmp_path):
                 follower.poll()
             return follower.start()
 
-    return follow
+    return poll_cells
 
 
 def get_grid(telemetry):

@@ -18,7 +18,7 @@ from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.simulation.run.bit_flips import BitFlip, flip_random_bit
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobUnavailableError
-from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, Endpoint
+from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdEndpoint
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.corruption import truncate_etcd_log
@@ -119,7 +119,7 @@ def _contribute_update(device: ScriptedDevice) -> None:
         device.contribute()
 
 
-async def _hash_history(endpoint: Endpoint, revision: int) -> list[int]:
+async def _hash_history(endpoint: EtcdEndpoint, revision: int) -> list[int]:
     """Hash at `revision` and just after the last compaction. Together they cover all records."""
     hashes = []
     for _ in range(2):

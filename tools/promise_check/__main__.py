@@ -14,7 +14,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 
 from .clocks import set_source_directory
 from .defects import DEFECTS, copy_defective_product
@@ -49,7 +49,7 @@ def run_locally(arguments: argparse.Namespace) -> int:
     command += [f"--seed={arguments.seed}", f"--seconds={arguments.seconds}"]
     command += ["--dense"] * arguments.dense + ["--flash-errors"] * arguments.flash_errors
     with cluster:
-        recorder = subprocess.Popen(tie_to_this_process(command))
+        recorder = subprocess.Popen(wrap_with_parent_death_signal(command))
         injector = FaultInjector(cluster, arguments.seed, arguments.faults)
         counts = injector.inject_faults(arguments.seconds)
         if status := recorder.wait():

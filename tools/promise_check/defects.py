@@ -44,8 +44,8 @@ DEFECTS = {
     "undercount_wire_bytes": Defect(
         "check_wire_bytes",
         "device/meter.py",
-        "_settle = WireMeter.settle_bytes\n"
-        "WireMeter.settle_bytes = lambda self, size, *rest: _settle(self, size // 4, *rest)",
+        "_settle = WireMeter.commit_bytes\n"
+        "WireMeter.commit_bytes = lambda self, size, *rest: _settle(self, size // 4, *rest)",
     ),
     "lose_refused_mass": Defect(
         "check_mass",

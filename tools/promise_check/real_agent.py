@@ -15,7 +15,7 @@ import numpy as np
 from sparsefed import open_agent
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.protocol.credentials import Credential
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -23,7 +23,7 @@ from . import agent_process
 from .gateways import NETWORK_ERRORS, Gateways, read_http_message
 from .history import AgentRequest, AgentResult, HistoryWriter
 from .network_namespace import NetworkNamespace
-from .scripted_device import settle_update
+from .scripted_device import fetch_verdict
 from .telemetry import write_telemetry
 
 _POLL_SECONDS = 0.1
@@ -70,7 +70,7 @@ class RealAgent:
         with (self._directory / "agent.log").open("ab") as log_file:
             while not stop.is_set():
                 self._process = self._namespace.start_process(
-                    tie_to_this_process(command), log_file
+                    wrap_with_parent_death_signal(command), log_file
                 )
                 await self._watch_process(stop)
                 self._kill_count += 1
@@ -78,7 +78,7 @@ class RealAgent:
                 (self._directory / "state" / "schedule").unlink(missing_ok=True)
         server.close()
 
-    async def settle(self) -> None:
+    async def resolve_pending_update(self) -> None:
         """Record the final state, and get the verdict on the pending update."""
         with open_agent(self._directory) as agent:
             updates = agent.updates
@@ -90,7 +90,7 @@ class RealAgent:
             residual[: len(stored_residual)] = stored_residual
             if pending := updates.pending:
                 payload = updates.read_payload()
-                await settle_update(self._gateways, self._credential, pending, payload)
+                await fetch_verdict(self._gateways, self._credential, pending, payload)
         activations = np.loadtxt(
             self._directory / agent_process.ACTIVATIONS_FILE_NAME, np.int64, ndmin=2
         )

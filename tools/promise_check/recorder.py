@@ -172,7 +172,7 @@ class _Recorder:
         self._stop.set()
         await asyncio.gather(*self._device_tasks)
         await self._gateways.wait_until_idle()
-        await asyncio.gather(*(device.settle() for device in self._devices))
+        await asyncio.gather(*(device.resolve_pending_update() for device in self._devices))
         self._stop, self._devices = asyncio.Event(), []
 
     async def _start_scripted_devices(

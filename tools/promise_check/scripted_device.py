@@ -137,16 +137,16 @@ class ScriptedDevice:
             self._pending = None
         return reply
 
-    async def settle(self) -> None:
+    async def resolve_pending_update(self) -> None:
         """Get the verdict on the pending update."""
         if self._pending:
-            await settle_update(self._gateways, self._credential, *self._pending)
+            await fetch_verdict(self._gateways, self._credential, *self._pending)
 
     def _draw(self, probability: float) -> bool:
         return self._generator.random() < probability
 
 
-async def settle_update(
+async def fetch_verdict(
     gateways: Gateways, credential: Credential, header: UpdateHeader, payload: bytes
 ) -> None:
     encode = partial(encode_request, credential.device_number, credential.secret)

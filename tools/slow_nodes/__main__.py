@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from sparsefed.benchmark.fleet import Fleet
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
@@ -66,7 +66,7 @@ def record_run(
     rate = arguments.contacts_per_second
     options = FleetOptions(rate * arguments.round_seconds, arguments.duration_seconds, rate)
     with LoadGenerator(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
-        fleet = MixedFleet(Fleet(cluster.config), load, options, ResourceMonitor(cluster))
+        fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
         recording = fleet.record_rounds(arguments.agent_count, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))
 

@@ -48,7 +48,7 @@ class TelemetryHistory:
         missing_count = _get_capacity(telemetry) - telemetry.row_count
         if telemetry.row_count == 0 or len(self._rows) == 0:
             return telemetry
-        values = self._place_rows(telemetry, max(missing_count, 0))
+        values = self._align_rows(telemetry, max(missing_count, 0))
         added_count = len(values) - telemetry.row_count
         np.copyto(values[added_count:], telemetry.values, where=_has_value(telemetry)[:, None])
         start_time = telemetry.start_time - added_count * telemetry.interval_seconds
@@ -58,7 +58,7 @@ class TelemetryHistory:
         """Store the new rows of `telemetry`, if they cover at least `minimum_seconds`."""
         self._load_rows()
         is_stored = np.isclose(
-            self._place_rows(telemetry, 0), telemetry.values, _RELATIVE_TOLERANCE, equal_nan=True
+            self._align_rows(telemetry, 0), telemetry.values, _RELATIVE_TOLERANCE, equal_nan=True
         )
         indices = np.flatnonzero(_has_value(telemetry) & ~is_stored.all(axis=1))
         is_due = len(indices) >= max(minimum_seconds / telemetry.interval_seconds, 1)
@@ -72,7 +72,7 @@ class TelemetryHistory:
         except OSError as error:
             self._report_failure(error)
 
-    def _place_rows(self, telemetry: Telemetry, maximum_earlier_count: int) -> Floats:
+    def _align_rows(self, telemetry: Telemetry, maximum_earlier_count: int) -> Floats:
         """Return the stored values on the grid of `telemetry`, extended to earlier stored rows."""
         offsets = np.rint((self._rows["time"] - telemetry.start_time) / telemetry.interval_seconds)
         is_inside = (offsets >= -maximum_earlier_count) & (offsets < telemetry.row_count)

@@ -21,7 +21,7 @@ class _DayAllowance:
     charged_bytes: int = 0
     download_bytes: dict[int, int] = field(default_factory=dict)
     """By the number of each transfer that a reply has described. A repeat has the same parts."""
-    settled_bytes: int = 0
+    uploaded_bytes: int = 0
     """For uploads that have a verdict, plus the differences of earlier comparisons."""
     credit_bytes: int = 0
     """For the one upload that may be paid for in advance."""
@@ -31,10 +31,10 @@ class _DayAllowance:
     def raise_credit(self, byte_count: int) -> None:
         self.credit_bytes = max(self.credit_bytes, byte_count)
 
-    def settle_upload(self, upload_bytes: int) -> None:
+    def record_upload(self, upload_bytes: int) -> None:
         # Without credit, as after midnight, an upload costs its size, or nothing if it is refused.
         self.credit_tolerance_bytes = max(0, upload_bytes - self.credit_bytes)
-        self.settled_bytes += max(upload_bytes, self.credit_bytes)
+        self.uploaded_bytes += max(upload_bytes, self.credit_bytes)
         self.credit_bytes = 0
 
     def add_download(self, reply: events.ReplyReceived) -> None:
@@ -43,7 +43,7 @@ class _DayAllowance:
 
     def count_excess_bytes(self) -> int:
         """Return the charges minus the allowance, which may be negative."""
-        allowed = sum(self.download_bytes.values()) + self.settled_bytes + self.credit_bytes
+        allowed = sum(self.download_bytes.values()) + self.uploaded_bytes + self.credit_bytes
         return self.charged_bytes - allowed
 
 
@@ -119,7 +119,7 @@ class ChargeTracker:
             self._allowance.raise_credit(self._assigned_upload_bytes)
         else:
             self._answered_updates.add(update)
-            self._allowance.settle_upload(self._assigned_upload_bytes)
+            self._allowance.record_upload(self._assigned_upload_bytes)
 
     def _add_transfer(self, reply: events.ReplyReceived) -> None:
         self._allowance.add_download(reply)
@@ -161,7 +161,7 @@ class ChargeTracker:
         allowance = self._allowance
         excess_bytes = allowance.count_excess_bytes()
         # An excess is reported only once, and an unused allowance cannot hide a later excess.
-        allowance.settled_bytes += excess_bytes
+        allowance.uploaded_bytes += excess_bytes
         if excess_bytes > 0:
             allowance.credit_tolerance_bytes += excess_bytes
             if not allows_excess:

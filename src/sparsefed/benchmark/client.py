@@ -34,7 +34,7 @@ _MAXIMUM_BACKOFF_SECONDS = 5.0
 
 
 @dataclass
-class DeviceState:
+class ReplayDevice:
     number: int
     secret: bytes
     shells: list[ShellProgress]
@@ -49,7 +49,7 @@ class DeviceState:
 class ContactResult:
     """`acknowledgement_seconds` runs from the first upload attempt, so it includes retries."""
 
-    device: DeviceState
+    device: ReplayDevice
     acknowledged_shell_count: int = 0
     acknowledgement_seconds: float = 0.0
     contact_seconds: float = 0.0
@@ -73,12 +73,12 @@ class Endpoints:
     """Whether sockets have the agent's segment and buffer sizes, and retries its backoff."""
 
 
-class Contact:
+class ReplayContact:
     """One check-in, download and upload, on a new connection. Failures move to the next node."""
 
     def __init__(
         self,
-        device: DeviceState,
+        device: ReplayDevice,
         endpoints: Endpoints,
         get_payload: Callable[[Assignment], bytes],
         training_seconds: float = 0.0,

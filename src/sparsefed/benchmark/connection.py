@@ -29,7 +29,7 @@ _AGENT_SOCKET_OPTIONS: list[tuple[int, int, int | bytes]] = [
 ]
 
 
-class Response(NamedTuple):
+class ReplayResponse(NamedTuple):
     message: bytes
     download_bytes: int
     download_digest: int
@@ -43,7 +43,7 @@ class _ResponseParser:
     def __init__(self, keeps_download: bool) -> None:
         self._keeps_download = keeps_download
         self._chunks: list[bytes] = []
-        self.response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
+        self.response: asyncio.Future[ReplayResponse] = asyncio.get_running_loop().create_future()
         self.http_parser = httptools.HttpResponseParser(self)
         self._retry_seconds = 0
         self._start = b""
@@ -76,7 +76,7 @@ class _ResponseParser:
         elif not self.response.done():
             digest, download = self._digest.intdigest(), b"".join(self._chunks)
             self.response.set_result(
-                Response(self._message or b"", self._download_bytes, digest, download)
+                ReplayResponse(self._message or b"", self._download_bytes, digest, download)
             )
 
     def fail(self, error: Exception) -> None:
@@ -90,7 +90,7 @@ class Connection(asyncio.BufferedProtocol):
         self._parser: _ResponseParser | None = None
         self._progress_time = 0.0
 
-    async def post(self, body: bytes, keeps_download: bool = False) -> Response:
+    async def post(self, body: bytes, keeps_download: bool = False) -> ReplayResponse:
         """Raise StatusError, or OSError if the gateway fails or is silent for the timeout."""
         if self._transport.is_closing():
             raise ConnectionError("the gateway closed the connection")

@@ -8,8 +8,8 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import Contact, DeviceState
-from sparsefed.benchmark.fleet import Fleet
+from sparsefed.benchmark.client import ReplayContact, ReplayDevice
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.updates import draw_indices
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
@@ -30,7 +30,7 @@ _RECIPE = Recipe(
 )
 
 
-def stage_first_version(fleet: Fleet) -> None:
+def stage_first_version(fleet: ReplayFleet) -> None:
     """Have one wide device upload the update that becomes version 1 when the round ends."""
     fleet.client.update_settings(
         recipe=_RECIPE,
@@ -43,19 +43,19 @@ def stage_first_version(fleet: Fleet) -> None:
     payload = encode_sparse(indices, np.random.default_rng(0).choice([-1, 1], len(indices)))
     device = _select_device(fleet)
     endpoints = fleet.create_workload(fleet.read_schedule(), 0).create_endpoints(_TIMEOUT_SECONDS)
-    result = asyncio.run(Contact(device, endpoints, lambda _: payload).run(time.monotonic()))
+    result = asyncio.run(ReplayContact(device, endpoints, lambda _: payload).run(time.monotonic()))
     if not result.acknowledged_shell_count:
         raise ConnectionError("the cluster did not acknowledge the update for version 1")
 
 
-def synchronize_first_device(fleet: Fleet) -> None:
+def synchronize_first_device(fleet: ReplayFleet) -> None:
     """Adopt the sequence number of the device that staged version 1, which any shard may drive."""
     device = _select_device(fleet)
     [record] = fleet.client.get_device_records([device.number])
     device.sequence = record.receipt.sequence
 
 
-def _select_device(fleet: Fleet) -> DeviceState:
+def _select_device(fleet: ReplayFleet) -> ReplayDevice:
     return max(fleet.devices, key=lambda device: (len(device.shells), device.number))
 
 

@@ -18,7 +18,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import ContactResult, DeviceState
+from sparsefed.benchmark.client import ContactResult, ReplayDevice
 from sparsefed.benchmark.load import LoadGenerator, Workload
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
@@ -66,13 +66,13 @@ def _get_site(index: int) -> str:
     return f"site-{math.isqrt(_SITE_GROWTH * index)}"
 
 
-class Fleet:
+class ReplayFleet:
     """Device `i` is in tier `TIERS[i % 3]`. Several shards can drive one fleet in lockstep."""
 
     def __init__(self, config: ClusterConfig, shard_index: int = 0, shard_count: int = 1) -> None:
         self.client = create_operator_client(config)
         self.manifest = config.load_manifest()
-        self.devices: list[DeviceState] = []
+        self.devices: list[ReplayDevice] = []
         self._config = config
         self._shard = shard_index, shard_count
         self._window_index = -1
@@ -83,7 +83,7 @@ class Fleet:
             (get_device_id(index), _get_site(index), TIERS[index % len(TIERS)]) for index in indices
         ]
         self.devices += [
-            DeviceState(
+            ReplayDevice(
                 credential.device_number,
                 credential.secret,
                 [ShellProgress(0)] * get_shell_count(credential.tier, self.manifest),
@@ -195,7 +195,7 @@ class Fleet:
             time.sleep(_VERSION_POLL_SECONDS)
         return status.version
 
-    def update_devices(self, states: Iterable[DeviceState]) -> None:
+    def update_devices(self, states: Iterable[ReplayDevice]) -> None:
         """Adopt the states that the load generator's processes have returned."""
         by_number = {state.number: state for state in states}
         self.devices = [by_number.get(device.number, device) for device in self.devices]

@@ -15,7 +15,7 @@ import numpy as np
 import uvloop
 from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import Contact, ContactResult, DeviceState, Endpoints
+from sparsefed.benchmark.client import ContactResult, Endpoints, ReplayContact, ReplayDevice
 from sparsefed.benchmark.trained_updates import train_payloads
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.budget.plan import Plan
@@ -64,7 +64,7 @@ class Workload:
 
 
 class Arrival(NamedTuple):
-    device: DeviceState
+    device: ReplayDevice
     time: float
     """On the monotonic clock."""
     training_seconds: float = 0.0
@@ -91,7 +91,7 @@ class LoadGenerator:
     def run_contacts(
         self,
         workload: Workload,
-        devices: Sequence[DeviceState],
+        devices: Sequence[ReplayDevice],
         on_ready: Callable[[], None] = lambda: None,
     ) -> None:
         """Generate all updates, call `on_ready`, and then run one contact for each device."""
@@ -151,7 +151,7 @@ class _Worker:
 
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
-        self._contacts: list[Contact] = []
+        self._contacts: list[ReplayContact] = []
         self._results: list[ContactResult] = []
         self._payloads: Payloads = {}
 
@@ -174,7 +174,7 @@ class _Worker:
                 return select_payload(self._payloads, index, assignment.shell_count)
 
             await asyncio.sleep(arrival_time - time.monotonic())
-            contact = Contact(
+            contact = ReplayContact(
                 device, endpoints, get_payload, training_seconds, reconnects, keeps_download
             )
             return await contact.run(arrival_time)
@@ -184,7 +184,7 @@ class _Worker:
 
         return uvloop.run(run_all_contacts())
 
-    def prepare_contacts(self, workload: Workload, devices: Sequence[DeviceState]) -> None:
+    def prepare_contacts(self, workload: Workload, devices: Sequence[ReplayDevice]) -> None:
         endpoints = workload.create_endpoints(self._options.timeout_seconds)
 
         @functools.cache
@@ -197,7 +197,7 @@ class _Worker:
         for device in devices:
             generate_device_payload(device.number, len(device.shells))
             get_own_payload = functools.partial(get_payload, device.number)
-            self._contacts.append(Contact(device, endpoints, get_own_payload))
+            self._contacts.append(ReplayContact(device, endpoints, get_own_payload))
 
     def run_contacts(self) -> None:
         options, contacts, self._contacts = self._options, self._contacts, []
@@ -213,7 +213,9 @@ class _Worker:
         return results
 
 
-async def _run_closed_loop(contacts: Sequence[Contact], concurrency: int) -> list[ContactResult]:
+async def _run_closed_loop(
+    contacts: Sequence[ReplayContact], concurrency: int
+) -> list[ContactResult]:
     remaining_contacts = iter(contacts)
 
     async def run_in_sequence() -> list[ContactResult]:
@@ -223,7 +225,9 @@ async def _run_closed_loop(contacts: Sequence[Contact], concurrency: int) -> lis
     return [result for results in sequences for result in results]
 
 
-async def _run_open_loop(contacts: Sequence[Contact], arrival_rate: float) -> list[ContactResult]:
+async def _run_open_loop(
+    contacts: Sequence[ReplayContact], arrival_rate: float
+) -> list[ContactResult]:
     intervals = np.random.default_rng().exponential(1 / arrival_rate, len(contacts))
     arrival_times = time.monotonic() + np.cumsum(intervals)
     tasks = []

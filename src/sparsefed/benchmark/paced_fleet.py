@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from sparsefed.benchmark.client import ContactResult
-from sparsefed.benchmark.fleet import Fleet
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import Arrival, LoadGenerator, select_payload
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import summarize_contacts
@@ -60,7 +60,11 @@ class FleetOptions:
 
 class FleetBenchmark:
     def __init__(
-        self, fleet: Fleet, load: LoadGenerator, options: FleetOptions, monitor: ResourceMonitor
+        self,
+        fleet: ReplayFleet,
+        load: LoadGenerator,
+        options: FleetOptions,
+        monitor: ResourceMonitor,
     ) -> None:
         self._fleet = fleet
         self._load = load

@@ -14,8 +14,8 @@ import numpy as np
 import xxhash
 
 from sparsefed.benchmark import first_version
-from sparsefed.benchmark.client import ContactResult, DeviceState
-from sparsefed.benchmark.fleet import Fleet
+from sparsefed.benchmark.client import ContactResult, ReplayDevice
+from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.budget.recipe import Recipe
@@ -32,7 +32,7 @@ _CONTACT_LEAD_SECONDS = 600
 
 
 @dataclass(frozen=True)
-class Fault:
+class RoundFault:
     """A node failure that begins `delay_seconds` into the round and lasts until its end."""
 
     kind: Literal["kill", "pause"]
@@ -47,7 +47,7 @@ class RoundOptions:
     round_count: int = 1
     shard_index: int = 0
     shard_count: int = 1
-    fault: Fault | None = None
+    fault: RoundFault | None = None
 
     def __post_init__(self) -> None:
         if self.device_count < max(self.update_count, len(TIERS)):
@@ -66,7 +66,11 @@ class RoundBenchmark:
     """`cluster` is None if the nodes run on other machines: their usage is then not measured."""
 
     def __init__(
-        self, fleet: Fleet, load: LoadGenerator, options: RoundOptions, cluster: LocalCluster | None
+        self,
+        fleet: ReplayFleet,
+        load: LoadGenerator,
+        options: RoundOptions,
+        cluster: LocalCluster | None,
     ) -> None:
         self._fleet = fleet
         self._load = load
@@ -146,11 +150,11 @@ class RoundBenchmark:
             ),
         }
 
-    def _select_cohort(self, schedule: Schedule) -> list[DeviceState]:
+    def _select_cohort(self, schedule: Schedule) -> list[ReplayDevice]:
         """Return the round's devices, at version 0, in an order that all shards agree on."""
         slot = schedule.get_slot(self._fleet.window.start)
         next_slots = self._fleet.find_next_slots(schedule, slot)
-        tiers: list[list[DeviceState]] = [[] for _ in TIERS]
+        tiers: list[list[ReplayDevice]] = [[] for _ in TIERS]
         for index, device in enumerate(self._fleet.devices):
             if next_slots[index] == slot:
                 device.shells = [ShellProgress(0)] * len(device.shells)
@@ -168,7 +172,7 @@ class RoundBenchmark:
             self._start_cpu_seconds = self._monitor.sample_processes()
         self._start_time = time.monotonic()
 
-    def _schedule_fault(self, fault: Fault) -> None:
+    def _schedule_fault(self, fault: RoundFault) -> None:
         cluster, monitor = self._cluster, self._monitor
         if cluster is None or monitor is None:
             raise InputError("a fault can be injected only into a cluster on this machine")

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from sparsefed.benchmark.client import ContactResult
-from sparsefed.benchmark.fleet import Fleet, get_device_id
+from sparsefed.benchmark.fleet import ReplayFleet, get_device_id
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.coordinator.state.scheduler import Schedule
@@ -32,7 +32,11 @@ class SoakOptions:
 
 class SoakBenchmark:
     def __init__(
-        self, fleet: Fleet, load: LoadGenerator, options: SoakOptions, monitor: ResourceMonitor
+        self,
+        fleet: ReplayFleet,
+        load: LoadGenerator,
+        options: SoakOptions,
+        monitor: ResourceMonitor,
     ) -> None:
         self._fleet = fleet
         self._load = load

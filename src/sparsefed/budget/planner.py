@@ -167,8 +167,8 @@ class _Planner:
             round_count = self._limit_rounds(round_count, min(required_size, self._fleet_size))
         affordable_size = self._compute_cohort_size(round_count)
         if settings.cohort_size is None:
-            fresh_size = self._fleet_size * MINIMUM_DAILY_CONTACTS / round_count
-            largest_size = max(MAXIMUM_COHORT_SIZE, fresh_size, required_size)
+            minimum_contacts_size = self._fleet_size * MINIMUM_DAILY_CONTACTS / round_count
+            largest_size = max(MAXIMUM_COHORT_SIZE, minimum_contacts_size, required_size)
             return round_count, min(affordable_size, largest_size)
         return round_count, min(affordable_size, settings.cohort_size)
 

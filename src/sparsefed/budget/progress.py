@@ -60,7 +60,7 @@ def advance_progress(
         or len(values) > _FLEET_GROWTH_FACTOR * progress.reference_report_count
     ):
         return replace(rebased, pace=Pace.NORMAL, steady_count=0)
-    is_young = is_budget_limited and progress.sample_count < _BUDGET_LIMITED_SAMPLE_COUNT
-    if is_slow or is_young or progress.steady_count + 1 < _STEADY_SAMPLE_COUNT:
+    is_warming_up = is_budget_limited and progress.sample_count < _BUDGET_LIMITED_SAMPLE_COUNT
+    if is_slow or is_warming_up or progress.steady_count + 1 < _STEADY_SAMPLE_COUNT:
         return replace(progress, steady_count=progress.steady_count + 1)
     return replace(rebased, pace=Pace.SLOW)

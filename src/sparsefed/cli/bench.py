@@ -10,11 +10,11 @@ from pathlib import Path
 from typing import Any
 
 from sparsefed.benchmark import device
-from sparsefed.benchmark.fleet import Fleet, start_cluster
+from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetBenchmark, FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
-from sparsefed.benchmark.round import Fault, RoundBenchmark, RoundOptions
+from sparsefed.benchmark.round import RoundBenchmark, RoundFault, RoundOptions
 from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
@@ -135,7 +135,7 @@ def _run_round(arguments: argparse.Namespace) -> int:
             config = cluster.config
         else:
             cluster, config = None, load_config(arguments.attach)
-        fleet = Fleet(config, options.shard_index, options.shard_count)
+        fleet = ReplayFleet(config, options.shard_index, options.shard_count)
         load = stack.enter_context(LoadGenerator(load_options))
         results = RoundBenchmark(fleet, load, options, cluster).run_rounds()
         return _print_results(results, arguments.json)
@@ -148,7 +148,7 @@ def _create_round_options(arguments: argparse.Namespace) -> RoundOptions:
     if arguments.fault is not None:
         if arguments.attach is not None or arguments.node_count < 3 or arguments.round_count > 1:
             raise InputError("--fault needs a single round on at least 3 nodes, without --attach")
-        fault = Fault(arguments.fault, arguments.fault_target, arguments.fault_delay_seconds)
+        fault = RoundFault(arguments.fault, arguments.fault_target, arguments.fault_delay_seconds)
     return RoundOptions(
         arguments.update_count,
         arguments.device_count,
@@ -166,7 +166,9 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
     load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
     sizes = arguments.node_count, arguments.parameter_count, arguments.gateway_count
     with start_cluster(*sizes, is_simulated=False) as cluster, LoadGenerator(load_options) as load:
-        benchmark = FleetBenchmark(Fleet(cluster.config), load, options, ResourceMonitor(cluster))
+        benchmark = FleetBenchmark(
+            ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster)
+        )
         return _print_results([benchmark.run_rounds()], arguments.json)
 
 
@@ -184,7 +186,9 @@ def _run_soak(arguments: argparse.Namespace) -> int:
         ) as cluster,
         LoadGenerator(LoadOptions(arguments.process_count, arguments.concurrency)) as load,
     ):
-        benchmark = SoakBenchmark(Fleet(cluster.config), load, options, ResourceMonitor(cluster))
+        benchmark = SoakBenchmark(
+            ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster)
+        )
         return _print_results(benchmark.run_versions(), arguments.json)
 
 

@@ -21,8 +21,8 @@ from sparsefed.cli.cluster_options import (
     parse_node,
 )
 from sparsefed.cli.error_messages import describe_error
+from sparsefed.cli.operations.rotate import add_overlap_argument, rotate_node_credentials
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cli.rotate import add_overlap_argument, rotate_node_credentials
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     ClusterConfig,

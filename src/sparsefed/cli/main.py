@@ -11,16 +11,7 @@ from sparsefed.cli.error_messages import describe_error
 from sparsefed.errors import InputError
 from sparsefed.version import VERSION
 
-COMMANDS = {
-    "simulate": "Train a simulated fleet on a local cluster, audit it and write a report.",
-    "report": "Merge and audit the output of simulation shards.",
-    "plan": "Print the byte arithmetic of a scenario.",
-    "audit": "Check a recorded history against the promises.",
-    "campaign": "Run seeded random fault schedules and audit each one.",
-    "bench": "Benchmark a round or a device.",
-    "init": "Create a cluster's configuration and credentials.",
-    "node": "Run one node of a cluster.",
-    "cluster": "Run several nodes on this machine, or change the membership.",
+OPERATOR_COMMANDS = {
     "enroll": "Issue device credentials, singly or from an inventory CSV.",
     "provision": "Register factory keys, or write the files of a firmware image.",
     "replace-device": "Revoke a device's unit, and let a new one enroll under its ID.",
@@ -34,12 +25,24 @@ COMMANDS = {
     "rollback": "Publish an earlier version's weights as a new version.",
     "replace-model": "Move the running fleet to another model.",
     "export": "Write a version and width as a safetensors file.",
-    "evaluate": "Score an export of the built-in forecaster against the baselines.",
     "backup": "Write a consistent backup of a running cluster to one file.",
     "restore": "Load a backup into a running, empty cluster.",
     "token": "Create, revoke or list named tokens for viewers and operators.",
     "rotate": "Replace the operator token, the cluster secret or all certificates.",
     "metrics-token": "Print the token for Prometheus, which is valid only for /metrics.",
+}
+COMMANDS = {
+    "simulate": "Train a simulated fleet on a local cluster, audit it and write a report.",
+    "report": "Merge and audit the output of simulation shards.",
+    "plan": "Print the byte arithmetic of a scenario.",
+    "audit": "Check a recorded history against the promises.",
+    "campaign": "Run seeded random fault schedules and audit each one.",
+    "bench": "Benchmark a round or a device.",
+    "init": "Create a cluster's configuration and credentials.",
+    "node": "Run one node of a cluster.",
+    "cluster": "Run several nodes on this machine, or change the membership.",
+    **OPERATOR_COMMANDS,
+    "evaluate": "Score an export of the built-in forecaster against the baselines.",
     "device": "Run the device agent on a growing telemetry file.",
     "check-telemetry": "Say how a telemetry file is read, or why it cannot be.",
 }
@@ -92,7 +95,8 @@ def _create_parser() -> argparse.ArgumentParser:
 
 
 def _dispatch_command(command: str, command_line: Sequence[str]) -> int:
-    module = importlib.import_module(f"sparsefed.cli.{command.replace('-', '_')}")
+    package = "sparsefed.cli.operations" if command in OPERATOR_COMMANDS else "sparsefed.cli"
+    module = importlib.import_module(f"{package}.{command.replace('-', '_')}")
     parser = argparse.ArgumentParser(prog=f"sparsefed {command}", description=COMMANDS[command])
     module.add_arguments(parser)
     exit_status: int = module.run_command(parser.parse_args(command_line))

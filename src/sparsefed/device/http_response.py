@@ -15,7 +15,7 @@ _HEAD_END = b"\r\n\r\n"
 _STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
 
 
-class Head(NamedTuple):
+class ResponseHead(NamedTuple):
     status: int
     size: int
     body_bytes: int | None
@@ -24,7 +24,7 @@ class Head(NamedTuple):
     """What has been received after the head."""
 
 
-def read_head(receive: Callable[[int], bytes], data: bytes = b"") -> Head:
+def read_head(receive: Callable[[int], bytes], data: bytes = b"") -> ResponseHead:
     """Read a status line and headers, of which `data` has already been received."""
     while _HEAD_END not in data:
         if len(data) >= _MAXIMUM_HEAD_BYTES:
@@ -33,7 +33,7 @@ def read_head(receive: Callable[[int], bytes], data: bytes = b"") -> Head:
     head, _, remainder = data.partition(_HEAD_END)
     if (status_line := _STATUS_LINE.match(head)) is None:
         raise DecodeError(f"the response {head[:80]!r} has no valid status")
-    return Head(
+    return ResponseHead(
         int(status_line[1]),
         len(head) + len(_HEAD_END),
         _find_integer_header(head, b"content-length"),

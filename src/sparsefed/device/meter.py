@@ -80,7 +80,7 @@ def compute_recovery_bytes(daily_bytes: int) -> int:
 
 
 class WireMeter:
-    """Reserves bytes durably before they can move, and settles them afterwards."""
+    """Reserves bytes durably before they can move, and commits them afterwards."""
 
     def __init__(
         self,
@@ -106,7 +106,7 @@ class WireMeter:
         return self._state.daily_bytes
 
     def get_spent_bytes(self) -> int:
-        """Return an upper bound on the settled wire bytes of the current day."""
+        """Return an upper bound on the committed wire bytes of the current day."""
         return self._count_spent_bytes(self._get_uptime())
 
     def get_unavailable_bytes(self) -> tuple[int, int]:
@@ -154,7 +154,7 @@ class WireMeter:
         if min(covered_bytes + margin_bytes // 2, available_bytes) > self._reserved_bytes:
             self._save_reservation(min(covered_bytes + margin_bytes, available_bytes))
 
-    def settle_bytes(self, size: int, reserved_bytes: int = 0) -> None:
+    def commit_bytes(self, size: int, reserved_bytes: int = 0) -> None:
         """Replace the reservation with `size` spent bytes and a new one of `reserved_bytes`."""
         self._state = self._add_usage(size, 0.0)
         self._reserved_bytes = 0

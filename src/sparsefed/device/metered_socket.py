@@ -98,7 +98,7 @@ class MeteredSocket:
         self._buffer_bytes = min(
             max(meter.daily_bytes // 8, _MINIMUM_BUFFER_BYTES), _MAXIMUM_BUFFER_BYTES
         )
-        self._written_bytes = self._read_bytes = self._settled_bytes = 0
+        self._written_bytes = self._read_bytes = self._committed_bytes = 0
         # A response is a run of full segments and one shorter one. Any other may be a duplicate.
         self._response_start = self._largest_response_bytes = self._earlier_segment_count = 0
         self._response_end: int | None = 0
@@ -159,15 +159,15 @@ class MeteredSocket:
         self._read_bytes += len(data)
         return data
 
-    def settle_bytes(self) -> None:
+    def commit_bytes(self) -> None:
         """Charge the bytes so far, when no response is outstanding and the connection stays."""
         self._response_end = self._read_bytes
-        wire_bytes = max(self._count_wire_bytes(self._read_counters()), self._settled_bytes)
+        wire_bytes = max(self._count_wire_bytes(self._read_counters()), self._committed_bytes)
         # Covers a close by either side, with the gateway's TLS alert.
         closing_bytes = 3 * _CLOSING_PACKET_COUNT * self._header_bytes
         # The meter counts the bytes even if it fails to save them.
-        size, self._settled_bytes = wire_bytes - self._settled_bytes, wire_bytes
-        self._meter.settle_bytes(size, closing_bytes)
+        size, self._committed_bytes = wire_bytes - self._committed_bytes, wire_bytes
+        self._meter.commit_bytes(size, closing_bytes)
 
     def close(self, error: Exception | None) -> None:
         """Close the connection and charge its bytes, with those that `error` leaves in flight."""
@@ -184,7 +184,7 @@ class MeteredSocket:
                 # A silent peer has stopped sending; one retransmission later it gets the reset.
                 in_flight_bytes = min(in_flight_bytes, _SEGMENT_PAYLOAD_BYTES)
             wire_bytes += estimate_wire_bytes(in_flight_bytes)
-        self._meter.settle_bytes(max(wire_bytes - self._settled_bytes, 0))
+        self._meter.commit_bytes(max(wire_bytes - self._committed_bytes, 0))
 
     def _wait_for(self, operation: Callable[[Any], Any], argument: Any, outgoing_bytes: int) -> Any:
         """Repeat a socket operation until it returns, or the timeout passes without progress."""
@@ -214,7 +214,7 @@ class MeteredSocket:
         return min(seconds, self._timeouts.maximum_seconds)
 
     def _reserve(self, counters: _Counters, outgoing_bytes: int) -> None:
-        required_bytes = self._count_wire_bytes(counters) - self._settled_bytes
+        required_bytes = self._count_wire_bytes(counters) - self._committed_bytes
         required_bytes += estimate_wire_bytes(outgoing_bytes)
         required_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
         incoming_bytes = estimate_wire_bytes(self._count_incoming_bytes(counters))

@@ -158,7 +158,7 @@ class Runner:
             return False
         upload_bytes = reply.assignment.upload_bytes + CHECK_IN_WIRE_BYTES
         upload_seconds = _MINIMUM_UPLOAD_SECONDS + 2 * upload_bytes * self._seconds_per_byte
-        self._transport.settle_bytes()
+        self._transport.commit_bytes()
         yield self._host.get_uptime()
         timer = TrainingTimer(self._host, self._deadline, upload_seconds)
         if not timer.has_time():
@@ -168,7 +168,7 @@ class Runner:
         return True
 
     def _check_in(self) -> Reply:
-        self._transport.settle_bytes()
+        self._transport.commit_bytes()
         # The coordinator plans for the overhead of a direct connection.
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
         spent_bytes, carried_bytes = (

@@ -31,7 +31,7 @@ _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
 _TIMEOUT_GROWTH_FACTOR = 4
-_STATUS_REMEDIES: dict[int, str] = {
+_STATUS_HINTS: dict[int, str] = {
     HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
     RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
     HTTPStatus.UPGRADE_REQUIRED: ": the agent and the cluster have different protocol versions",
@@ -42,8 +42,8 @@ class StatusError(Exception):
     """The response has another HTTP status than 200, so it carries no verdict."""
 
     def __init__(self, status: int, retry_seconds: float) -> None:
-        remedy = _STATUS_REMEDIES.get(status, "")
-        super().__init__(f"the gateway answered with HTTP status {status}{remedy}")
+        hint = _STATUS_HINTS.get(status, "")
+        super().__init__(f"the gateway answered with HTTP status {status}{hint}")
         self.status = status
         self.retry_seconds = retry_seconds
 
@@ -188,10 +188,10 @@ class Transport:
         self.router.record_success()
         return response
 
-    def settle_bytes(self) -> None:
+    def commit_bytes(self) -> None:
         """Charge the bytes so far, before the connection becomes idle."""
         if self._socket is not None:
-            self._socket.settle_bytes()
+            self._socket.commit_bytes()
 
     def close(self, error: Exception | None = None) -> None:
         """Close the connection, if there is one. `error` is the failure that ends it."""

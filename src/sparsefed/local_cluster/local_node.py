@@ -14,7 +14,7 @@ from pathlib import Path
 import psutil
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.process.processes import PROCESS_NAME_PREFIX
 
 POLL_SECONDS = 0.01
@@ -112,7 +112,9 @@ class LocalNode:
         options = [f"--config={self._config_directory}", f"--name={self.name}"]
         with self.log_path.open("ab") as log_file:
             return subprocess.Popen(
-                tie_to_this_process([sys.executable, "-m", "sparsefed", "node", *options]),
+                wrap_with_parent_death_signal(
+                    [sys.executable, "-m", "sparsefed", "node", *options]
+                ),
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,

@@ -29,7 +29,7 @@ ProcessLister = Callable[[], dict[str, list[int]]]
 
 
 @dataclass(eq=False)
-class Connection:
+class ProxiedConnection:
     target_name: str
     source_port: int
     target_port: int
@@ -42,7 +42,7 @@ class PartitionProxy:
     def __init__(self, get_process_ids: ProcessLister) -> None:
         self._isolated_names: frozenset[str] = frozenset()
         self._delay_seconds: Mapping[tuple[str, str], float] = {}
-        self._connections: set[Connection] = set()
+        self._connections: set[ProxiedConnection] = set()
         self._identification_lock = asyncio.Lock()
         self._get_process_ids = get_process_ids
         self._servers: list[asyncio.Server] = []
@@ -95,7 +95,7 @@ class PartitionProxy:
         source_writer: asyncio.StreamWriter,
     ) -> None:
         source_port = source_writer.get_extra_info("peername")[1]
-        connection = Connection(node.name, source_port, node.peer_port + service)
+        connection = ProxiedConnection(node.name, source_port, node.peer_port + service)
         self._connections.add(connection)
         try:
             with suppress(OSError, asyncio.CancelledError):
@@ -113,7 +113,7 @@ class PartitionProxy:
 
     async def _copy(
         self,
-        connection: Connection,
+        connection: ProxiedConnection,
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
         is_response: bool,
@@ -145,7 +145,7 @@ class PartitionProxy:
             reading.cancel()
             writer.close()
 
-    async def _wait_until_connected(self, connection: Connection) -> None:
+    async def _wait_until_connected(self, connection: ProxiedConnection) -> None:
         if (self._isolated_names or self._delay_seconds) and connection.source_name is None:
             await self._identify_sources([connection])
         while (connection.source_name in self._isolated_names) != (
@@ -153,7 +153,7 @@ class PartitionProxy:
         ):
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _identify_sources(self, connections: list[Connection]) -> None:
+    async def _identify_sources(self, connections: list[ProxiedConnection]) -> None:
         """The search is slow, so it also covers every other connection that is open by now."""
         async with self._identification_lock:
             if any(item.source_name is None and item in self._connections for item in connections):

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
-from sparsefed.coordinator.gateway.quarantine import end_quarantine, impose_quarantine
+from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.epochs import read_stored_model
@@ -134,7 +134,7 @@ class OperatorHandlers:
         device_ids = await read_json_body(request, DeviceIds)
         time = (await read_view(self._context)).time
         await change_devices(
-            self._context.metadata, device_ids, lambda record: impose_quarantine(record, time)
+            self._context.metadata, device_ids, lambda record: start_quarantine(record, time)
         )
         _logger.info("devices_quarantined", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)

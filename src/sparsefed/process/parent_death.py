@@ -20,7 +20,7 @@ def exit_with_parent(parent_id: int) -> None:
         os._exit(1)
 
 
-def tie_to_this_process(command: Sequence[str]) -> list[str]:
+def wrap_with_parent_death_signal(command: Sequence[str]) -> list[str]:
     """Return a command that runs `command` until the thread that starts it ends."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 

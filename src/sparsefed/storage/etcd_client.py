@@ -43,7 +43,7 @@ class _InterruptedError(MetadataUnavailableError):
     """The member has failed or has lost its leader, so another attempt may succeed."""
 
 
-class Endpoint:
+class EtcdEndpoint:
     """The connection to one member."""
 
     def __init__(self, address: str, credentials: grpc.ChannelCredentials) -> None:
@@ -65,7 +65,7 @@ class Endpoint:
 
 
 class Answer(NamedTuple):
-    endpoint: Endpoint
+    endpoint: EtcdEndpoint
     response: Any
 
 
@@ -77,9 +77,9 @@ class EtcdClient:
     ) -> None:
         self._get_addresses = get_addresses
         self._credentials = credentials
-        self._endpoints: dict[str, Endpoint] = {}
+        self._endpoints: dict[str, EtcdEndpoint] = {}
         self._needs_probe = True
-        self._shared_probe: asyncio.Task[Endpoint] | None = None
+        self._shared_probe: asyncio.Task[EtcdEndpoint] | None = None
         self._raft_term = 0
         self._highest_revision = 0
 
@@ -95,14 +95,14 @@ class EtcdClient:
         request: Any,
         timeout_seconds: float = READ_TIMEOUT_SECONDS,
         member_count: int = 1,
-        excluded: Collection[Endpoint] = (),
+        excluded: Collection[EtcdEndpoint] = (),
     ) -> list[Answer]:
         """Return the first answers of `member_count` members that are not in `excluded`."""
         minimum_revision = self._highest_revision
-        called: set[Endpoint] = set()
-        answered: set[Endpoint] = set()
+        called: set[EtcdEndpoint] = set()
+        answered: set[EtcdEndpoint] = set()
 
-        async def call_member(endpoint: Endpoint) -> Answer:
+        async def call_member(endpoint: EtcdEndpoint) -> Answer:
             response = await endpoint.call(method, request, timeout_seconds)
             _check_revision(endpoint, response.header.revision, minimum_revision)
             if endpoint in answered:
@@ -164,21 +164,21 @@ class EtcdClient:
                 task.add_done_callback(discard_outcome)
                 task.cancel()
 
-    async def probe_quorum(self) -> Endpoint:
+    async def probe_quorum(self) -> EtcdEndpoint:
         """Return a member that has just completed a linearizable read."""
         return (await self.read_members("Range", PROBE_REQUEST))[0].endpoint
 
-    def list_endpoints(self) -> list[Endpoint]:
+    def list_endpoints(self) -> list[EtcdEndpoint]:
         """Return the voters in the order in which they are tried."""
         addresses = self._get_addresses()
         if self._endpoints.keys() != set(addresses):
             self._endpoints = {
-                address: self._endpoints.get(address) or Endpoint(address, self._credentials)
+                address: self._endpoints.get(address) or EtcdEndpoint(address, self._credentials)
                 for address in addresses
             }
         return list(self._endpoints.values())
 
-    def demote_endpoint(self, endpoint: Endpoint) -> None:
+    def demote_endpoint(self, endpoint: EtcdEndpoint) -> None:
         """Try `endpoint` last from now on."""
         if endpoint.address in self._endpoints:
             self._endpoints[endpoint.address] = self._endpoints.pop(endpoint.address)
@@ -193,14 +193,14 @@ class EtcdClient:
         for endpoint in self._endpoints.values():
             await endpoint.channel.close()
 
-    async def _join_probe(self) -> Endpoint:
+    async def _join_probe(self) -> EtcdEndpoint:
         """Share one probe between all writes. A probe for each can keep a busy process stalled."""
         if self._shared_probe is None or self._shared_probe.done():
             self._shared_probe = asyncio.create_task(self.probe_quorum())
             self._shared_probe.add_done_callback(discard_outcome)
         return await asyncio.shield(self._shared_probe)
 
-    async def _wait_for_failover(self, endpoint: Endpoint, raft_term: int) -> None:
+    async def _wait_for_failover(self, endpoint: EtcdEndpoint, raft_term: int) -> None:
         """Return once a write sent to `endpoint` in `raft_term` is probably lost.
 
         etcd drops a proposal to a failed leader silently. A fixed timeout would be either slow
@@ -213,7 +213,7 @@ class EtcdClient:
                 return
 
 
-def _check_revision(endpoint: Endpoint, revision: int, minimum_revision: int) -> None:
+def _check_revision(endpoint: EtcdEndpoint, revision: int, minimum_revision: int) -> None:
     # A member that was paused can serve a stale "linearizable" read (etcd issue 20418).
     if revision < minimum_revision:
         raise MetadataUnavailableError(

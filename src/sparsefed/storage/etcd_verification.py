@@ -18,8 +18,8 @@ from sparsefed.storage.checksummed_store import get_content, is_damaged
 from sparsefed.storage.etcd_client import (
     PROBE_REQUEST,
     READ_TIMEOUT_SECONDS,
-    Endpoint,
     EtcdClient,
+    EtcdEndpoint,
 )
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
 from sparsefed.storage.metadata import SCAN_PAGE_SIZE, MetadataUnavailableError
@@ -89,7 +89,7 @@ async def replace_leader(client: EtcdClient) -> None:
                 return
 
 
-async def _fetch_status(endpoint: Endpoint) -> Any:
+async def _fetch_status(endpoint: EtcdEndpoint) -> Any:
     return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
 
 
@@ -101,7 +101,7 @@ async def _verify_member(
     endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
     if (member := endpoints.pop(address, None)) is None:
         raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
-    peers: Iterable[Endpoint] = endpoints.values()
+    peers: Iterable[EtcdEndpoint] = endpoints.values()
     start, key_count, page_size = _UNBOUNDED, 0, _MINIMUM_PAGE_SIZE
     disputed_keys = []
     while True:
@@ -115,7 +115,7 @@ async def _verify_member(
         page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
         peers = pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
         if any(other.kvs != page.kvs for other in pages.values()):
-            disputed_keys += await _judge_differences(client, [page, *pages.values()], role)
+            disputed_keys += await _resolve_differences(client, [page, *pages.values()], role)
         key_count += len(page.kvs)
         if not page.more:
             break
@@ -136,7 +136,9 @@ async def _verify_member(
     return key_count
 
 
-async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> int:
+async def _compare_histories(
+    member: EtcdEndpoint, peers: Iterable[EtcdEndpoint], revision: int
+) -> int:
     """Check the old revisions and the deletions, from which etcd builds its index at a start.
 
     Return the revision of the member's last compaction.
@@ -152,11 +154,11 @@ async def _compare_histories(member: Endpoint, peers: Iterable[Endpoint], revisi
 
 
 async def _call_peers(
-    peers: Iterable[Endpoint], request: Any, timeout_seconds: float, minimum_count: int
-) -> dict[Endpoint, Any]:
+    peers: Iterable[EtcdEndpoint], request: Any, timeout_seconds: float, minimum_count: int
+) -> dict[EtcdEndpoint, Any]:
     responses = {}
 
-    async def call_peer(peer: Endpoint) -> None:
+    async def call_peer(peer: EtcdEndpoint) -> None:
         with suppress(MetadataUnavailableError):
             responses[peer] = await peer.call("Range", request, timeout_seconds)
 
@@ -166,7 +168,9 @@ async def _call_peers(
     return responses
 
 
-async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision: int) -> None:
+async def _check_progress(
+    member: EtcdEndpoint, peers: Iterable[EtcdEndpoint], revision: int
+) -> None:
     """Wait until `member` has applied `revision`, which all `peers` have reached.
 
     A flipped counter can put it ahead of the cluster, or make it skip the entries of its log.
@@ -187,7 +191,9 @@ async def _check_progress(member: Endpoint, peers: Iterable[Endpoint], revision:
             raise CorruptMemberError(f"its revision is {own_revision}, not {latest_revision}")
 
 
-async def _judge_differences(client: EtcdClient, pages: Sequence[Any], role: _Role) -> list[bytes]:
+async def _resolve_differences(
+    client: EtcdClient, pages: Sequence[Any], role: _Role
+) -> list[bytes]:
     """Raise CorruptMemberError if `pages[0]` is wrong. Return the keys that have no majority."""
     for first, second in pairwise(pages[0].kvs):
         if first.key >= second.key:  # A flipped key can equal another one.

@@ -8,7 +8,7 @@ from typing import NoReturn
 import grpc
 from aetcd.rpc import kv_pb2, rpc_pb2, rpc_pb2_grpc
 
-from sparsefed.storage.etcd_client import Endpoint, EtcdClient
+from sparsefed.storage.etcd_client import EtcdClient, EtcdEndpoint
 from sparsefed.storage.metadata import ChangeHandler, KeyRange, MetadataUnavailableError
 
 _RETRY_SECONDS = 0.5
@@ -22,13 +22,13 @@ async def report_etcd_changes(
     """Implement `MetadataStore.report_changes`. Without a stream, it degrades to polling."""
     while True:
         with suppress(MetadataUnavailableError, grpc.aio.AioRpcError):
-            await _follow_stream(await client.probe_quorum(), key_ranges, on_change)
+            await _consume_stream(await client.probe_quorum(), key_ranges, on_change)
         on_change(0)
         await asyncio.sleep(_RETRY_SECONDS)
 
 
-async def _follow_stream(
-    endpoint: Endpoint, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+async def _consume_stream(
+    endpoint: EtcdEndpoint, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
 ) -> None:
     requests = [
         rpc_pb2.WatchRequest(create_request={"key": start.encode(), "range_end": end.encode()})

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from sparsefed import open_agent
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 
 from ..telemetry import append_row, write_telemetry
 
@@ -38,7 +38,7 @@ class AgentProcess:
             (self._directory / "agent.log").open("ab") as log,
         ):
             self._process = subprocess.Popen(
-                tie_to_this_process(command), stdout=output, stderr=log
+                wrap_with_parent_death_signal(command), stdout=output, stderr=log
             )
 
     def kill(self) -> None:

@@ -23,7 +23,7 @@ _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
 _MAXIMUM_FILE_BYTES = 128 << 20
 
 
-class Span(NamedTuple):
+class ByteRange(NamedTuple):
     """The bytes of a record in `bucket`, or without a `key`, of a page's index."""
 
     offsets: range
@@ -53,12 +53,12 @@ def check_database_file(data_directory: Path) -> None:
             previous_key = key
 
 
-def list_spans(data: bytes) -> list[Span]:
+def list_spans(data: bytes) -> list[ByteRange]:
     """Return all that is in use in the file `data`, with each bucket's records in order."""
     return list(_iterate_spans(data))
 
 
-def _iterate_spans(data: bytes) -> Iterator[Span]:
+def _iterate_spans(data: bytes) -> Iterator[ByteRange]:
     try:
         page_size = _META.unpack_from(data)[0]
         metas = [_META.unpack_from(data, offset) for offset in (0, page_size)]
@@ -68,13 +68,13 @@ def _iterate_spans(data: bytes) -> Iterator[Span]:
         raise CorruptDatabaseError("a page number or an element count is invalid") from error
 
 
-def _walk_tree(data: bytes, page_size: int, page: int, bucket: bytes) -> Iterator[Span]:
+def _walk_tree(data: bytes, page_size: int, page: int, bucket: bytes) -> Iterator[ByteRange]:
     stored_page, flags, element_count = _PAGE_HEADER.unpack_from(data, page * page_size)
     if stored_page != page:
         raise CorruptDatabaseError(f"page {page} has the number {stored_page}")
     first = page * page_size + _PAGE_HEADER.size
     elements = range(first, first + element_count * _LEAF_ELEMENT.size, _LEAF_ELEMENT.size)
-    yield Span(range(page * page_size, elements.stop), bucket)
+    yield ByteRange(range(page * page_size, elements.stop), bucket)
     for element in elements:
         if flags & _BRANCH_FLAG:
             _, _, child_page = _BRANCH_ELEMENT.unpack_from(data, element)
@@ -87,7 +87,7 @@ def _walk_tree(data: bytes, page_size: int, page: int, bucket: bytes) -> Iterato
         if value_start + value_size > len(data) or is_bucket != (not bucket):
             raise CorruptDatabaseError(f"a record of the bucket {bucket!r} has an invalid header")
         key = data[key_start:value_start]
-        yield Span(range(key_start, value_start + value_size), bucket, key)
+        yield ByteRange(range(key_start, value_start + value_size), bucket, key)
         # A small bucket has no page, but lies in its value.
         if is_bucket and (root := int.from_bytes(data[value_start : value_start + 8], "little")):
             yield from _walk_tree(data, page_size, root, key)

@@ -144,5 +144,5 @@ class MemberMonitor:
             if not await self._alarm.shrink_database():
                 return
             for member_id in member_ids:
-                await self._alarm.disarm_member(member_id)
+                await self._alarm.clear_member_alarm(member_id)
         self._node.set_etcd_unready_reason("")

@@ -19,7 +19,7 @@ from sparsefed.cluster.config.cluster_config import (
 )
 from sparsefed.cluster.etcd.versions import find_etcd
 from sparsefed.cluster.node.peers import get_origin
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
@@ -94,7 +94,7 @@ async def run_etcd(
         PR_SET_TIMERSLACK, ctypes.c_ulong(TIMER_SLACK_NANOSECONDS)
     )  # Inherited.
     process = subprocess.Popen(
-        tie_to_this_process(command),
+        wrap_with_parent_death_signal(command),
         # ETCD_* and proxy variables would change the options or reroute the peer traffic.
         env=GO_RUNTIME_OPTIONS,
         stderr=subprocess.PIPE,

@@ -51,7 +51,7 @@ class QuotaAlarm:
             status = await fetch_member_status(self._client)
         return status.file_bytes <= self._maximum_bytes
 
-    async def disarm_member(self, member_id: int) -> None:
+    async def clear_member_alarm(self, member_id: int) -> None:
         """A member whose file is still too large raises the alarm again, and then shrinks it."""
         request = rpc_pb2.AlarmRequest(
             action=rpc_pb2.AlarmRequest.DEACTIVATE, memberID=member_id, alarm=rpc_pb2.NOSPACE

@@ -13,14 +13,18 @@ from sparsefed.cluster.node.runtime import FatalNodeError
 from sparsefed.errors import InputError
 
 
-class Series(NamedTuple):
+class ReleaseSeries(NamedTuple):
     minimum_patch: int
     """Earlier releases can corrupt data, or panic on a cancelled read or a promotion."""
     peer_timeout_patch: int
     """The first release that applies its timeouts to the connections between members."""
 
 
-SUPPORTED_SERIES = {(3, 4): Series(22, 0), (3, 5): Series(7, 37), (3, 6): Series(5, 18)}
+SUPPORTED_SERIES = {
+    (3, 4): ReleaseSeries(22, 0),
+    (3, 5): ReleaseSeries(7, 37),
+    (3, 6): ReleaseSeries(5, 18),
+}
 
 
 class EtcdVersion(NamedTuple):

@@ -34,7 +34,7 @@ _OLDEST_REPORT_SECONDS = 4.0
 # The time without an anomaly after which a node serves again. It doubles with each early relapse.
 _FIRST_HOLD_SECONDS = 5.0
 _MAXIMUM_HOLD_SECONDS = 80.0
-_RELAPSE_SECONDS = 20.0
+_RECURRENCE_SECONDS = 20.0
 
 logger = structlog.get_logger()
 
@@ -141,8 +141,8 @@ class HealthMonitor:
                 logger.info("slow_node_serves_again", has_recovered=not is_needed)
         elif anomaly and anomaly.affects_devices:
             doubled_seconds = min(2 * self._hold_seconds, _MAXIMUM_HOLD_SECONDS)
-            is_relapse = now < self._recovery_time + _RELAPSE_SECONDS
-            self._hold_seconds = doubled_seconds if is_relapse else _FIRST_HOLD_SECONDS
+            is_recurrence = now < self._recovery_time + _RECURRENCE_SECONDS
+            self._hold_seconds = doubled_seconds if is_recurrence else _FIRST_HOLD_SECONDS
             node.state.slow_reason = f"the node is slow: {anomaly.description}".encode("ascii")
             logger.warning("node_is_slow", cause=anomaly.description)
 

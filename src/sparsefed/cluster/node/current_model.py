@@ -49,7 +49,7 @@ async def reload_if_replaced(node: Node, context: CoordinatorContext) -> None:
         await asyncio.Future()
 
 
-async def follow_model(node: Node, context: CoordinatorContext) -> None:
+async def watch_model(node: Node, context: CoordinatorContext) -> None:
     async with watch_keys(context.metadata, [EPOCH_KEY]) as watch:
         while True:
             try:

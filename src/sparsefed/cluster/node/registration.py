@@ -15,7 +15,7 @@ _RETRY_SECONDS = 0.05
 _logger = structlog.get_logger()
 
 
-async def follow_membership(node: Node, metadata: MetadataStore) -> None:
+async def watch_membership(node: Node, metadata: MetadataStore) -> None:
     """Return once the node is no longer a member."""
     async with watch_keys(metadata, [MEMBERSHIP_KEY, get_incarnation_key(node.name)]) as watch:
         while not node.state.is_removed:

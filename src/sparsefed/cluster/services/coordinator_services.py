@@ -12,9 +12,9 @@ from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.health.monitor import IDLE_POLL_SECONDS, SAMPLE_SECONDS
 from sparsefed.cluster.node.current_model import (
-    follow_model,
     load_current_model,
     reload_if_replaced,
+    watch_model,
 )
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
@@ -90,7 +90,7 @@ async def run_controller(node: Node) -> None:
             await wait_until(lambda: node.state.has_checked_blobs)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(save_rotated_secrets(node.cluster_config, context.metadata))
-                tasks.create_task(follow_model(node, context))
+                tasks.create_task(watch_model(node, context))
                 await leader.run()
 
 

@@ -11,7 +11,7 @@ from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.node.current_model import load_current_model
-from sparsefed.cluster.node.registration import follow_membership
+from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
@@ -58,6 +58,6 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     address = (node.config.get_listen_host(), node.config.get_peer_listen_port(PeerService.BLOBS))
     tls_context = create_blob_context(node.cluster_config, node.name)
     async with serve_requests(handle_request, address, tls_context), asyncio.TaskGroup() as tasks:
-        tasks.create_task(follow_membership(node, stores.metadata))
+        tasks.create_task(watch_membership(node, stores.metadata))
         tasks.create_task(maintain_blobs(node, stores))
         tasks.create_task(health.run())

@@ -37,8 +37,8 @@ def record_meter(ledger: Ledger, check_in: CheckIn, daily_bytes: int) -> Ledger:
     is_lost = check_in.carried_bytes >= daily_bytes
     spent_bytes = 0 if is_lost else spent_bytes
     # An intact meter grows with every exchange. A client without a meter reports 0.
-    has_gone_back = 0 < spent_bytes <= ledger.metered_bytes
-    if is_lost or (has_gone_back and check_in.transfer_number <= ledger.transfer.number):
+    has_decreased = 0 < spent_bytes <= ledger.metered_bytes
+    if is_lost or (has_decreased and check_in.transfer_number <= ledger.transfer.number):
         forgotten_bytes = ledger.metered_bytes - spent_bytes + CONTACT_OVERHEAD_BYTES
         ledger = replace(ledger, unmetered_bytes=ledger.unmetered_bytes + forgotten_bytes)
     return replace(ledger, metered_bytes=spent_bytes)

@@ -60,7 +60,7 @@ def screen_update(
     return replace(record, screening=screening, quarantine=quarantine)
 
 
-def impose_quarantine(record: DeviceRecord, time: float) -> DeviceRecord:
+def start_quarantine(record: DeviceRecord, time: float) -> DeviceRecord:
     """Return `record` in a quarantine that only `end_quarantine` ends, without an assignment."""
     start_time = record.quarantine.start_time if record.quarantine else time
     quarantine = Quarantine(start_time, OPERATOR_CAUSE, probe_time=None)

@@ -50,13 +50,13 @@ class DistributedMerge:
         own_share, shares = self._assign_segments(segments)
         for name, share in shares.items():
             new_keys = share.keys() - self._requested_shares.get(name, {}).keys()
-            if self._merge.is_worth_a_pass(count_bytes({key: share[key] for key in new_keys})):
+            if self._merge.is_batch_full(count_bytes({key: share[key] for key in new_keys})):
                 self._start_early_request(name, share)
         for name in self._failed_peers:
             self._start_early_request(name, {})  # Only a probe.
         if self._addition is None or self._addition.done():
             await self._prepare_sum(segments)
-            if is_idle or self._merge.is_worth_a_pass(count_bytes(own_share)):
+            if is_idle or self._merge.is_batch_full(count_bytes(own_share)):
                 addition = self._merge.add_segments(self._context.blobs, own_share)
                 self._addition = asyncio.create_task(addition)
 

@@ -37,7 +37,7 @@ class LeaderLease:
                     entry = await self._read_entry()
                     seconds = self._get_takeover_seconds(entry)
                     if time.monotonic() < self._observed_time + seconds:
-                        await self._follow_renewals(watch, seconds)
+                        await self._watch_renewals(watch, seconds)
                     elif await self._write_lease():
                         return
                 except MetadataUnavailableError:
@@ -73,7 +73,7 @@ class LeaderLease:
         delay_seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
         return delay_seconds + (_EXPIRY_SECONDS if entry else 0.0)
 
-    async def _follow_renewals(self, watch: Watch, seconds: float) -> None:
+    async def _watch_renewals(self, watch: Watch, seconds: float) -> None:
         """Return `seconds` after the last renewal, or after any other change."""
         while await watch.wait_for_change(self._observed_time + seconds - time.monotonic()):
             if watch.revision < max(self._revision, 1):

@@ -51,13 +51,13 @@ class Leader:
             _logger.info("leadership_acquired")
             self.is_leading = True
             try:
-                await self._lead()
+                await self._run_rounds()
             finally:
                 self.is_leading = False
                 self._clock.stop_driving()
             _logger.info("leadership_lost")
 
-    async def _lead(self) -> None:
+    async def _run_rounds(self) -> None:
         publisher = Publisher(self._context)
         keys = HEAD_KEY, CONTROL_KEY, CLOCK_KEY
         async with (

@@ -45,7 +45,7 @@ class MasterModel:
         self._manifest = manifest
         self._state = create_state(manifest)
 
-    def advance(self, merge: Merge, plan: Plan) -> list[bytes]:
+    def apply_version(self, merge: Merge, plan: Plan) -> list[bytes]:
         """Become the next version by applying `merge`. Return the moves of each shell."""
         self._apply_merge(merge, plan.recipe)
         moves = select_moves(self._state, self._manifest, plan, self.version - self._model_version)

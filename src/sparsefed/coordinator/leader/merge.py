@@ -44,7 +44,7 @@ class Merge:
     def select_missing(self, segments: Segments) -> Segments:
         return {key: segment for key, segment in segments.items() if key not in self.segments}
 
-    def is_worth_a_pass(self, byte_count: int) -> bool:
+    def is_batch_full(self, byte_count: int) -> bool:
         """Return whether `byte_count` bytes of segments should be added before more arrive."""
         return byte_count >= _PASS_BYTES_PER_PARAMETER * len(self.sums)
 

@@ -88,7 +88,7 @@ class Publisher:
             moves = await asyncio.to_thread(model.roll_back, lattice)
         else:
             target_version = None
-            moves = await asyncio.to_thread(model.advance, merge, view.control.plan)
+            moves = await asyncio.to_thread(model.apply_version, merge, view.control.plan)
         _logger.info(RoundEvent.MERGED, version=model.version, update_count=update_count)
         if await self._publish(view, model, merge, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)

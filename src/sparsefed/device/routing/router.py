@@ -58,7 +58,7 @@ class Router:
             if endpoint.is_name:
                 # The resolver has its own socket, so its packets get a fixed charge.
                 meter.reserve(_NAME_LOOKUP_BYTES)
-                meter.settle_bytes(_NAME_LOOKUP_BYTES)
+                meter.commit_bytes(_NAME_LOOKUP_BYTES)
             results = socket.getaddrinfo(endpoint.host, endpoint.port, type=socket.SOCK_STREAM)
             addresses = [SocketAddress(family, address) for family, _, _, _, address in results]
             # The resolver puts a family first that the device has a route for.

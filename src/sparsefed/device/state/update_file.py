@@ -74,8 +74,10 @@ class UpdateFile:
 
     @property
     def can_append(self) -> bool:
-        has_room = self._log_length < _MAXIMUM_LOG_LENGTH and self._log_bytes < _MAXIMUM_LOG_BYTES
-        return has_room and self.record is not None and not self.has_torn_entry
+        has_capacity = (
+            self._log_length < _MAXIMUM_LOG_LENGTH and self._log_bytes < _MAXIMUM_LOG_BYTES
+        )
+        return has_capacity and self.record is not None and not self.has_torn_entry
 
     def append_entry(self, entry: LogEntry) -> None:
         append_frame(self._storage, UPDATE_FILE_NAME, encode_record(entry))

@@ -106,7 +106,7 @@ def _remove_daily_profile(levels: Floats, rows: Rows, rows_per_day: int) -> Floa
 def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | None:
     """Return the span whose `levels` are most clearly above `threshold`, if it is long enough."""
 
-    def is_long_enough(start: int, stop: int, shift: float) -> bool:
+    def has_minimum_length(start: int, stop: int, shift: float) -> bool:
         is_long = stop - start >= _LONG_DAY_SHARE * rows_per_day
         minimum_shift = _MINIMUM_SHIFT if is_long else _MINIMUM_SHORT_SHIFT
         return stop - start >= CONFIRMATION_ROW_COUNT and shift >= minimum_shift
@@ -120,11 +120,11 @@ def _find_rise(levels: Floats, rows_per_day: int, threshold: float) -> _Rise | N
         is_short = stop - start < length / 8
         base = 0.0 if is_short else select_quantile(np.delete(levels, slice(start, stop)), 0.5)
         shift = select_quantile(levels[start:stop], 0.5) - base
-        if not is_long_enough(start, stop, shift):
+        if not has_minimum_length(start, stop, shift):
             return None
         threshold = base + shift / 2
     # A return to the other level needs as many rows as the shift, and must not be a usual dip.
-    has_returned = is_long_enough(stop, length, shift) and (
+    has_returned = has_minimum_length(stop, length, shift) and (
         length - stop > rows_per_day / 4
         or select_quantile(levels[stop:], 0.5)
         < select_quantile(levels[start:stop], 0.01) - _MINIMUM_MARGIN

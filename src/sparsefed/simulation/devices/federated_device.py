@@ -101,7 +101,7 @@ class FederatedDevice(SimulatedDevice):
             self.due_time = self._host.boot_time + next(self._steps)
         except PowerLoss:
             self.reboot(link.time)
-        recorder.settle_change(self._agent.updates)
+        recorder.record_saved_change(self._agent.updates)
         if not link.is_connected:
             recorder.record_wire_bytes(link.take_wire_bytes())
         if failure := recorder.cluster_failure:

@@ -66,7 +66,7 @@ class DeviceRecorder(Observer):
     ) -> None:
         self._history.record_activation(self._number, version, lattice)
 
-    def settle_change(self, updates: UpdateStore) -> None:
+    def record_saved_change(self, updates: UpdateStore) -> None:
         """Record the last local change as produced mass, if its update reached the storage."""
         unsaved_change, self._unsaved_change = self._unsaved_change, None
         if unsaved_change is not None and updates.sequence >= unsaved_change[0]:

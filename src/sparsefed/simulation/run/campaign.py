@@ -15,7 +15,7 @@ from typing import Any, get_args
 
 import msgspec
 
-from sparsefed.process.parent_death import tie_to_this_process
+from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.simulation.report.builder import JSON_FILE_NAME
 from sparsefed.simulation.report.summary import describe_fault
 from sparsefed.simulation.scenario.definition import RoundPhase
@@ -168,7 +168,7 @@ def _run_scenario(directory: Path) -> dict[str, Any]:
     # This process removes the cluster's data, because the child may be killed.
     with tempfile.TemporaryDirectory(dir=directory, ignore_cleanup_errors=True) as data_directory:
         process = subprocess.run(
-            tie_to_this_process([*command, f"--cluster-directory={data_directory}"]),
+            wrap_with_parent_death_signal([*command, f"--cluster-directory={data_directory}"]),
             capture_output=True,
             text=True,
             timeout=_TIMEOUT_SECONDS,

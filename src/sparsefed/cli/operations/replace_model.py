@@ -4,7 +4,7 @@ import argparse
 import sys
 
 from sparsefed.cli.cluster_options import add_model_arguments, derive_manifest
-from sparsefed.cli.configure import add_setting_arguments, get_setting_changes
+from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.operations.changes.requests import replace_model

@@ -3,8 +3,8 @@
 import argparse
 from pathlib import Path
 
-from sparsefed.cli.backup import describe_backup
-from sparsefed.cli.configure import add_setting_arguments, get_setting_changes
+from sparsefed.cli.operations.backup import describe_backup
+from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup

@@ -9,7 +9,7 @@ from pathlib import Path
 from sparsefed.budget.settings import Settings
 
 SPARSEFED = (sys.executable, "-m", "sparsefed")
-EXAMPLE_TELEMETRY_PATH = Path(__file__).parents[2] / "examples" / "telemetry.csv"
+EXAMPLE_TELEMETRY_PATH = Path(__file__).parents[3] / "examples" / "telemetry.csv"
 EVERY_SECOND = Settings(daily_bytes=10**10, round_seconds=1, quorum=1)
 
 

@@ -8,8 +8,8 @@ from sparsefed.device.enrollment import exchange
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import CheckIn, ShellProgress
+from tests.support.devices.recording_agent import RecordingAgent
 from tests.support.operated_cluster import send_request
-from tests.support.recording_agent import RecordingAgent
 
 
 class RenewingAgent(RecordingAgent):
