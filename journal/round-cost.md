@@ -37,3 +37,22 @@ Single runs, while other work fell from about 12 cores to 4, so the rows oversta
 Collecting later corrects the measurement, and makes the product no faster. A fair comparison gives
 0.1.0 the same correction. Screening has 2% of the nodes' Python samples, and garbage collection 0.5%
 of a gateway's, so neither was changed.
+
+## Result
+
+Medians of 3 alternating runs, with the worst; all verified. Both columns collect the load generator's
+results after the timing. Unchanged, 0.1.0 reached 1,577 and 1,582 updates/s for 28.0 and 26.2 CPU s.
+
+| | 92c1f96 | 0.1.0 |
+|---|---|---|
+| Updates/s | 1,620 (1,455) | 1,604 (1,578) |
+| CPU s | 24.3 (27.7) | 26.8 (27.1) |
+| Last verdict to publication, s | 0.33 (0.37) | 0.46 (0.52) |
+| Acknowledgement p99, s | 0.52 (0.56) | 0.61 (0.64) |
+| Sum of peak RSS per node, MiB | 1,666 (1,670) | 1,586 (1,603) |
+
+The throughput is equal within the noise: 0.1.0 was faster in two of the three pairs. Against Flower's
+earlier 259 updates/s for 19.3 s, this is 6.3 times the rate for 1.26 times the CPU; the goals are 8 and 0.7.
+
+`bench fleet` at 280 contacts/s cost 6.5 and 6.7 ms per update with the saturation rule, and 6.3 and 6.6
+without it. In the second pair, no gateway had 150 waiting requests, so the rule never applied.
