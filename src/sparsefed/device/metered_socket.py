@@ -18,6 +18,7 @@ _SYN_OPTION_BYTES = 8
 _SACK_OPTION_BYTES = 20
 # The reset that closes the connection, and one packet that crosses it.
 _CLOSING_PACKET_COUNT = 2
+_LOSS_SURCHARGE_DIVISOR = 14
 _MINIMUM_BUFFER_BYTES = 16_384
 _MAXIMUM_BUFFER_BYTES = 65_536
 _SEND_CHUNK_BYTES = 16 * _SEGMENT_PAYLOAD_BYTES
@@ -178,6 +179,9 @@ class MeteredSocket:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
         else:  # Each SYN may still get a response, which the kernel then resets.
             wire_bytes += counters.segs_out * _CLOSING_PACKET_COUNT * self._header_bytes
+        if counters.bytes_retrans or counters.rcv_ooopack:
+            # A lossy link can lose the reset too. The gateway then retransmits to a closed socket.
+            wire_bytes += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, _SEGMENT_PAYLOAD_BYTES)
         if error is not None and not isinstance(error, ConnectionError):
             in_flight_bytes = self._count_incoming_bytes(counters)
             if isinstance(error, TimeoutError) or getattr(error, "errno", 0) in _UNREACHABLE_ERRORS:
