@@ -37,6 +37,9 @@ def read_checksummed_json(path: Path, value_type: type[StructT]) -> StructT | No
         raise CorruptFileError(f"{path}: {error}") from error
     if checksum not in (None, expected_checksum):
         raise CorruptFileError(f"{path}: checksum mismatch")
+    # A damaged name of the checksum's field would otherwise leave the file unprotected.
+    if checksum is None and not fields.keys() <= set(value_type.__struct_encode_fields__):
+        raise CorruptFileError(f"{path}: unknown fields and no checksum")
     try:
         return msgspec.convert(fields, value_type)
     except msgspec.ValidationError as error:
