@@ -53,5 +53,6 @@ Test periods, 6 hours of history, without sockets (`tools.learning.cold_start`).
 `wifi` has 5 folds, 4 days of training and every test row. The others have 2 folds, 2 days and 80 rows
 per device. The model share became 0.75 after seed 11 had missed; the value comes from the training
 period. On seed 12's test period the two shares tie, so the difference is the seed's: `wifi` is at the
-target, without any margin. LightGBM also saw the absolute scale, which may explain its lead; the
+target, without any margin. With the final recipe, seeds 211 to 213 gave 4.68, 4.52 and 4.69, a miss. Inside the
+training period, 17% cold-start steps raised it from 6.0 to 6.7, but cost the fleet 0.26, so we kept 10%. LightGBM also saw the absolute scale, which may explain its lead; the
 network does not, because it must work in any unit.

@@ -106,6 +106,11 @@ with multipliers three times the default's on the first layer, so they became pa
 The default had about 70 configurations of its recipe; the inputs, which both use, were chosen with the
 default's optimizer.
 
+With 4,000 generated devices every tier reaches the target only after 0.6 to 0.8 days: the gain is 10 after 0.2
+days, and then rises slowly. A higher model share, a slower rate decay, a larger downlink share and 20 local steps
+changed it by at most 0.3 at that time. Less scale noise gained 0.4 after 1.6 days, and cost `wifi` 0.3. Both `wifi` and the
+generator would probably gain from noise that follows the fleet's size, which we have not tried.
+
 ## Use of the test periods
 
 We ran `simulate` on the test periods twice before the final runs, with seeds 1 to 3, and saw 9.0, then

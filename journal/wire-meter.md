@@ -108,3 +108,10 @@ and `status` adds up what the meter has forgotten.
 | A lowered budget binds from the next reply | The device cannot learn of it without an exchange |
 | A gateway reads a refused upload | The unmodified agent meters it. Nothing can limit what a modified client sends |
 | One early renewal if most node clocks are wrong | Outside the failure model; see `cluster-time.md` |
+
+## A surcharge on lossy connections
+
+The reserve for a lost meter used to be 2,600 bytes of slack in a 100,000-byte budget. Without it, one of two days at
+15% packet loss reached 99,542 bytes, with the meter 3.3% low. We guessed at retransmissions after a lost reset, and
+charge 1/14 more, up to one segment, for a connection that shows loss. Eight one-day runs then used 89,501 to 90,846
+bytes, against 90,845 to 94,008. Those runs did not reproduce the low count, so its cause is unconfirmed.
