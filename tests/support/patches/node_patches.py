@@ -33,7 +33,7 @@ def set_snapshot_interval(entry_count):
 def report_etcd_version(text):
     """Take the installed etcd for a supported one of that version."""
     version = versions.parse_version(text)
-    versions.SUPPORTED_SERIES.setdefault(version.series, versions.Series(0, 0))
+    versions.SUPPORTED_SERIES.setdefault(version.series, versions.ReleaseSeries(0, 0))
     versions.read_version = lambda _executable: version
 
 
