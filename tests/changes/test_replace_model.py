@@ -96,8 +96,10 @@ class ReplacingAgent(RecordingAgent):
             add_payload(mass, payload)
         for change in self._changes:
             mass[: len(change)] -= change
-        if mass.any() or not residual.any():
+        if mass.any():
             pytest.fail("produced mass is not retired plus acknowledged mass")
+        if not residual.any():
+            pytest.fail(f"the residual is empty after {len(self._changes)} local changes")
         self.earlier_sequences |= self.acknowledged_payloads.keys()
         self.acknowledged_payloads, self._changes = {}, []
         self.retirement_count += 1
@@ -323,7 +325,8 @@ def test_replacements_under_load_survive_the_loss_of_the_leader(tmp_path):
         agents = [ReplacingAgent(cluster, f"ap{index}") for index in range(3)]
         futures = [executor.submit(train_until_stopped, agent) for agent in agents]
         try:
-            for manifest in (LARGER, MANIFEST):
+            for count, manifest in enumerate((LARGER, MANIFEST)):
+                wait_until(lambda count=count: all(a.retirement_count == count for a in agents))
                 wait_until(lambda: all(agent.acknowledged_payloads for agent in agents))
                 status = client.get_status()
                 request = ModelRequest(manifest.to_json(), None, {}, False, status.model_version)
