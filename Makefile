@@ -22,7 +22,7 @@ lint: install-development
 	$(BIN)/mypy
 
 test: lint
-	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 8 --dist worksteal
+	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 12 --dist worksteal
 
 test-lowest-versions: install
 	scripts/test_lowest_versions.sh
