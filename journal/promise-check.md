@@ -1,6 +1,17 @@
 # Independent check of the promises
 
-Checked commit: FINAL_COMMIT_HASH. The runs on it, on one machine and on separate machines, go here.
+Checked commit: c2d969afba4cd765b2350d30a142d441f40990a0. All eight runs on it passed:
+
+| Where | Seeds | Runs |
+|---|---|---|
+| One machine | 601 to 603 | `local`: flash errors with 1,300,000 parameters; five voters; clock jumps, bit flips and slow nodes |
+| One machine | 604, 605 | `lifecycle`: an upgrade from 0.1.0, backup, rotation, restore, a new model and faults; the planner's round length |
+| Five voters on separate machines | 611 to 613 | `record`, and `lifecycle` with short and with default rounds, through a delay, a partition, power losses on two and on all nodes, 20 IOPS, a clock step of 8 hours on one node and a pause. Then a rotation, a restore and a new model |
+
+`src/` has had one change since, so the check must be repeated: `819bdea` detects a flipped bit in the name of a
+JSON file's checksum. That fault stalled one of 1,000 bit-flip trials on three nodes.
+
+The findings B3, B7 and B1's single slow clock were not reproduced on 0.1.0 for this check, and B7 was not tried on main.
 
 A model that wrote none of the code of 0.2.0 did this check with
 [tools/promise_check](../tools/promise_check/README.md). The tool uses no audit, simulator, merge,
