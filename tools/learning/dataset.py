@@ -23,11 +23,13 @@ from sparsefed.simulation.scenario.definition import list_telemetry_files, load_
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.telemetry.reader import read_telemetry
+from tools.learning import client_sessions
 from tools.learning.campus import generate_campus_telemetry
 
 TRAINING_SHARE = 0.75
 TEST_DEVICE_COUNT = 128
 TEST_ROW_COUNT = 2048  # Per device.
+SESSION_COLUMN_COUNTS = {"sessions1": 1, "sessions2": 2, "sessions10": 10}
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,7 @@ class TestSet:
 
 
 class Dataset:
-    """`source` is "builtin", "campus", or a directory with a `scenario.toml`.
+    """`source`: "builtin", "campus", a key of `SESSION_COLUMN_COUNTS`, or a scenario's directory.
 
     A `split` of 1 gives the test period. A lower one is for tuning: that share of the training
     period is for training, and the quarter after it for testing.
@@ -132,6 +134,10 @@ def load_fleet(source: str, seed: int, device_count: int) -> tuple[list[Telemetr
         return [generate_telemetry(seed, i, i % 100, 28) for i in indices], horizon_steps
     if source == "campus":
         return [generate_campus_telemetry(seed, i, 12) for i in indices], horizon_steps
+    if source in SESSION_COLUMN_COUNTS:
+        column_count = SESSION_COLUMN_COUNTS[source]
+        fleet = [client_sessions.generate_session_telemetry(seed, i, column_count) for i in indices]
+        return fleet, client_sessions.HORIZON_STEPS
     section = load_scenario(Path(source) / "scenario.toml").telemetry
     columns = tuple(dict.fromkeys([section.target_column, *section.feature_columns]))
     paths = list_telemetry_files(Path(section.directory))[:device_count]
