@@ -10,7 +10,7 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.leader.retention import list_live_blobs
-from sparsefed.coordinator.state.records import CHECKPOINT_KEY, MEMBERSHIP_KEY
+from sparsefed.coordinator.state.records import CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY
 from sparsefed.process.processes import wait_until
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
@@ -70,7 +70,7 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
     # After the registration, every pointer that counts on this node's old disk is committed and
     # is listed below, or can never commit.
     await wait_until(lambda: node.state.incarnation and node.state.is_initialized)
-    async with watch_keys(stores.metadata, [CHECKPOINT_KEY, MEMBERSHIP_KEY]) as watch:
+    async with watch_keys(stores.metadata, [CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY]) as watch:
         await _repeat_repair(node, stores, watch)
 
 

@@ -1,31 +1,31 @@
 """Decides what stored data is still needed, and retires the rest."""
 
 import asyncio
+from collections.abc import Mapping
 
 from sparsefed.coordinator.downloads.differences import SNAPSHOT_INTERVAL
 from sparsefed.coordinator.leader.master import MasterModel
+from sparsefed.coordinator.state import schema
 from sparsefed.coordinator.state.blob_holds import apply_holds
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.epochs import read_stored_model
 from sparsefed.coordinator.state.records import (
     CHECKPOINT_KEY,
+    CONTROL_KEY,
     HEAD_KEY,
     MODEL_HEALTH_KEY,
     SEGMENT_PREFIX,
     Checkpoint,
     Head,
     ModelHealth,
-    Segment,
     Snapshot,
     decode_value,
     encode_value,
     get_segment_prefix,
 )
-from sparsefed.coordinator.state.version_archive import read_archives
-from sparsefed.coordinator.state.versions import read_snapshots, read_versions, write_payloads
+from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.blobs import BlobData, BlobPointer
+from sparsefed.storage.blobs import BlobData, BlobPointer, is_garbage
 from sparsefed.storage.metadata import MetadataStore, scan_prefix
 
 MOVES_KIND = "moves"
@@ -86,26 +86,35 @@ async def save_checkpoint(context: CoordinatorContext, version: int, data: BlobD
     return revision is not None
 
 
-async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
-    """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
-    head_entry, checkpoint_entry = await metadata.read([HEAD_KEY, CHECKPOINT_KEY])
-    head = decode_value(Head, head_entry.value) if head_entry else Head()
-    checkpoints = [decode_value(Checkpoint, checkpoint_entry.value)] if checkpoint_entry else []
-    checkpoint_version = checkpoints[0].version if checkpoints else 0
-    watermarks = {
+def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
+    """Return each kind's version below which the head and checkpoint in `values` need no blob."""
+    head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
+    checkpoint = values.get(CHECKPOINT_KEY)
+    checkpoint_version = decode_value(Checkpoint, checkpoint).version if checkpoint else 0
+    return {
         SEGMENT_KIND: checkpoint_version,
         CHECKPOINT_KIND: checkpoint_version,
         MOVES_KIND: min(head.oldest_version, checkpoint_version),
         SNAPSHOT_KIND: head.oldest_version,
     }
-    pointers = [checkpoint.blob for checkpoint in checkpoints]
-    async for entry in scan_prefix(metadata, SEGMENT_PREFIX):
-        if entry.key >= get_segment_prefix(checkpoint_version):  # A backup keeps earlier ones.
-            pointers.append(decode_value(Segment, entry.value).blob)
-    records = await read_versions(metadata, watermarks[MOVES_KIND], head.version)
-    pointers += [record.moves.blob for record in records]
-    pointers += [snapshot.lattice.blob for snapshot in await read_snapshots(metadata)]
-    pointers += [archive.blob for archive in await read_archives(metadata)]
-    if (model := await read_stored_model(metadata)) and model.initial_weights:
-        pointers.append(model.initial_weights)
+
+
+def list_required_blobs(
+    values: Mapping[str, bytes], watermarks: Mapping[str, int]
+) -> list[BlobPointer]:
+    pointers = (pointer for item in values.items() for pointer in schema.list_pointers(*item))
+    return [pointer for pointer in pointers if not is_garbage(pointer.key, watermarks)]
+
+
+async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
+    """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
+    entries = await metadata.read(schema.list_keys(schema.SnapshotGroup.HEAD))
+    values = {entry.key: entry.value for entry in entries if entry}
+    watermarks = compute_watermarks(values)
+    head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
+    if CONTROL_KEY not in values:  # A restore writes the head before the blobs.
+        values.pop(HEAD_KEY, None)
+    for prefix in filter(schema.can_hold_pointers, schema.list_keys(schema.SnapshotGroup.VERSIONS)):
+        values |= {entry.key: entry.value async for entry in scan_prefix(metadata, prefix)}
+    pointers = list_required_blobs(values, watermarks)
     return await apply_holds(metadata, watermarks, head.version), pointers

@@ -106,8 +106,10 @@ async def read_view_with(
         raise ModelChangedError("the node is loading the cluster's new model")
     digest = control_record.sites_digest
     if (sites := _sites_by_digest.get(digest) if digest else {}) is None:
-        await _cache_sites(context)
-        return await read_view_with(context, keys)
+        if SITES_KEY not in keys:
+            view, entries = await read_view_with(context, [*keys, SITES_KEY])
+            return view, entries[:-1]
+        sites = _cache_sites(entries[keys.index(SITES_KEY)])
     clock_record = decode_value(Clock, clock.value)
     now = find_cluster_time(clock_record, context.node_name)
     view = ClusterView(
@@ -122,11 +124,13 @@ async def read_view_with(
     return view, entries
 
 
-async def _cache_sites(context: CoordinatorContext) -> None:
-    (entry,) = await context.metadata.read([SITES_KEY])
+def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
     if entry is None:
         raise MetadataUnavailableError("the settings of the sites are missing")
-    _sites_by_digest[compute_digest(entry.value)] = decode_value(Sites, entry.value).settings
+    sites = _sites_by_digest[compute_digest(entry.value)] = decode_value(
+        Sites, entry.value
+    ).settings
+    return sites
 
 
 async def write_head(context: CoordinatorContext, view: ClusterView, head: Head) -> bool:

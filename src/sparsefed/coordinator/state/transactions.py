@@ -1,0 +1,25 @@
+"""The compare-and-swap loop for one record."""
+
+from collections.abc import Callable
+
+from sparsefed.coordinator.state.records import RecordT, decode_value, encode_value
+from sparsefed.storage.metadata import MetadataStore
+
+
+async def read_record(
+    metadata: MetadataStore, key: str, record_type: type[RecordT]
+) -> RecordT | None:
+    (entry,) = await metadata.read([key])
+    return decode_value(record_type, entry.value) if entry else None
+
+
+async def update_record(
+    metadata: MetadataStore, key: str, default: RecordT, change: Callable[[RecordT], RecordT]
+) -> RecordT:
+    """Store and return the result of `change`, which is called again after each conflict."""
+    while True:
+        (entry,) = await metadata.read([key])
+        record = change(decode_value(type(default), entry.value) if entry else default)
+        comparisons = {key: entry.revision if entry else 0}
+        if await metadata.transact(comparisons, {key: encode_value(record)}):
+            return record
