@@ -27,6 +27,8 @@ def write_inventory(tmp_path):
     [
         'device_id,site,tier\n007,Zürich,128\nap-2,"Oslo, HQ",512\n',
         "\ufeffDevice ID;Site;Tier\r\n007;Zürich;128,0\r\nap-2;Oslo, HQ;512,00\r\n",
+        'Name,Site,Memory\n007,Zürich,128\nap-2,"Oslo, HQ",512\n',
+        ',AP name,site,tier\n0,007,Zürich,128\n# 1,old,x,128\n2,ap-2,"Oslo, HQ",512\n',
         "TIER\tSITE\tDEVICE_ID\n128 MB\tZürich\t007\n512mb\tOslo, HQ\tap-2",
         "Access points\n\nHostname|Location|Memory (MB)|Notes\n007|Zürich|128|\n|||\n"
         " ap-2 | Oslo, HQ | 512.0 |new\n007|Zürich|128|repeated\n",
@@ -55,6 +57,33 @@ def test_ordinary_forms_give_the_same_rows(write_inventory, content):
 def test_invalid_inventory_is_an_error_that_names_the_cause(write_inventory, content, message):
     with pytest.raises(InputError, match=message):
         read_inventory(write_inventory(content))
+
+
+@pytest.mark.parametrize("read_file", [read_inventory, read_device_ids])
+@pytest.mark.parametrize(
+    ("first_cells", "message"),
+    [
+        (("device_id", "#ap-5"), "line 2: .*value or a comment"),
+        (("device_id", "//ap-5"), "line 2: .*value or a comment"),
+        (("device_id", "1.22334E+11"), "line 2: .*spreadsheet"),
+        (("device_id", '"8,93901E+18"'), "line 2: .*spreadsheet"),
+        (("rack,device_id", "1,#REF!"), "line 2: .*spreadsheet"),
+        (("device_id", "8939012345678910000"), "rounded .* 15 digits"),
+        (("", "0"), "may be a row number"),
+        (("Name,Host", "hall,ap-1"), "both 'Name' and 'Host'"),
+    ],
+)
+def test_doubtful_id_is_refused(write_inventory, read_file, first_cells, message):
+    with pytest.raises(InputError, match=message):
+        read_file(write_inventory("{},site,tier\n{},oslo,256\n".format(*first_cells)))
+
+
+@pytest.mark.parametrize("name", ["device_id", "", "Unnamed: 0"])
+@pytest.mark.parametrize("device_id", ["ap-1", "0200e1234567", "8939012345678912340"])
+def test_intact_id_is_read(write_inventory, name, device_id):
+    path = write_inventory(f"{name},site,tier\n{device_id},oslo,256\n")
+    assert read_inventory(path) == [InventoryRow(device_id, "oslo", 256)]
+    assert read_device_ids(path) == [device_id]
 
 
 def test_revocation_list_needs_only_device_ids(write_inventory):

@@ -168,3 +168,11 @@ def test_large_directory_is_validated_in_worker_processes(load_text, tmp_path):
     (tmp_path / "b.csv").write_text("timestamp,downlink_mbps,comment\n" + rows + "soon,1,x\n")
     with pytest.raises(InputError, match=r"b\.csv: line 902: timestamp 'soon'"):
         FleetTelemetry(scenario)
+
+
+def test_file_that_moves_the_run_before_the_others_is_named(load_text, telemetry_directory):
+    times = [START_TIME + 300 * row - 90 * DAY * (row < 400) for row in range(800)]
+    rows = "".join(f"{time},1,1\n" for time in times)
+    (telemetry_directory / "d.csv").write_text("timestamp,downlink_mbps,client_count\n" + rows)
+    with pytest.raises(InputError, match=r"most files have no row .*d\.csv ends"):
+        FleetTelemetry(load_text("telemetry.directory = 'files'"))

@@ -5,6 +5,7 @@ from contextlib import closing
 from datetime import UTC, datetime
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -80,6 +81,17 @@ def test_reader_and_follower_agree(tmp_path_factory, lines, options, lines_per_p
             assert message in started.faults.values()
         else:
             assert telemetry.row_count == 0  # It waits for rows.
+
+
+def test_follower_reports_a_gap_that_the_reader_refuses(tmp_path):
+    path = tmp_path / "gap.csv"
+    times = [START_TIME + 60 * row + 200 * 86_400 * (row >= 50) for row in range(100)]
+    path.write_text("time,load,rx\n" + "".join(f"{time},1,1\n" for time in times))
+    with pytest.raises(InputError, match="longest gap") as error:
+        read_telemetry(path, COLUMNS)
+    with closing(TelemetryFollower(path, COLUMNS)) as follower:
+        assert follower.start().row_count == 50
+        assert list(follower.faults.values()) == [str(error.value)]
 
 
 CELLS = st.one_of(

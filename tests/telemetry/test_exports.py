@@ -83,12 +83,83 @@ def test_several_series_need_a_filter(read_lines, arrange, name, labels, offset_
         ("channel", [36] * 20 + [44] * 20 + [36] * 10 + [44] * 10),
         ("channel", [36 + load % 2 for load in LOADS]),
         ("id", range(60)),
-        ("shift", ["early", "late"] * 30),
+        ("shift", (["early"] * 10 + ["late"] * 10) * 3),
     ],
 )
 def test_changing_label_of_one_series_is_accepted(read_lines, name, labels):
     lines = [f"{a},{b}" for a, b in zip(format_rows("{time},{load}"), labels, strict=True)]
     assert_has_loads(read_lines(f"time,load,{name}", lines))
+
+
+@pytest.mark.parametrize("labels", [["guest", "staff"], ["a", "b", "c"]])
+def test_evenly_interleaved_series_need_a_filter(read_lines, labels):
+    lines = [
+        f"{START_TIME + 300 * row + 300 * index // len(labels)},{label},{load + index}"
+        for row, load in enumerate(LOADS)
+        for index, label in enumerate(labels)
+    ]
+    with pytest.raises(InputError, match=f"several series.*network={labels[0]}"):
+        read_lines("time,network,load", lines)
+    assert_has_loads(read_lines("time,network,load", lines, row_filter=(f"network={labels[0]}",)))
+
+
+@pytest.mark.parametrize(("pattern", "interval_seconds"), [("%A", 86_400), ("%I %p", 3600)])
+def test_part_of_the_date_names_no_series(read_lines, pattern, interval_seconds):
+    lines = [
+        f"{format_time(row, '%F %T,' + pattern, interval_seconds)},{load}"
+        for row, load in enumerate(LOADS)
+    ]
+    assert read_lines("time,period,load", lines).values[-28:, 0].tolist() == LOADS[-28:]
+
+
+@pytest.mark.parametrize("name", ["", '""', "Unnamed: 0"])
+@pytest.mark.parametrize("units", [[], [",Mbit/s"]])
+def test_unnamed_first_column_holds_the_timestamps(read_lines, name, units):
+    lines = [f"{format_time(row)},{load}" for row, load in enumerate(LOADS)]
+    assert_has_loads(read_lines(f"{name},load", units + lines))
+
+
+def test_row_numbers_are_not_timestamps(read_lines):
+    lines = [f"{row},{format_time(row)},{load}" for row, load in enumerate(LOADS)]
+    assert_has_loads(read_lines(",time,load", lines))
+    with pytest.raises(InputError, match="may be a row number"):
+        read_lines(",when,load", lines)
+
+
+@pytest.mark.parametrize("age_days", [9, 94, 364])
+@pytest.mark.parametrize("boot_rows", [[0], [0, 0, 0], [0, 30], [0, 20, 40]])
+@pytest.mark.parametrize("step_seconds", [0, 7, 300])
+def test_rows_with_the_firmware_date_are_ignored(read_lines, age_days, boot_rows, step_seconds):
+    lines = format_rows("{time},{load}")
+    for index, row in enumerate(boot_rows):
+        time = START_TIME - 86_400 * age_days + 13 + step_seconds * index
+        lines.insert(row + index, f"{time},{index}")
+    assert_has_loads(read_lines("time,load", lines))
+
+
+def test_rows_before_an_outage_are_kept(read_lines):
+    earlier_lines = [f"{START_TIME - 3 * 86_400 + 300 * row},1" for row in range(12)]
+    telemetry = read_lines("time,load", earlier_lines + format_rows("{time},{load}"))
+    assert telemetry.start_time == START_TIME - 3 * 86_400
+
+
+@pytest.mark.parametrize("first_total", [900_000_000_000, 2_000_000_000])
+@pytest.mark.parametrize(
+    ("rows", "value"),
+    [([30], 0), ([30, 31, 32], 0), ([0], 0), ([59], 0), ([30], -1), ([30], 10**6), ([30], 2**63)],
+)
+def test_failed_poll_of_a_counter_is_no_traffic(read_lines, first_total, rows, value):
+    totals = [value if row in rows else first_total + sum(LOADS[: row + 1]) for row in range(60)]
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(totals)]
+    loads = read_lines("time,load", lines, counter_columns=("load",)).values[:, 0]
+    is_unknown = np.isin(range(60), [0, *rows, rows[-1] + 1])
+    np.testing.assert_array_equal(loads, np.where(is_unknown, np.nan, LOADS))
+
+
+@pytest.mark.parametrize("name", ["__init__/x", "a/" * 2000 + "b", "Europe", "../x", "\0"])
+def test_invalid_time_zone_is_an_input_error(name):
+    with pytest.raises(InputError, match="not an installed IANA time zone"):
+        ReadOptions(time_zone=name)
 
 
 @pytest.mark.parametrize("name", ["rx", "value", "downlink_mbps"])

@@ -32,9 +32,9 @@ def test_ordinary_forms_give_the_same_table(tmp_path, content):
 
 
 def test_rows_keep_their_line_numbers_and_text(tmp_path):
-    content = 'Title\ndevice_id,site\n\n#1,"Prague; 2nd floor, east"\n007,x\n'
+    content = 'Title\ndevice_id,site\n\na#1,"Prague; 2nd floor, east"\n007,x\n'
     rows = read_table(tmp_path / "table.csv", content)
-    assert rows == [(4, ["#1", "Prague; 2nd floor, east"]), (5, ["007", "x"])]
+    assert rows == [(4, ["a#1", "Prague; 2nd floor, east"]), (5, ["007", "x"])]
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from sparsefed.operations.enrollment import InventoryRow, check_inventory_row, d
 from sparsefed.protocol.credentials import check_factory_key, compute_factory_key_digest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.telemetry.tables import (
+    INDEX_COLUMN,
     Header,
     RequiredColumns,
     describe_binary_line,
@@ -19,7 +20,10 @@ from sparsefed.telemetry.tables import (
     split_lines,
 )
 
-_ID_COLUMN: RequiredColumns = {"device_id": ("device", "device_name", "hostname", "id")}
+_AMBIGUOUS_ID_ALIASES = ("id", "name", "ap_name", "access_point", "ap", "host")
+_ID_COLUMN: RequiredColumns = {
+    "device_id": ("device", "device_name", "hostname", *_AMBIGUOUS_ID_ALIASES)
+}
 _ALL_COLUMNS: RequiredColumns = {
     **_ID_COLUMN,
     "site": ("site_id", "site_name", "location"),
@@ -30,6 +34,9 @@ _DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
 _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
+_COMMENT_MARKERS = ("#", "//", ";", "--")
+_DAMAGED_VALUE = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+|#N/A|#[A-Z/0]+[!?]|##+")
+_SPREADSHEET_DIGIT_COUNT = 15
 
 
 def parse_tier(text: str) -> int:
@@ -102,19 +109,50 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
         if isinstance(row, str):
             raise InputError(row)
         cells = [row[index] for index in indices]
-        if not all(cells):
-            raise InputError(f"line {line_number}: {list(columns)[cells.index('')]} is empty")
+        with _prefix_errors(f"line {line_number}"):
+            _check_cells(columns, cells)
+            if row[0].startswith(_COMMENT_MARKERS):
+                raise InputError(
+                    f"{row[0][:100]!r} may be a value or a comment; start a comment with '# ', "
+                    "or move another column to the front"
+                )
         rows.append((line_number, cells))
     if not rows:
         raise InputError("the file has a header but no devices")
+    header.check_index_cell("device_id", rows[0][1][0])
+    for index, name in enumerate(columns):
+        _check_long_numbers(name, [cells[index] for _, cells in rows])
     return rows
 
 
+def _check_cells(columns: RequiredColumns, cells: list[str]) -> None:
+    for name, cell in zip(columns, cells, strict=True):
+        if not cell:
+            raise InputError(f"{name} is empty")
+        if _DAMAGED_VALUE.fullmatch(cell):
+            raise InputError(
+                f"{name} {cell[:100]!r} is a spreadsheet's rounded number or error value; "
+                "import the original values as text"
+            )
+
+
+def _check_long_numbers(name: str, cells: list[str]) -> None:
+    """Refuse a column whose digits past a spreadsheet's precision are too many zeros for chance."""
+    excess_digits = "".join(cell[_SPREADSHEET_DIGIT_COUNT:] for cell in cells if cell.isdecimal())
+    if len(excess_digits) >= 3 and not excess_digits.strip("0"):
+        raise InputError(
+            f"a spreadsheet has rounded each long {name} to {_SPREADSHEET_DIGIT_COUNT} digits; "
+            "import the original values as text"
+        )
+
+
 def _find_header(lines: list[str], columns: RequiredColumns) -> Header:
-    for line_number, line in enumerate(lines, start=1):
-        if header := parse_header(line, line_number, columns):
-            _check_id_column(header)
-            return header
+    # A title can start with an empty cell too, so a header that names the ID comes first.
+    for required in (columns, {**columns, "device_id": (INDEX_COLUMN,)}):
+        for line_number, line in enumerate(lines, start=1):
+            if header := parse_header(line, line_number, required):
+                _check_id_column(header)
+                return header
     if (first_line := next(filter(None, map(str.strip, lines)), None)) is None:
         raise InputError("the file is empty")
     raise InputError(
@@ -124,10 +162,11 @@ def _find_header(lines: list[str], columns: RequiredColumns) -> Header:
 
 
 def _check_id_column(header: Header) -> None:
-    """Refuse a column `id` beside a name: it may be only the row's key in the exporting system."""
-    id_cell = header.cells[header.columns.index("device_id")]
-    names = [cell for cell in header.cells if _DEVICE_NAME.fullmatch(normalize_name(cell))]
-    if normalize_name(id_cell) == "id" and names:
+    """Refuse to choose: `id` may be the exporting system's row key, and `name` any other name."""
+    other_cells = list(header.cells)
+    id_cell = other_cells.pop(header.columns.index("device_id"))
+    names = [cell for cell in other_cells if _DEVICE_NAME.fullmatch(normalize_name(cell))]
+    if normalize_name(id_cell) in _AMBIGUOUS_ID_ALIASES and names:
         raise InputError(
             f"line {header.line_number}: both {id_cell!r} and {names[0]!r} may identify a device; "
             "rename the intended column to device_id"

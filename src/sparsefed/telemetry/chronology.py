@@ -10,6 +10,7 @@ from sparsefed.telemetry.measurements import convert_to_datetime
 from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
+_ISOLATION_FACTOR = 100
 _MAXIMUM_BACKWARD_SHARE = 0.25  # Above it, a file's order says nothing about its clock.
 
 _Times = NDArray[np.float64]
@@ -43,6 +44,21 @@ def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool
     periods = np.searchsorted(period_starts, times, side="right")
     is_misdated |= periods != periods[-1]
     return is_misdated
+
+
+def find_first_continued_time(times: _Times) -> float:
+    """Return the earliest of `times`, without a few that lie long before all the others.
+
+    A clock that is not set yet shows the firmware's date. If the gap is an outage instead, the
+    rows before it are too few to matter.
+    """
+    sorted_times = np.sort(times[times <= times[-1]], kind="stable")
+    gaps = np.diff(sorted_times)
+    counts = 1 + np.flatnonzero(gaps[: len(sorted_times) // 4] > SECONDS_PER_DAY)
+    if len(counts):
+        covered_seconds = counts * np.quantile(gaps[gaps > 0], 0.5, method="lower")
+        counts = counts[gaps[counts - 1] > _ISOLATION_FACTOR * covered_seconds]
+    return float(sorted_times[counts.max(initial=0)])
 
 
 def _find_displaced_rows(times: _Times, interval: float) -> NDArray[np.bool_]:

@@ -11,6 +11,7 @@ _COUNTER_NAME = re.compile(
 _MINIMUM_CHANGE_COUNT = 24
 _MINIMUM_RISING_SHARE = 0.9
 _MAXIMUM_WRAP_FACTOR = 1.25
+_MAXIMUM_START_FACTOR = 10
 _NEIGHBOR_COUNT = 6  # On each side.
 
 _Floats = NDArray[np.float64]
@@ -41,7 +42,7 @@ def counts_traffic(name: str, values: _Floats) -> bool:
 
 
 def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
-    """Return the increase between each two consecutive samples, or NaN at a reset.
+    """Return the increase between each two consecutive samples, or NaN at a reset or bad poll.
 
     A decrease is a wrap at 32 or 64 bits only if neighboring samples reach the rate that it
     implies. In doubt it is a reset: a missing value does less harm than an invented surge.
@@ -49,8 +50,30 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     increases, seconds = np.diff(counter), np.diff(times)
     rows = np.flatnonzero(increases < 0)
     neighbors = rows[:, None] + np.arange(-_NEIGHBOR_COUNT, _NEIGHBOR_COUNT + 1)
-    highest_rates = (increases / seconds).take(neighbors, mode="clip").max(axis=1)
+    rates = (increases / seconds).take(neighbors, mode="clip")
+    # The return from a failed poll is no evidence of a rate, unless every increase looks like one.
+    is_suspect = _find_false_increases(counter, increases < 0).take(neighbors, mode="clip")
+    highest_rates = rates.max(axis=1, where=~is_suspect, initial=-1)
+    highest_rates = np.where(highest_rates < 0, rates.max(axis=1), highest_rates)
     wrapped = increases[rows] + (2.0**64 if (counter >= 2**32).any() else 2.0**32)
     has_wrapped = (wrapped >= 0) & (wrapped <= _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows])
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
+    increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     return increases
+
+
+def _find_false_increases(counter: _Floats, is_reset: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return the steps from or to a failed poll, which reads as 0 or another wrong value.
+
+    Such a step cancels an apparent reset at once. After a real reset the counter climbs gradually.
+    """
+    steps, starts = np.diff(counter), counter[:-1]
+    resets = np.maximum.accumulate(np.where(is_reset, np.arange(len(steps)), 0))
+    is_false = is_reset[resets] & (starts < starts[resets]) & (steps >= -steps[resets])
+    is_false[:-1] |= is_reset[1:] & (steps[:-1] >= -steps[1:])
+    # No reset precedes the failure of the first poll.
+    highest_step = steps.max(where=(starts > 0) & ~is_false, initial=0)
+    is_false |= (starts <= 0) & (steps > _MAXIMUM_START_FACTOR * highest_step)
+    # Consecutive failures repeat one value, so a step of 0 belongs to the next change.
+    changes = np.where(steps != 0, np.arange(len(steps)), len(steps) - 1)
+    return np.asarray(is_false[np.minimum.accumulate(changes[::-1])[::-1]])

@@ -43,20 +43,21 @@ class ReadOptions:
             )
         if not all("=" in condition for condition in self.row_filter):
             raise InputError(f"row_filter must list COLUMN=VALUE, not {self.row_filter}")
-        self.load_time_zone()
+        load_time_zone(self.time_zone)
 
-    def load_time_zone(self) -> tzinfo:
-        if self.time_zone == "UTC":
-            return UTC  # Firmware images often have no time zone database.
-        from zoneinfo import ZoneInfo, ZoneInfoNotFoundError  # Lazily: it takes 0.3 MB.
 
-        try:
-            return ZoneInfo(self.time_zone)
-        except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-            raise InputError(
-                f"time_zone {self.time_zone!r} is not an installed IANA time zone, "
-                "such as Europe/Prague"
-            ) from error
+def load_time_zone(name: str) -> tzinfo:
+    if name == "UTC":
+        return UTC  # Firmware images often have no time zone database.
+    from zoneinfo import ZoneInfo, ZoneInfoNotFoundError  # Lazily: it takes 0.3 MB.
+
+    try:
+        return ZoneInfo(name)
+    # zoneinfo imports the directories of `name` as nested packages of tzdata.
+    except (ZoneInfoNotFoundError, ValueError, OSError, TypeError, RecursionError) as error:
+        raise InputError(
+            f"time_zone {name[:100]!r} is not an installed IANA time zone, such as Europe/Prague"
+        ) from error
 
 
 DEFAULT_READ_OPTIONS = ReadOptions()

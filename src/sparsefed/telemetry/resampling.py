@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from sparsefed.telemetry import chronology, counters, time_grid
 from sparsefed.telemetry.faults import Diagnostics, FileFault
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
+from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
 from sparsefed.telemetry.tables import find_column
 
@@ -32,15 +33,20 @@ class TelemetryFile(Diagnostics):
         self.misdated_note: str | None = None
         if not parser.batches:
             return
-        samples = self._order_rows(parser, self._select_series(parser), limit_seconds)
-        samples = _select_last_seconds(samples, limit_seconds)
+        ordered = self._order_rows(parser, self._select_series(parser), limit_seconds)
+        all_samples = self._drop_isolated_rows(ordered)
+        samples = _select_last_seconds(all_samples, limit_seconds)
         self.row_count = len(samples)
         if interval or len(samples) > 1:
             interval = interval or self._estimate_interval(_select_reference_times(samples))
             samples = _select_last_seconds(samples, interval * (row_limit - 1))
-            if message := _describe_oversized_grid(samples, interval):
-                self.report_fault(message, FileFault.AMBIGUOUS)
-            else:
+            is_usable = not _describe_oversized_grid(samples, interval)
+            # A device can continue with its recent rows, but reports what the reader refuses.
+            for rows in (all_samples, samples):
+                if message := _describe_oversized_grid(rows, interval):
+                    kind = FileFault.WRONG_DATES if is_usable else FileFault.AMBIGUOUS
+                    self.report_fault(message, kind)
+            if is_usable:
                 self.telemetry = self._build_telemetry(samples, interval)
 
     def _select_series(self, parser: SampleParser) -> Samples:
@@ -60,7 +66,7 @@ class TelemetryFile(Diagnostics):
             self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
             if zone != "UTC":
                 samples = samples.copy()
-                chronology.resolve_repeated_hour(samples["time"], self._options.load_time_zone())
+                chronology.resolve_repeated_hour(samples["time"], load_time_zone(zone))
         return samples
 
     def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:
@@ -90,12 +96,24 @@ class TelemetryFile(Diagnostics):
         order = np.argsort(samples["time"], kind="stable")
         return samples.take(order[np.diff(samples["time"][order], append=np.inf) > 0])
 
+    def _drop_isolated_rows(self, samples: Samples) -> Samples:
+        times = samples["time"]
+        if count := int(times.searchsorted(chronology.find_first_continued_time(times))):
+            self.notes.add(
+                f"{count:,} of the rows, from {_describe_row(samples, 0)} on, lie long before "
+                f"{_describe_row(samples, count)} and the rest, and are ignored."
+            )
+        return samples[count:]
+
     def _drop_repeated_rows(self, samples: Samples) -> Samples:
         """Drop each copy of an earlier row, and report different values for one time."""
         order = np.argsort(samples["time"], kind="stable")
         positions = np.flatnonzero(np.diff(samples["time"][order]) == 0)
         earlier, later, values = order[positions], order[positions + 1], samples["values"]
         is_equal = np.isclose(values[earlier], values[later], 0, 0, equal_nan=True)
+        # Each boot can repeat the firmware's date. Those rows are ignored, whatever their values.
+        first_time = chronology.find_first_continued_time(samples["time"])
+        is_equal[samples["time"][later] < first_time] = True
         is_copy = is_equal.all(axis=1)
         self.repeated_row_count = int(is_copy.sum())
         if not is_copy.all():

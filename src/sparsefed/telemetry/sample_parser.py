@@ -23,7 +23,7 @@ _Cells = Sequence[Sequence[str]]  # By column, then by row.
 _MAXIMUM_PENDING_CELL_COUNT = 32_768
 _TIMESTAMP_ALIASES = (
     *("timestamp_utc", "datetime", "datetime_utc", "unix_time", "epoch", "ts"),
-    *("time", "time_utc", "date"),
+    *("time", "time_utc", "date", tables.INDEX_COLUMN),
 )
 _SUMMARY_LABEL = re.compile(r"(?:grand )?(?:total|sum|average|mean)s?\b", re.IGNORECASE)
 _LETTER = re.compile(r"[^\W\d]")
@@ -116,10 +116,14 @@ class SampleParser:
             return None
         aliases = () if self.options.timestamp_column else _TIMESTAMP_ALIASES
         try:
-            return tables.parse_header(line, line_number, {self._time_column: aliases})
+            header = tables.parse_header(line, line_number, {self._time_column: aliases})
         except InputError as error:
             self.diagnostics.report_fault(f"line {line_number}: {error}")
             return None
+        if self.header and header and header.is_index_column(self._time_column):
+            # A row of units, or one without its timestamp, also starts with an empty cell.
+            return header if set(header.columns) & set(self.columns) else None
+        return header
 
     def _apply_header(self, header: Header) -> None:
         self.header, index = header, header.columns.index(self._time_column)
@@ -135,6 +139,7 @@ class SampleParser:
         """Start the inference of formats anew, for the first `cells` below a changed `header`."""
         options, diagnostics = self.options, self.diagnostics
         diagnostics.faults.pop(FileFault.MISSING_COLUMN, None)
+        header.check_index_cell(self._time_column, cells[self._time_indices[0]][0])
         names = header.columns
         indices = [i for i, name in enumerate(names) if name and i not in self._time_indices]
         text_indices = [index for index in indices if is_text_column(cells[index])]

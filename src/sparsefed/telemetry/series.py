@@ -6,6 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.units import SECONDS_PER_DAY
+
 LABEL_COLUMN_COUNT = 8
 _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
@@ -48,15 +50,14 @@ class LabelEncoder:
                 continue
             first, second = sorted(np.argsort(-counts, kind="stable")[:2])
             name = self._columns[index]
-            # In evenly spaced rows, a periodic column such as a weekday names no series.
-            if _are_concurrent(times[column == first], times[column == second]) and (
-                _KEY_NAME.search(name) or _are_clustered(times)
-            ):
+            # A text that recurs at most daily is part of the date, such as a weekday or an hour.
+            interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
+            if _are_concurrent(times[column == first], times[column == second], interval_limit):
                 series[f"{name}={list(labels)[first]}"] = column == first
         return series
 
 
-def _are_concurrent(first: _Times, second: _Times) -> bool:
+def _are_concurrent(first: _Times, second: _Times, interval_limit: float) -> bool:
     """Return whether each of two series covers their common period at its own interval."""
     start, end = max(first.min(), second.min()), min(first.max(), second.max())
     merged_gaps = np.diff(np.sort(np.concatenate([first, second]).clip(start, end)))
@@ -68,10 +69,4 @@ def _are_concurrent(first: _Times, second: _Times) -> bool:
         intervals.append(gaps[len(gaps) // 2])
         coverages.append(gaps[np.abs(gaps / intervals[-1] - 1) <= 0.25].sum())
     period = merged_gaps[merged_gaps <= 1.25 * max(intervals)].sum()  # Without shared outages.
-    return bool(min(coverages) >= _MINIMUM_COVERAGE * period)
-
-
-def _are_clustered(times: _Times) -> bool:
-    """Return whether the gaps alternate between short and long, as when one poll writes rows."""
-    short_gap, long_gap = np.quantile(np.diff(np.sort(times)), [0.1, 0.95], method="lower")
-    return bool(short_gap < 0.7 * long_gap)
+    return bool(min(coverages) >= _MINIMUM_COVERAGE * period and min(intervals) < interval_limit)

@@ -10,6 +10,8 @@ from sparsefed.errors import InputError
 
 DELIMITERS = (",", ";", "\t", "|")
 MAXIMUM_LINE_LENGTH = 65_536
+INDEX_COLUMN = "unnamed_0"
+"""An alias for a first column without a name. pandas writes its index there, and names it so."""
 
 Row = tuple[int, list[str] | str]
 """A line number, and one stripped cell for each column or else an error message."""
@@ -17,6 +19,7 @@ RequiredColumns = Mapping[str, Sequence[str]]
 """Maps the name of each required column to its aliases, in order of preference."""
 
 _SEPARATORS = re.compile(r"[\W_]+")
+_ROW_NUMBER = re.compile(r"\d{1,7}")
 
 
 def normalize_name(name: str) -> str:
@@ -86,6 +89,17 @@ class Header:
                 number, index = first_line_number + index, index + 1
                 yield number, f"line {number}: {error}; check its quotes"
 
+    def check_index_cell(self, name: str, cell: str) -> None:
+        """Refuse a row number as the value of the required column `name`, if that is unnamed."""
+        if self.is_index_column(name) and _ROW_NUMBER.fullmatch(cell):
+            raise InputError(
+                f"no header row names the column {name!r}, and the unnamed first column starts "
+                f"with {cell!r}, which may be a row number; rename the intended column"
+            )
+
+    def is_index_column(self, name: str) -> bool:
+        return normalize_name(self.cells[self.columns.index(name)]) in ("", INDEX_COLUMN)
+
     def _resembles_row(self, line: str) -> bool:
         has_all_cells = line.count(self.delimiter) == len(self.columns) - 1
         return has_all_cells and any(map(str.isdigit, line))
@@ -127,7 +141,8 @@ def parse_header(line: str, line_number: int, required_columns: RequiredColumns)
 def _name_columns(cells: list[str], required_columns: RequiredColumns) -> tuple[str, ...] | None:
     columns = [normalize_name(cell) for cell in cells]
     for name, aliases in required_columns.items():
-        indices = (find_column(columns, spelling) for spelling in (name, *aliases))
+        spellings = [columns[0] or INDEX_COLUMN, *columns[1:]] if any(columns[1:]) else columns
+        indices = (find_column(spellings, spelling) for spelling in (name, *aliases))
         index = next((index for index in indices if index is not None), None)
         if index is None:
             return None

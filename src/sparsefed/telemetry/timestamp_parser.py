@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from sparsefed.telemetry import numeric_timestamps
 from sparsefed.telemetry.faults import AmbiguityError, Diagnostics
 from sparsefed.telemetry.numeric_timestamps import UNIX_TIME
-from sparsefed.telemetry.read_options import DateOrder, ReadOptions
+from sparsefed.telemetry.read_options import DateOrder, ReadOptions, load_time_zone
 
 _MINIMUM_UNIX_SECONDS = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_UNIX_SECONDS = 1e11  # In the year 5138.
@@ -51,7 +51,7 @@ class TimestampParser:
 
     def __init__(self, options: ReadOptions, diagnostics: Diagnostics) -> None:
         self._date_order, self._numeric_format = options.date_order, options.timestamp_format
-        self._time_zone, self._diagnostics = options.load_time_zone(), diagnostics
+        self._time_zone, self._diagnostics = load_time_zone(options.time_zone), diagnostics
         self._has_ranges: bool | None = None
         self._has_text_times = False
         self.has_local_times = False

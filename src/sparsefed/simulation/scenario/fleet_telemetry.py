@@ -33,7 +33,10 @@ class FleetTelemetry:
             self._configure_generator()
         else:
             self._read_directory(Path(scenario.telemetry.directory))
-        self.run_start_time = self.test_start_time - scenario.days * SECONDS_PER_DAY
+
+    @property
+    def run_start_time(self) -> float:
+        return self.test_start_time - self._scenario.days * SECONDS_PER_DAY
 
     def load_device(self, device_index: int, site_index: int) -> Telemetry:
         """Return all rows of one device's `feature_columns`, the test period included."""
@@ -81,7 +84,7 @@ class FleetTelemetry:
         periods = telemetry_directory.scan_files(paths, self.feature_columns, options)
         self.interval_seconds = telemetry_directory.get_common_interval(periods)
         self.test_start_time = self._find_test_start_time(periods)
-        telemetry_directory.check_overlap(periods, self.test_start_time)
+        telemetry_directory.check_overlap(periods, self.run_start_time, self.test_start_time)
 
     def _add_target(self, columns: Sequence[str]) -> tuple[str, ...]:
         return tuple(dict.fromkeys([*columns, self.target_column]))

@@ -42,15 +42,24 @@ def get_common_interval(periods: Sequence[FilePeriod]) -> float:
     return first.interval_seconds
 
 
-def check_overlap(periods: Sequence[FilePeriod], test_start_time: float) -> None:
-    """Refuse a time span that one file with a wrong clock has stretched past all the others."""
-    if not any(period.start_time <= test_start_time < period.end_time for period in periods):
-        first, last = min(periods), max(periods)
-        raise InputError(
-            f"no file has rows both before and in the test period: {first.path} ends at "
-            f"{format_timestamp(first.end_time)}, and {last.path} starts at "
-            f"{format_timestamp(last.start_time)}; correct the timestamps or remove a file"
-        )
+def check_overlap(
+    periods: Sequence[FilePeriod], run_start_time: float, test_start_time: float
+) -> None:
+    """Refuse a time span that a few files with a wrong clock have stretched past the others."""
+    end_times = [period.end_time for period in periods if period.start_time <= test_start_time]
+    if max(end_times) <= test_start_time:
+        cause = "no file has rows both before and in the test period"
+    elif 2 * sum(end_time > run_start_time for end_time in end_times) < len(periods):
+        cause = "most files have no row in the simulated days"
+    else:
+        return
+    first, last = min(periods), max(periods, key=lambda period: (period.end_time, period))
+    spans = (
+        f"{period.path} ends at {format_timestamp(period.end_time)} and starts at "
+        f"{format_timestamp(period.start_time)}"
+        for period in (first, last)
+    )
+    raise InputError(f"{cause}: {', but '.join(spans)}; correct the timestamps or remove a file")
 
 
 def _scan_file(columns: Sequence[str], options: ReadOptions, path: Path) -> FilePeriod:
