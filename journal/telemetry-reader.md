@@ -48,3 +48,13 @@ Real traffic (311 files) was summed into 32-bit counters with a mean of 3e8 per 
 
 The property test of agreement found that two stray quotes hid all rows between them. The 311 real
 files give the same grids bit for bit, and 4,354 windows of 5 to 300 of their rows give no fault.
+
+## Rows that look valid
+
+| Input | First idea | Why it failed | Rule |
+|---|---|---|---|
+| A counter whose failed poll reads 0 (mean 1.96e10 instead of 2.0e7) | Accept the step after a zero only at its neighbors' rate, as for a wrap | It would delete an idle counter's first burst, and miss -1 and 2^63 | A step that cancels an apparent reset at once is missing |
+| The same with a total near 2^31 | Apply that rule after deciding on wraps | The false step raised the neighbors' rate, so the drop passed as a wrap: 12 of 28 test cases failed | Such steps are no evidence of a rate |
+| A row with the firmware's date, 94 days early | Shorten the gap of a year that marks wrong dates | A real outage would lose its history and report a fault | Few rows before a gap of 100 times their duration are ignored, with a note and no fault |
+| A fleet whose span one file stretches | Require most files to have test rows | Fleets with short files are valid, and two tests use them | Most files need a row in the simulated days |
+| Two series, half an interval apart | Keep asking for clustered timestamps | Evenly interleaved series have none | Any text that recurs more often than daily names a series |
