@@ -24,6 +24,7 @@ _MIGRATIONS = (
     CREATE TABLE revisions (key TEXT PRIMARY KEY, revision INTEGER NOT NULL) WITHOUT ROWID;
     INSERT INTO revisions SELECT key, revision FROM entries;
     """,
+    "",  # The tables are unchanged, but 0.2.0 must refuse the values that 0.3.0 stores.
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 # A flipped bit can change a column's storage class.

@@ -14,6 +14,7 @@ from sparsefed.cluster.node.checksummed_json import (
 )
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.version import VERSION_CODE
 
 ADD_NODE_PATH = "/v1/membership/add"
 REMOVE_NODE_PATH = "/v1/membership/remove"
@@ -24,17 +25,23 @@ logger = structlog.get_logger()
 
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
     nodes: tuple[NodeConfig, ...]
     leaving_names: frozenset[str] = frozenset()
     """Nodes that are being removed. They serve their blobs but receive no new ones."""
     revision: int = 0
     """That of the record in etcd, or 0 for the list in cluster.toml."""
+    release: int = 0
+    """The highest `VERSION_CODE` that all members have had at once, or 0 before 0.3.0."""
 
     @classmethod
     def from_entry(cls, entry: Entry) -> Self:
         membership = msgspec.json.decode(entry.value, type=cls)
         return msgspec.structs.replace(membership, revision=entry.revision)
+
+    def activate_release(self, release: int) -> Self:
+        """0.2.0 refuses format 2, so it can neither start nor join once gated data may exist."""
+        return msgspec.structs.replace(self, format_version=2, release=release)
 
     @property
     def voters(self) -> list[NodeConfig]:
@@ -85,7 +92,7 @@ class MembershipCache:
         """Return the current membership, creating its record in a new cluster."""
         (entry,) = await metadata.read([MEMBERSHIP_KEY])
         if entry is None:
-            puts = {MEMBERSHIP_KEY: msgspec.json.encode(self.load())}
+            puts = {MEMBERSHIP_KEY: msgspec.json.encode(self.load().activate_release(VERSION_CODE))}
             await metadata.transact({MEMBERSHIP_KEY: 0}, puts)
             return await self.refresh(metadata)
         membership = Membership.from_entry(entry)

@@ -1,14 +1,17 @@
-"""Keeps a node's membership cache current and its incarnation registered."""
+"""Keeps a node's membership cache current and its incarnation and release registered."""
 
 import asyncio
 
+import msgspec
 import structlog
 
+from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.watches import watch_keys
+from sparsefed.version import VERSION_CODE
 
 _RETRY_SECONDS = 0.05
 
@@ -33,6 +36,7 @@ async def _apply_membership(node: Node, metadata: MetadataStore) -> None:
         node.state.incarnation = 0
     elif any(member.name == node.name for member in membership.nodes):
         await _register_incarnation(node, metadata)
+        await _activate_common_release(membership, metadata)
     else:
         _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
         node.state.is_removed = True
@@ -44,5 +48,17 @@ async def _register_incarnation(node: Node, metadata: MetadataStore) -> None:
     (entry,) = await metadata.read([key])
     if entry is None or entry.revision != node.state.incarnation:
         # The comparison keeps an attempt that timed out from replacing a later one.
-        revision = await metadata.transact({key: entry.revision if entry else 0}, {key: b""})
+        comparisons = {key: entry.revision if entry else 0}
+        revision = await metadata.transact(comparisons, {key: b"%d" % VERSION_CODE})
         node.state.incarnation = revision or 0
+
+
+async def _activate_common_release(membership: Membership, metadata: MetadataStore) -> None:
+    """If a comparison fails, the change that caused it makes a node call this again."""
+    keys = [get_incarnation_key(member.name) for member in membership.nodes]
+    entries = await metadata.read(keys)
+    release = min(int(entry.value or 0) if entry else 0 for entry in entries)
+    if release > membership.release:
+        comparisons = {entry.key: entry.revision for entry in entries if entry}
+        puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership.activate_release(release))}
+        await metadata.transact(comparisons | {MEMBERSHIP_KEY: membership.revision}, puts)

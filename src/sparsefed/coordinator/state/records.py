@@ -48,7 +48,7 @@ SECRETS_KEY = "cluster/secrets"
 OPERATOR_TOKEN_KEY = "cluster/operator-token"
 """Holds the token as text, from its first rotation on."""
 INCARNATION_PREFIX = get_incarnation_key("")
-"""The values are empty: a node's incarnation is the revision of its key."""
+"""A node's incarnation is the revision of its key. The value is its `VERSION_CODE`, since 0.3.0."""
 
 _FORMAT_VERSION = b"\x01"
 

@@ -1,0 +1,19 @@
+"""The gate for formats and rules that an earlier release must not meet during a rolling upgrade."""
+
+import msgspec
+
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.storage.metadata import MetadataStore
+
+RELEASE_0_3 = 300
+"""The `VERSION_CODE` of 0.3.0."""
+
+
+async def is_release_active(metadata: MetadataStore, release: int) -> bool:
+    """Return whether every member, running or not, has registered with `release` or a later one.
+
+    True is final and may be cached: from then on, a node of an earlier release cannot start.
+    """
+    (entry,) = await metadata.read([MEMBERSHIP_KEY])
+    # A single node has no membership record.
+    return entry is None or msgspec.json.decode(entry.value).get("release", 0) >= release
