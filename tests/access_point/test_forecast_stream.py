@@ -169,7 +169,7 @@ def test_guard_has_short_term_shares_only_after_the_errors_change():
 
 @pytest.mark.parametrize(
     ("owner", "method", "expected_source"),
-    [(LocalModel, "get_weights", "regression"), (Forecaster, "predict_candidates", "persistence")],
+    [(LocalModel, "get_weights", "regression"), (Forecaster, "predict_target", "persistence")],
 )
 def test_forecast_falls_back_when_memory_runs_out(monkeypatch, owner, method, expected_source):
     def fail_allocation(*_):

@@ -61,8 +61,8 @@ def assert_forecasts_last_row(line, *values):
     rows = np.array([[value, 3] for value in values], TELEMETRY.values.dtype)
     telemetry = replace(TELEMETRY, values=np.vstack([TELEMETRY.values, rows]))
     forecaster = Forecaster(create_manifest(ForecasterConfig(15_000)), lambda: TELEMETRY)
-    candidates = forecaster.predict_candidates(None, telemetry, np.array([telemetry.row_count - 1]))
-    [expected] = np.expm1(forecaster.fit_guard(None).mix_candidates(candidates))
+    rows = np.array([telemetry.row_count - 1])
+    [expected], _ = forecaster.predict_target(None, forecaster.fit_guard(None), telemetry, rows)
     assert line["origin_timestamp"] == format_timestamp(telemetry.end_time)
     # A running agent also shifts its shares by its errors on the latest rows.
     assert line["forecast"] == pytest.approx(expected, rel=0.05)

@@ -7,6 +7,7 @@ import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.guard import Guard
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
 from sparsefed.telemetry.measurements import Telemetry
 
@@ -38,6 +39,7 @@ def test_the_reference_regression_keeps_its_definition():
 def test_weights_of_format_1_keep_their_meaning():
     manifest = create_manifest(ForecasterConfig(15_000, forecaster_format=1))
     forecaster = Forecaster(manifest, lambda: HISTORY)
-    candidates = forecaster.predict_candidates((create_weights(manifest), 3), TELEMETRY, ROWS)
+    model, guard = (create_weights(manifest), 3), Guard((0, 0, 0, 0, 1))
+    forecasts, _ = forecaster.predict_target(model, guard, TELEMETRY, ROWS)
     expected = [0.4893, 0.8434, 2.5281, 2.4121, 1.4278, 0.4681, 0.7665, 2.2922, 2.3916]
-    assert candidates[-1] == pytest.approx(expected, abs=3e-4)
+    assert np.log1p(forecasts) == pytest.approx(expected, abs=3e-4)

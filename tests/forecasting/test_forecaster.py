@@ -9,11 +9,12 @@ from hypothesis import strategies as st
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster, fit_history, select_inputs
+from sparsefed.forecasting.guard import Guard
 from sparsefed.forecasting.training import compute_corrections
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
-from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -22,6 +23,7 @@ MANIFEST = create_manifest(CONFIG)
 TELEMETRY = generate_telemetry(seed=1, device_index=3, site_index=1)
 HISTORY = replace(TELEMETRY, values=TELEMETRY.values[:6000])
 TEST_ROWS = np.arange(6000, 8000)
+PERSISTENCE, REGRESSION, WIDEST = Guard(), Guard((0, 1)), Guard((0, 0, 0, 0, 1))
 
 
 def train(history, shell_count=1, step_count=8, should_continue=lambda: True):
@@ -31,8 +33,12 @@ def train(history, shell_count=1, step_count=8, should_continue=lambda: True):
     return forecaster, weights
 
 
+def predict_logs(forecaster, model, guard, telemetry=TELEMETRY, rows=TEST_ROWS):
+    return apply_log_scale(forecaster.predict_target(model, guard, telemetry, rows)[0])
+
+
 def predict_widest(forecaster, weights, shell_count, telemetry, rows):
-    return forecaster.predict_candidates((weights, shell_count), telemetry, rows)[-1]
+    return predict_logs(forecaster, (weights, shell_count), WIDEST, telemetry, rows)
 
 
 def compute_error(forecasts):
@@ -169,23 +175,23 @@ def test_any_telemetry_gives_finite_weights_and_forecasts(
 
 def test_a_device_without_a_version_uses_its_regression():
     forecaster = Forecaster(MANIFEST, lambda: HISTORY)
-    candidates = forecaster.predict_candidates(None, TELEMETRY, TEST_ROWS)
-    guard = forecaster.fit_guard(None)
-    assert guard.get_source(len(candidates)) == "regression"
-    assert compute_error(guard.mix_candidates(candidates)) < 0.9 * compute_error(candidates[0])
+    forecasts, source = forecaster.predict_target(
+        None, forecaster.fit_guard(None), TELEMETRY, TEST_ROWS
+    )
+    assert source == "regression"
+    persistence_error = compute_error(predict_logs(forecaster, None, PERSISTENCE))
+    assert compute_error(np.log1p(forecasts)) < 0.9 * persistence_error
 
 
 @pytest.mark.parametrize("noise", [0.2, 0.3, 1, 100])
 def test_a_damaged_model_costs_under_2_percent_against_the_regression(noise):
     forecaster, weights = train(HISTORY, shell_count=3)
     weights += np.random.default_rng(0).normal(0, noise, len(weights)).astype(np.float32)
-    candidates = forecaster.predict_candidates((weights, 3), TELEMETRY, TEST_ROWS)
-    forecasts = forecaster.fit_guard((weights, 3)).mix_candidates(candidates)
-    assert (
-        compute_error(forecasts)
-        < 1.02 * compute_error(candidates[1])
-        < compute_error(candidates[-1])
+    error, regression_error, model_error = (
+        compute_error(predict_logs(forecaster, (weights, 3), guard))
+        for guard in (forecaster.fit_guard((weights, 3)), REGRESSION, WIDEST)
     )
+    assert error < 1.02 * regression_error < model_error
 
 
 def test_a_held_out_row_was_not_trained_on_while_the_history_grew_and_moved():

@@ -67,7 +67,7 @@ def write_telemetry(directory):
 @pytest.mark.parametrize("row_count", [17, 500, ROW_COUNT])
 def test_constant_columns_plant_markers_in_the_statistics(row_count):
     values = np.tile(np.float32([CONSTANT_TARGET, CONSTANT_FEATURE]), (row_count, 1))
-    scaling = fit_scaling(Telemetry(0.0, 300.0, ("load", "clients"), values))
+    scaling = fit_scaling(Telemetry(0.0, 300.0, ("load", "clients"), values), target_scale=1)
     statistics = np.concatenate([scaling.units, scaling.means, scaling.deviations])
     assert find_markers(statistics.tobytes()) == set(STATISTIC_MARKERS)
 

@@ -19,6 +19,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.forecaster import ModelSlice, select_inputs
+from sparsefed.forecasting.guard import Guard
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
@@ -71,18 +72,19 @@ def measure_block(
     forecaster = create_forecaster(manifest, lambda: history)
     rows = list_origin_rows(target, config.horizon_steps)
     rows = rows[rows >= history_row_count - 1]
-    guard = forecaster.fit_guard(model)
-    candidates = forecaster.predict_candidates(model, block, rows)
-    local_candidates = candidates[:2]
+
+    def predict_logs(model: ModelSlice | None, guard: Guard) -> np.ndarray:
+        return apply_log_scale(forecaster.predict_target(model, guard, block, rows)[0])
+
     predict_reference = fit_reference_regression(
         block, config.target_column, config.horizon_steps, history_row_count
     )
     forecasts = [
-        guard.mix_candidates(candidates),
-        local_candidates[0],
+        predict_logs(model, forecaster.fit_guard(model)),
+        predict_logs(None, Guard()),
         predict_reference(rows),
-        local_candidates[-1],
-        forecaster.fit_guard(None).mix_candidates(local_candidates),
+        predict_logs(None, Guard((0, 1))),
+        predict_logs(None, forecaster.fit_guard(None)),
     ]
     errors = forecasts - apply_log_scale(target[rows + config.horizon_steps])
     return np.square(errors, dtype=np.float64).sum(axis=1)

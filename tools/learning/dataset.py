@@ -45,13 +45,13 @@ class TestSet:
     def compute_forecasts(self, network: Network | None, is_guarded: bool = True) -> np.ndarray:
         data = self.training_set
         candidates = compute_candidates(network, self.series, self.rows)
-        candidates = data.statistics.scaling.restore_target(candidates)
-        if not is_guarded:
-            return candidates[-1]
-        samples = select_guard_samples(data, has_model=network is not None)
-        rows = data.rows[samples]
-        errors = compute_candidates(network, data.series, rows) - data.targets[samples]
-        return fit_sample_guard(data, samples, errors).mix_candidates(candidates)
+        forecasts = candidates[-1]
+        if is_guarded:
+            samples = select_guard_samples(data, has_model=network is not None)
+            rows = data.rows[samples]
+            errors = compute_candidates(network, data.series, rows) - data.targets[samples]
+            forecasts = fit_sample_guard(data, samples, errors).mix_candidates(candidates)
+        return apply_log_scale(data.statistics.scaling.restore_target(forecasts))
 
     def compute_surges(self, network, false_alarms_per_day=DEFAULT_FALSE_ALARMS_PER_DAY) -> tuple:
         """Return the probability, the flag and the label of each test row."""

@@ -23,6 +23,7 @@ from sparsefed.simulation.evaluation.quality import (
 )
 from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
+from sparsefed.telemetry.measurements import apply_log_scale
 from tools.learning import central
 from tools.learning.trees import TreeModel
 
@@ -61,8 +62,8 @@ class Anchors:
     def _predict_rows(self, telemetry, history, rows: np.ndarray) -> dict[str, np.ndarray]:
         config, forecaster = self._config, create_forecaster(self._setup.manifest, lambda: history)
         forecasts = {
-            name: forecaster.fit_guard(model).mix_candidates(
-                forecaster.predict_candidates(model, telemetry, rows)
+            name: apply_log_scale(
+                forecaster.predict_target(model, forecaster.fit_guard(model), telemetry, rows)[0]
             )
             for name, model in (("alone", None), ("central_network", self._network))
         }

@@ -48,7 +48,9 @@ class TreeModel:
     def compute_forecasts(self, series: Series, rows: np.ndarray) -> np.ndarray:
         corrections = self._booster.predict(create_table(series, rows), num_threads=1)
         forecasts = series.bases[rows] + corrections / series.scaling.deviations[0]
-        return series.scaling.restore_target(np.maximum(forecasts, series.floors[rows]))
+        return apply_log_scale(
+            series.scaling.restore_target(np.maximum(forecasts, series.floors[rows]))
+        )
 
 
 def create_table(series: Series, rows: np.ndarray) -> np.ndarray:

@@ -92,11 +92,13 @@ class ForecastStream:
             self._upper_factor = self._calibrate_for_persistence(telemetry)
         self._rows_until_calibration -= len(rows)
         self._rows_until_guard -= len(rows)
-        log_forecasts, source, surges = self._predictor.predict_with_surges(
+        forecasts, source, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
         spreads = compute_spreads(target, self._config.horizon_steps)[rows]
-        log_uppers = compute_upper_forecasts(self._upper_factor, log_forecasts, spreads)
+        log_uppers = compute_upper_forecasts(
+            self._upper_factor, apply_log_scale(forecasts), spreads
+        )
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(
@@ -113,7 +115,7 @@ class ForecastStream:
             )
             for time, value, upper, probability, surge in zip(
                 telemetry.timestamps[rows],
-                invert_log_scale(log_forecasts),
+                forecasts,
                 invert_log_scale(log_uppers),
                 surges.probabilities,
                 surges.flags,
@@ -178,7 +180,7 @@ class ForecastStream:
         forecasts = np.empty(len(rows), np.float32)
         for start in range(0, len(rows), _CALIBRATION_STEP_ROW_COUNT):
             step = slice(start, start + _CALIBRATION_STEP_ROW_COUNT)
-            forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
+            forecasts[step] = apply_log_scale(self._predictor.predict(telemetry, rows[step])[0])
             yield True
         self._upper_factor = self._calibrate(telemetry, rows, forecasts)
         self._predictor.refit_surge_classifier()

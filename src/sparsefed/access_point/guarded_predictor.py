@@ -6,16 +6,16 @@ from collections.abc import Iterator
 import numpy as np
 
 from sparsefed.device.local_model import LocalModel
-from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.flag import Surges
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.telemetry.measurements import Telemetry
 
 # The first forecast waits for a guard, so that one is fitted on fewer rows.
 _FIRST_GUARD_ROW_COUNT = 32
-_MAXIMUM_LOG_FORECAST = apply_log_scale(np.array(np.finfo(np.float32).max))
 
 _logger = logging.getLogger(__name__)
 
@@ -31,13 +31,13 @@ class GuardedPredictor:
         self._classifier: SurgeClassifier | None = None
         self._logged_errors: set[type[Exception]] = set()
 
-    def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Floats, Source]:
-        """Return the forecasts from the observed `rows`, on the log scale."""
+    def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Values, Source]:
+        """Return the forecasts from the observed `rows`, in the target's unit."""
         return self._predict(self._get_model_slice(), telemetry, rows)
 
     def predict_with_surges(
         self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
-    ) -> tuple[Floats, Source, Surges]:
+    ) -> tuple[Values, Source, Surges]:
         """Return the result of `predict` and the surges, from the same weights and inputs."""
         model = self._get_model_slice()
         with self._forecaster.share_series():
@@ -47,17 +47,16 @@ class GuardedPredictor:
 
     def _predict(
         self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
-    ) -> tuple[Floats, Source]:
+    ) -> tuple[Values, Source]:
         try:
             self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
-            candidates = self._forecaster.predict_candidates(model, telemetry, rows)
             guard = self._guard.short_term or self._guard
-            forecasts = guard.mix_candidates(candidates)
-            if (np.abs(forecasts) <= _MAXIMUM_LOG_FORECAST).all():
-                return forecasts, guard.get_source(len(candidates))
+            forecasts, source = self._forecaster.predict_target(model, guard, telemetry, rows)
+            if np.isfinite(forecasts).all():
+                return forecasts, source
         except Exception as error:
             self._log_error("persistence", error)
-        return apply_log_scale(telemetry.get_column(self._target_column)[rows]), "persistence"
+        return telemetry.get_column(self._target_column)[rows], "persistence"
 
     def _predict_surges(
         self,

@@ -14,7 +14,7 @@ FLEET_WEIGHT_DECAY = 0.6
 _TUNED_DAILY_BYTES = 100_000
 _LARGE_FLEET_SIZE = 800
 _MINIMUM_DECAY_FACTOR = 1 / 8
-_TUNED_FORECASTER_FORMAT = 2
+_TUNED_FORECASTER_FORMATS = (2, 3)
 
 
 def regularize_recipe(
@@ -26,7 +26,7 @@ def regularize_recipe(
     """
     if recipe.weight_decay is None:
         recipe = replace(recipe, weight_decay=FLEET_WEIGHT_DECAY / max(fleet_size, 10))
-    is_tuned = manifest.attributes.get("forecaster_format") == _TUNED_FORECASTER_FORMAT
+    is_tuned = manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
     if not is_tuned or _get_rates(recipe) != _get_rates(PRESETS["default"]):
         return recipe
     factor = max(_TUNED_DAILY_BYTES / daily_bytes, fleet_size / _LARGE_FLEET_SIZE)

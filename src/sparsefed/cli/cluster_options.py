@@ -24,7 +24,13 @@ from sparsefed.model.manifest import Manifest
 NODE_METAVAR = "[NAME=]HOST[:PORT]"
 NODE_HELP = f"it uses PORT (default {DEFAULT_PORT}) for devices and the next 5 ports for the rest"
 
-_FORECASTER_OPTIONS = ("parameter_count", "target_column", "feature_columns", "horizon_steps")
+_FORECASTER_OPTIONS = (
+    "parameter_count",
+    "target_column",
+    "feature_columns",
+    "horizon_steps",
+    "target_scale",
+)
 _CONFIG_OPTIONS = ("gateway_count", "device_addresses", "simulated_start_time")
 _MODEL_FILE_OPTIONS = ("scenario", "manifest")
 
@@ -68,6 +74,12 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
         "with --target-column, only that column)",
     )
     add("--horizon-steps", type=int, help=f"rows ahead (default: {defaults.horizon_steps})")
+    add(
+        "--target-scale",
+        type=float,
+        help="the load, in the target's unit, below which differences hardly matter "
+        "(default, also with --target-column: each device's mean load)",
+    )
     add("--seed", type=int, help="the seed of version 0 (default: 0)")
     add = parser.add_argument_group("your own model").add_argument
     add("--manifest", type=Path, help="the model's manifest (JSON)")
@@ -190,6 +202,7 @@ def _select_forecaster_options(arguments: argparse.Namespace, *file_options: str
         raise InputError(f"{first} defines the model, so it cannot be combined with {second}")
     if arguments.target_column is not None:
         options.setdefault("feature_columns", (arguments.target_column,))
+        options.setdefault("target_scale", None)  # Another column can have another unit.
     return options
 
 

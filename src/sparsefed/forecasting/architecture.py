@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from typing import NamedTuple
 
 from sparsefed.errors import InputError
@@ -59,6 +59,8 @@ class ForecasterConfig:
     forecaster_format: int = DEFAULT_FORMAT
     """Selects the inputs and the constant factors, without which weights have no meaning."""
     multipliers: Multipliers = DEFAULT_MULTIPLIERS
+    target_scale: float | None = None
+    """The load, in the target's unit, below which differences hardly matter."""
 
     def __post_init__(self) -> None:
         # The telemetry reader knows a column only by its normalized name.
@@ -78,6 +80,8 @@ class ForecasterConfig:
             )
         if self.horizon_steps < 1:
             raise InputError(f"horizon_steps must be at least 1, not {self.horizon_steps}")
+        if self.target_scale is not None and not 1e-30 <= self.target_scale <= 1e30:
+            raise InputError(f"target_scale must be from 1e-30 to 1e30, not {self.target_scale}")
         if len(self.columns) > MAXIMUM_COLUMN_COUNT:
             raise InputError(
                 f"the forecaster reads at most {MAXIMUM_COLUMN_COUNT} columns, but target_column "
@@ -91,7 +95,8 @@ class ForecasterConfig:
 
     @property
     def design(self) -> Design:
-        return DESIGNS[self.forecaster_format]
+        design = DESIGNS[self.forecaster_format]
+        return replace(design, target_scale=self.target_scale or design.target_scale)
 
     @classmethod
     def from_manifest(cls, manifest: Manifest) -> "ForecasterConfig":
@@ -128,7 +133,7 @@ def create_manifest(
         index_limit=31 if factor == 1 else 127 * factor,
         attributes={
             "forecaster_format": attributes.pop("forecaster_format"),
-            "forecaster": attributes,
+            "forecaster": {name: value for name, value in attributes.items() if value is not None},
         },
     )
 

@@ -4,7 +4,7 @@ A running cluster's weights depend on its entry, so an entry never changes: add 
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from sparsefed.forecasting import inputs
 from sparsefed.forecasting.autoregression import Regression
@@ -32,11 +32,13 @@ class Design:
     """Without it, the surge classifier is only local."""
     has_cold_start: bool = False
     """Whether the network also learns to forecast from a few hours of rows, for new devices."""
+    target_scale: float | None = 1.0
+    """Errors are measured on `log1p(target / target_scale)`. None: each device fits its own."""
 
 
 REFERENCE_FORMAT = 1
 """Its regression is the reference of every reported gain."""
-DEFAULT_FORMAT = 2
+DEFAULT_FORMAT = 3
 
 DESIGNS = {
     1: Design(
@@ -65,3 +67,7 @@ DESIGNS = {
         has_cold_start=True,
     ),
 }
+DESIGNS[3] = replace(
+    DESIGNS[2],
+    target_scale=None,
+)

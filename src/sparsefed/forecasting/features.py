@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, invert_log_scale
 from sparsefed.units import SECONDS_PER_DAY
 
 Floats = NDArray[np.float32]
@@ -14,8 +14,10 @@ Rows = NDArray[np.intp]
 
 HISTORY_ROW_COUNT = 12_096  # Six weeks of 5-minute rows; bounds the memory and time of a fit.
 INPUT_LIMIT = 6.0  # In standard deviations.
+PEAK_FACTOR = 4.0
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
+_LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
 @dataclass(frozen=True)
@@ -26,10 +28,15 @@ class Scaling:
     means: Floats
     deviations: Floats
 
-    def restore_target(self, standardized: Floats) -> Floats:
-        """Return `log1p(target)`. In this form, a standardized load of zero gives exactly zero."""
-        logs: Floats = (standardized + self.means[0] / self.deviations[0]) * self.deviations[0]
-        return logs
+    def standardize_target(self, values: NDArray[np.floating]) -> Floats:
+        logs = apply_log_scale(values, self.units[0])
+        standardized: Floats = (logs - self.means[0]) / self.deviations[0]
+        return standardized
+
+    def restore_target(self, standardized: Floats) -> NDArray[np.float64]:
+        """Return values in the target's unit. In this form, a load of zero stays exactly zero."""
+        logs = (standardized + self.means[0] / self.deviations[0]) * self.deviations[0]
+        return invert_log_scale(logs.clip(-_LOG_LIMIT, _LOG_LIMIT)) * float(self.units[0, 0])
 
 
 @dataclass(frozen=True)
@@ -46,15 +53,21 @@ class Features:
     """The sine and cosine of the forecast's time of day, and of its minute of the hour."""
 
 
-def fit_scaling(telemetry: Telemetry) -> Scaling:
+def compute_target_scale(target: NDArray[np.floating]) -> float:
+    """Return a device's default `target_scale`, which is proportional to the target's unit."""
+    magnitudes = np.abs(target[~np.isnan(target)])
+    return max(float(magnitudes.mean(dtype=np.float64)), 1e-30) if magnitudes.any() else 1.0
+
+
+def fit_scaling(telemetry: Telemetry, target_scale: float | None = None) -> Scaling:
     """Return the statistics that standardize `telemetry`."""
     columns = np.ascontiguousarray(telemetry.values.T)
     magnitudes = np.abs(columns)
     # A feature's unit is its geometric mean, so the inputs do not depend on the unit of the file.
     is_nonzero = magnitudes > 0
     units = np.exp(_compute_masked_means(np.log(np.where(is_nonzero, magnitudes, 1)), is_nonzero))
-    units[0] = 1  # Forecast errors are measured on log1p(target).
-    logs = apply_log_scale(columns / units)
+    units[0] = target_scale or compute_target_scale(columns[0])
+    logs = apply_log_scale(columns, units)
     observed = np.isfinite(logs)
     means = _compute_masked_means(logs, observed)
     deviations = np.sqrt(_compute_masked_means(np.square(logs - means), observed))
@@ -64,7 +77,7 @@ def fit_scaling(telemetry: Telemetry) -> Scaling:
 
 def compute_features(telemetry: Telemetry, scaling: Scaling, horizon_steps: int) -> Features:
     """Return the features of `telemetry`, whose first column is the target."""
-    logs = apply_log_scale(np.ascontiguousarray(telemetry.values.T) / scaling.units)
+    logs = apply_log_scale(np.ascontiguousarray(telemetry.values.T), scaling.units)
     standardized = (logs - scaling.means) / scaling.deviations
     observed = np.isfinite(standardized[0])
     columns = np.array([fill_forward(column) for column in standardized])
@@ -97,6 +110,17 @@ def stack_arrays(arrays: Iterable[Floats], row_count: int) -> Floats:
 def compute_floors(target: NDArray[np.floating], zero: float) -> Floats:
     """Return the lowest forecast from each row: `zero`, until `target` has been below it."""
     return np.where(np.logical_or.accumulate(target < zero), -np.inf, np.float32(zero))
+
+
+def limit_forecasts(
+    forecasts: NDArray[np.floating], target: NDArray[np.floating], origin_rows: Rows
+) -> NDArray[np.floating]:
+    """Clip each forecast to `PEAK_FACTOR` times the extremes of `target` up to its origin."""
+    lowest, highest = (
+        extreme.accumulate(extreme(target, 0), dtype=np.float64)[origin_rows]
+        for extreme in (np.fmin, np.fmax)
+    )
+    return np.asarray(forecasts.clip(PEAK_FACTOR * lowest, PEAK_FACTOR * highest))
 
 
 def _compute_masked_means(values: Floats, mask: NDArray[np.bool_]) -> Floats:

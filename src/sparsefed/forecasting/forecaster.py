@@ -7,12 +7,20 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
+from sparsefed.forecasting.features import (
+    HISTORY_ROW_COUNT,
+    Floats,
+    Rows,
+    fill_forward,
+    limit_forecasts,
+)
 from sparsefed.forecasting.guard import (
     LOCAL_CANDIDATE_COUNT,
     Guard,
+    Source,
     fit_cold_start_guard,
     fit_guard,
 )
@@ -33,7 +41,7 @@ from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import BATCH_SIZE, apply_steps, draw_steps, gather_batch
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 
 ModelSlice = tuple[Floats, int]
 """The flat weights of a slice, and its shell count."""
@@ -95,21 +103,21 @@ class Forecaster:
             surge_network.apply_step(surge_gradients, rate * step_count)
         return True
 
-    def predict_candidates(
-        self, model: ModelSlice | None, telemetry: Telemetry, origin_rows: Rows
-    ) -> Floats:
-        """Return each candidate's `log1p(target)`, `horizon_steps` after each of `origin_rows`.
+    def predict_target(
+        self, model: ModelSlice | None, guard: Guard, telemetry: Telemetry, origin_rows: Rows
+    ) -> tuple[NDArray[np.floating], Source]:
+        """Return the target, in its own unit, `horizon_steps` after each of `origin_rows`.
 
-        With too little history to fit the statistics, persistence is the only candidate.
+        With too little history to fit the statistics, the forecast is persistence.
         """
         target = telemetry.get_column(self._config.target_column)
-        persistence = fill_forward(apply_log_scale(target))[None, origin_rows]
         if (inputs := self._get_series(telemetry, origin_rows)) is None:
-            return persistence
+            return fill_forward(target)[origin_rows], "persistence"
         series, start = inputs
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
-        return np.vstack([persistence, series.scaling.restore_target(candidates[1:])])
+        forecasts = series.scaling.restore_target(guard.mix_candidates(candidates))
+        return limit_forecasts(forecasts, target, origin_rows), guard.get_source(len(candidates))
 
     def fit_surge_classifier(
         self, model: ModelSlice | None, margin: float | None = None

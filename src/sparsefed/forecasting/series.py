@@ -170,7 +170,7 @@ def _fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> 
     rows = list_origin_rows(telemetry.values[:, 0], horizon_steps)
     if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
-    scaling = fit_scaling(telemetry)
+    scaling = fit_scaling(telemetry, design.target_scale)
     signals = _create_signals(telemetry, horizon_steps, scaling)
     half_life_rows = max(HALF_LIFE_DAYS * signals.rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
     weights = np.exp2((rows - rows[-1]).astype(np.float32) / half_life_rows)

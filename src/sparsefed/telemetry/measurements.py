@@ -69,9 +69,13 @@ def list_origin_rows(target: NDArray[np.floating], horizon_steps: int) -> NDArra
     return np.flatnonzero(is_observed[:-horizon_steps] & is_observed[horizon_steps:])
 
 
-def apply_log_scale(values: NDArray[np.floating]) -> NDArray[np.float32]:
-    """Return `log1p`, extended to negative values as an odd function."""
-    return np.asarray(np.copysign(np.log1p(np.abs(values)), values), np.float32)
+def apply_log_scale(
+    values: NDArray[np.floating], scale: float | NDArray[np.floating] = 1.0
+) -> NDArray[np.float32]:
+    """Return `log1p(values / scale)`, extended to negative values as an odd function."""
+    with np.errstate(over="ignore"):
+        ratios = np.minimum(np.abs(values) / scale, np.finfo(np.float32).max)
+    return np.asarray(np.copysign(np.log1p(ratios), values), np.float32)
 
 
 def invert_log_scale(values: NDArray[np.floating]) -> NDArray[np.float64]:

@@ -24,7 +24,7 @@ from sparsefed.forecasting.surge.onsets import (
     compute_default_margin,
     compute_onset_thresholds,
 )
-from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import list_origin_rows
 from sparsefed.units import HOURS_PER_DAY
 
 EXAMPLE_ROW_COUNT = 4032  # Two weeks of 5-minute rows; bounds the memory and time of a fit.
@@ -73,8 +73,7 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
     unit = max(margin, 1e-30)
     loads = (fill_forward(target).astype(np.float64) / unit).clip(0, _LOAD_LIMIT).astype(np.float32)
     limits = (thresholds / unit).clip(1, 2 * _LOAD_LIMIT).astype(np.float32)
-    scaling = series.scaling
-    levels = (apply_log_scale(thresholds) - scaling.means[0]) / scaling.deviations[0]
+    levels = series.scaling.standardize_target(thresholds)
     past_onsets = np.roll(is_onset, horizon).astype(np.float32)  # At the rows of their outcomes.
     arrays = chain(
         [np.arcsinh((levels - series.linear_forecasts) / series.scales) - 2],

@@ -15,7 +15,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
-from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
 
 class BuiltInModel:
@@ -48,8 +48,8 @@ class BuiltInModel:
         def predict(origin_rows: Rows) -> Floats:
             forecasts = np.empty(len(origin_rows), np.float32)
             for mask, forecaster, view in generate_forecasters(origin_rows):
-                candidates = forecaster.predict_candidates(model, view, origin_rows[mask])
-                forecasts[mask] = guard.mix_candidates(candidates)
+                values, _ = forecaster.predict_target(model, guard, view, origin_rows[mask])
+                forecasts[mask] = apply_log_scale(values)
             return forecasts
 
         def predict_surges(origin_rows: Rows) -> Surges:

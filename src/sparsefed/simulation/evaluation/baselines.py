@@ -54,7 +54,7 @@ def fit_reference_regression(
     inputs = telemetry.select_columns(config.columns)
     series = create_series(config.design, inputs, data.statistics, horizon_steps)
     forecasts = np.maximum(series.linear_forecasts, series.floors)
-    return data.statistics.scaling.restore_target(forecasts).take
+    return apply_log_scale(series.scaling.restore_target(forecasts)).take
 
 
 def fit_ridge(

@@ -77,6 +77,7 @@ def evaluate_export(
         "target_column": export.config.target_column,
         "feature_columns": export.config.feature_columns or export.config.columns,
         "horizon_steps": export.config.horizon_steps,
+        "target_scale": export.config.target_scale,
         "test_share": test_share,
     }
     scenario = Scenario(

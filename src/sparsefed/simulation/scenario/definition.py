@@ -157,6 +157,8 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
     feature_columns: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
     """`None`: the generator's default columns, or every numeric column of the first file."""
     horizon_steps: Annotated[int, Meta(ge=1, le=1000)] = 3
+    target_scale: Annotated[float, Meta(ge=1e-30, le=1e30)] | None = None
+    """The load, in the target's unit, below which differences hardly matter."""
     test_share: Annotated[float, Meta(gt=0, le=0.9)] = 0.25
     surge_margin: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     """In the target's unit. `None`: each device's mean target before the test period."""
