@@ -120,6 +120,22 @@ class BlobHold(Record, frozen=True):
     watermarks: dict[str, int]
 
 
+class PreviousModel(Record, frozen=True):
+    """A replaced model in its last state, which `replace-model --undo` publishes again."""
+
+    version: int
+    """Its newest version."""
+    age: int
+    """Its `Head.model_age` at `version`."""
+    digest: bytes
+    manifest: bytes
+    initial_weights: BlobPointer | None
+    checkpoint: BlobPointer
+    settings: Settings
+    successor_settings: Settings
+    """Those with which the current model started. An undo keeps the changes since."""
+
+
 class StoredModel(Record, frozen=True):
     """The model that replaces the one in the configuration directories."""
 
@@ -130,11 +146,16 @@ class StoredModel(Record, frozen=True):
     """From `compress_manifest`."""
     initial_weights: BlobPointer | None = None
     """A .npy file."""
+    previous: PreviousModel | None = None
 
 
 class Replacement(Record, frozen=True):
     model: StoredModel
     setting_changes: dict[str, Any]
+    is_undo: bool = False
+    """If True, `model` continues from `StoredModel.previous` of the current one."""
+    first_model_weights: BlobPointer | None = None
+    """At a cluster's first replacement: initial_weights.npy of its configuration directory."""
 
 
 class Sites(Record, frozen=True):
@@ -145,7 +166,7 @@ class Rollback(Record, frozen=True):
     target_version: int
     allow_below_quorum: bool
     replacement: Replacement | None = None
-    """If set, the target is version 0 of this other model."""
+    """Read it as `Head.replacement`."""
 
 
 class Head(Record, frozen=True):
@@ -161,7 +182,19 @@ class Head(Record, frozen=True):
     sealed_quorum: int = 0
     """The quorum in force at the last seal."""
     model_version: int = 0
-    """The version at which the current model was published, with the weights of version 0."""
+    """The version at which the current model was published."""
+    resumed_age: int = 0
+    """`model_age` at `model_version`: 0, unless that version undid a replacement."""
+
+    @property
+    def model_age(self) -> int:
+        """The number of versions for which the current model has trained."""
+        return self.version - self.model_version + self.resumed_age
+
+    @property
+    def replacement(self) -> Replacement | None:
+        """The model that is published after the staged updates."""
+        return self.rollback.replacement if self.rollback else None
 
 
 class Control(Record, frozen=True):
@@ -370,7 +403,7 @@ class VersionRecord(Record, frozen=True):
     checksums: list[int]
     """Of the published lattice."""
     moves: ShellPayloads
-    """The difference from `version - 1`."""
+    """The difference from `version - 1`; for a `Head.model_version`, that from version 0."""
     recipe: Recipe
     quorum: int
     """The quorum in force; 0 for a rollback and for a commit that an operator allowed below it."""
