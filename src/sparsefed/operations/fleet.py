@@ -84,12 +84,11 @@ class GroupSummary(msgspec.Struct):
     def merge(self, other: "GroupSummary") -> None:
         for state, count in other.states.items():
             self.states[state] += count
-        self.errors.add(other.errors.percent_sum, other.errors.report_count)
+        self.errors.merge(other.errors)
         self.used_bytes += other.used_bytes
         self.maximum_used_bytes = max(self.maximum_used_bytes, other.maximum_used_bytes)
         self.version_lag_sum += other.version_lag_sum
-        reports = other.regression_errors
-        self.regression_errors.add(reports.percent_sum, reports.report_count)
+        self.regression_errors.merge(other.regression_errors)
         self.error_age_sum += other.error_age_sum
         self.over_budget_count += other.over_budget_count
 

@@ -137,8 +137,7 @@ def pool_reports(
     while records:
         version, pool = records[-1].version, ErrorReports()
         while records and pool.report_count < pool_size:
-            sample = records.pop().tiers[tier]
-            pool.add(sample.percent_sum, sample.report_count)
+            pool.merge(records.pop().tiers[tier])
         if pool.mean_ratio is not None and pool.report_count >= pool_size:
             points.append((version, pool.mean_ratio))
     return points[::-1]

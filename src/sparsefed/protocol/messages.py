@@ -25,6 +25,7 @@ from sparsefed.protocol.binary import encode_record
 DIGEST_BYTES = 16
 ERROR_PERCENT_STEP = 5
 MAXIMUM_ERROR_PERCENT = 200
+SURGE_REPORT_DAY_COUNT = 7
 
 _FINGERPRINT_BITS = 28
 
@@ -114,6 +115,19 @@ class ShellProgress:
 
 
 @dataclass(frozen=True, slots=True)
+class SurgeCounts:
+    """The outcomes of a device's flags in the `SURGE_REPORT_DAY_COUNT` days up to `last_day`."""
+
+    last_day: int
+    """A finished UTC day of the telemetry's clock, so the counts change only once a day."""
+    minute_count: int
+    """The time that the counted rows cover."""
+    onset_count: int
+    flagged_onset_count: int
+    false_alarm_count: int
+
+
+@dataclass(frozen=True, slots=True)
 class CheckIn:
     sequence: int
     """The highest sequence that the device has used, or 0."""
@@ -142,6 +156,7 @@ class CheckIn:
     """`compute_address_checksum` of the last `Reply.addresses` that the device has saved."""
     agent_version: int = 0
     """`version.VERSION_CODE`."""
+    surge_counts: SurgeCounts | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,6 +14,7 @@ from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
+from sparsefed.coordinator.state.surges import update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.manifest_transfer import compress_manifest
 from sparsefed.protocol.messages import (
@@ -82,6 +83,7 @@ async def _decide_reply(
         changed_record,
         contact=contact,
         error_report=error_report,
+        surge_report=update_surge_report(record, check_in.surge_counts),
         faults=check_in.faults,
         agent_version=check_in.agent_version,
     )

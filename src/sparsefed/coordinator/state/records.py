@@ -305,6 +305,17 @@ class ErrorReport(Record, frozen=True):
     """The same error in percent of that of the device's own regression."""
 
 
+class SurgeReport(Record, frozen=True):
+    """A device's `SurgeCounts`, after the ledger's day on which they first arrived."""
+
+    arrival_day: int
+    last_day: int
+    minute_count: int
+    onset_count: int
+    flagged_onset_count: int
+    false_alarm_count: int
+
+
 class Screening(Record, frozen=True):
     """What the gateways have concluded from a device's recent updates."""
 
@@ -356,6 +367,7 @@ class DeviceRecord(Record, frozen=True):
     """Identifies the request for which a gateway last issued a secret."""
     agent_version: int = 0
     """`CheckIn.agent_version` of the last check-in."""
+    surge_report: SurgeReport | None = None
 
 
 class DeviceNumber(Record, frozen=True):
@@ -432,18 +444,36 @@ class Checkpoint(Record, frozen=True):
 
 
 class ErrorReports(msgspec.Struct):
-    """Reports of model error in percent of persistence's error."""
+    """Reports of model error in percent of a baseline's error."""
 
     report_count: int = 0
     percent_sum: int = 0
+    percent_counts: dict[int, int] = {}
+    """The number of reports of each percentage."""
 
-    def add(self, percent_sum: int, report_count: int = 1) -> None:
-        self.percent_sum += percent_sum
+    def __post_init__(self) -> None:
+        if self.report_count and not self.percent_counts:  # Release 0.2.0 stored only the sum.
+            self.percent_counts = {round(self.percent_sum / self.report_count): self.report_count}
+
+    def add(self, percent: int, report_count: int = 1) -> None:
         self.report_count += report_count
+        self.percent_sum += percent * report_count
+        self.percent_counts[percent] = self.percent_counts.get(percent, 0) + report_count
+
+    def merge(self, other: "ErrorReports") -> None:
+        for percent, report_count in other.percent_counts.items():
+            self.add(percent, report_count)
 
     @property
     def mean_ratio(self) -> float | None:
-        return self.percent_sum / self.report_count / 100 if self.report_count else None
+        """The interquartile mean. The ratio of a nearly idle device is often an outlier."""
+        count = self.report_count
+        start = min((count + 3) // 4, (count - 1) // 2)
+        stop, rank, total = count - start, 0, 0
+        for percent, report_count in sorted(self.percent_counts.items()):
+            total += percent * max(min(rank + report_count, stop) - max(rank, start), 0)
+            rank += report_count
+        return total / (stop - start) / 100 if count else None
 
 
 class VersionQuality(Record, frozen=True):
