@@ -27,6 +27,23 @@ The recipe stays that of the enrolled fleet. The weight decay for 10 devices is 
 ## The limits of P5
 
 None gives a wrong answer. Each version records the quorum in force at its seal, and the audit checks it.
-A commit below quorum needs the operator's consent, and a shell without updates keeps its weights. The
-cost of the new rule is that a few devices steer the model while the rest are away. An explicit `quorum`
-prevents that.
+A commit below quorum needs the operator's consent, and a shell without updates keeps its weights.
+
+## A remnant steered the model
+
+That rule let the quorum fall to 1. With 59 of 60 `wifi` devices offline for 7 days, the last one,
+which was healthy, took the gain from 9.0 to 2.3.
+
+| Option | Result |
+|---|---|
+| A quorum of a share of the enrolled devices | Not built. It brings back the first problem: a rollout never trains |
+| Scale the server rate by the share that takes part | Not built. A small rate only delays the damage: 10 of 60 devices publish about 900 versions in a week. Those versions also use up the rate schedule and the retention window, and the updates are in effect discarded |
+| Require half of the devices that have ever contributed | Not built. Sites whose training hours are in different time zones are never there together |
+| **Require half of the most contributors that took part at one time** | Chosen |
+
+The requirement is a quorum. A device counts once per version, so the remnant's updates stay staged,
+and are applied with those of the returning fleet. Nothing else had to change for P1 and P5.
+
+A shrink and an outage look the same, except that revoking devices says so. The peak therefore halves
+every 7 days. A fixed timeout would hand the model to one device after a long holiday. With the decay,
+20 of 60 devices train again after at most 4 days, 10 after 11 days, and one after 34.

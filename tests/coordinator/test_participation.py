@@ -3,9 +3,11 @@ import pytest
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
+from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import Action
+from sparsefed.units import SECONDS_PER_DAY
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.polling import wait_until
@@ -51,19 +53,48 @@ async def fleet(tmp_path):
     await harness.context.metadata.close()
 
 
-async def test_plan_follows_a_rollout_and_an_outage(fleet):
+async def test_plan_follows_a_rollout(fleet):
     manifest = fleet.harness.manifest
     small_plan = create_plan(manifest, SETTINGS, {128: 4})
     full_plan = create_plan(manifest, SETTINGS, {128: DEVICE_COUNT})
     assert full_plan.quorum > 4
-    for _ in range(2):
-        await fleet.run_rounds(4, 20)
-        plan, version_count = await fleet.run_rounds(4, 8)
-        assert (plan.quorum, plan.round_seconds) == (1, small_plan.round_seconds)
-        assert (plan.recipe, version_count) == (full_plan.recipe, 8)
-        plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
-        assert plan == full_plan
-        assert version_count > 0
+    await fleet.run_rounds(4, 20)
+    plan, version_count = await fleet.run_rounds(4, 8)
+    assert (plan.quorum, plan.round_seconds) == (1, small_plan.round_seconds)
+    assert (plan.recipe, version_count) == (full_plan.recipe, 8)
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
+    assert plan == full_plan
+    assert version_count > 0
+
+
+@pytest.mark.parametrize("remnant_count", [1, DEVICE_COUNT // 6])
+async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, remnant_count):
+    harness = fleet.harness
+    full_plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
+    await fleet.run_rounds(remnant_count, 20)
+    held_version = (await harness.read_view()).head.version
+    for _ in range(7):
+        await harness.advance_time(SECONDS_PER_DAY)
+        assert (await fleet.run_rounds(remnant_count, 4))[1] == 0
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 16)
+    assert plan == full_plan
+    assert version_count > 8
+    [record] = await read_versions(harness.context.metadata, held_version + 1, held_version + 1)
+    assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+async def test_training_resumes_after_a_permanent_shrink(fleet, is_revoked):
+    remnant_count = DEVICE_COUNT // 6
+    await fleet.run_rounds(DEVICE_COUNT, 20)
+    await fleet.run_rounds(remnant_count, 20)
+    if is_revoked:
+        for device in fleet.harness.devices[remnant_count:]:
+            await fleet.harness.change_record(device, revoked=True)
+    else:
+        await fleet.harness.advance_time(12 * SECONDS_PER_DAY)
+    await fleet.run_rounds(remnant_count, 8)
+    assert (await fleet.run_rounds(remnant_count, 8))[1] == 8
 
 
 async def test_revoked_devices_stop_counting_at_the_first_round_without_quorum(fleet):

@@ -19,7 +19,9 @@ from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     CHECKPOINT_KEY,
+    HEAD_KEY,
     Checkpoint,
+    Head,
     VersionRecord,
     decode_value,
 )
@@ -112,8 +114,9 @@ async def load_master(
     context: CoordinatorContext, version: int, distributed_merge: DistributedMerge
 ) -> MasterModel:
     """Return the model at `version`, or at the checkpoint's version if that is later."""
-    model = await asyncio.to_thread(MasterModel, context.manifest, context.model_version)
-    [entry] = await context.metadata.read([CHECKPOINT_KEY])
+    head_entry, entry = await context.metadata.read([HEAD_KEY, CHECKPOINT_KEY])
+    head = decode_value(Head, head_entry.value) if head_entry else Head()
+    model = await asyncio.to_thread(MasterModel, context.manifest, head.version - head.model_age)
     if entry is not None:
         checkpoint = decode_value(Checkpoint, entry.value)
         data = await context.blobs.read(checkpoint.blob)

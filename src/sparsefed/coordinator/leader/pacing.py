@@ -58,7 +58,7 @@ async def _measure_progress(
     sampled = replace(progress, sample_time=now, sample_version=version)
     if progress.pace == Pace.FAST:
         # Versions measure the time, because a cluster can wait days for its first devices.
-        is_over = version * plan.round_seconds >= FAST_PACE_SECONDS
+        is_over = view.head.model_age * plan.round_seconds >= FAST_PACE_SECONDS
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None

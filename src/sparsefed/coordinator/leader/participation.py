@@ -6,6 +6,7 @@ import math
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.budget.participation import update_peak
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -73,10 +74,9 @@ class ParticipationMonitor:
         aborted_count = view.head.aborted_count - self._opening_head.aborted_count
         is_reduced = view.control.participant_counts is not None
         requires_update = is_reduced or aborted_count >= _STALLED_ROUND_COUNT
-        found_counts = await self._count_participants(view, now, requires_update)
-        counts = choose_participant_counts(view.control, found_counts)
-        is_changed = counts != view.control.participant_counts
-        if not is_changed or await self._write_plan(view, counts, now):
+        control = await self._count_participants(view, now, requires_update)
+        is_changed = control != view.control
+        if not is_changed or await self._write_plan(view, control, now):
             self._scan_time = now
             self._scanned_deadline = None if was_deferred else view.head.deadline
         return is_changed
@@ -101,8 +101,9 @@ class ParticipationMonitor:
 
     async def _count_participants(
         self, view: ClusterView, now: float, requires_update: bool
-    ) -> dict[int, int]:
+    ) -> Control:
         """With `requires_update`, leave out the devices whose last assignment has failed."""
+        contributor_count = present_count = 0
         round_start = view.schedule.get_slot_start(view.schedule.get_slot(now))
         counts = dict.fromkeys(view.control.device_counts, 0)
         overdue_seconds = _OVERDUE_ROUND_COUNT * view.control.plan.round_seconds
@@ -111,26 +112,36 @@ class ParticipationMonitor:
             keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
             for entry in await self._context.metadata.read_range(*keys):
                 record = decode_value(DeviceRecord, entry.value)
-                if not (requires_update and _has_failed_assignment(record, round_start)):
-                    counts[record.tier] += _is_participant(record, earliest_check_in)
-        return counts
+                has_failed = requires_update and _has_failed_assignment(record, round_start)
+                is_present = not has_failed and _is_participant(record, earliest_check_in)
+                counts[record.tier] += is_present
+                if _is_contributor(record, view.head):
+                    contributor_count += 1
+                    present_count += is_present
+        peak = update_peak(view.control.participation_peak, contributor_count, present_count, now)
+        return replace(
+            view.control,
+            participant_counts=choose_participant_counts(view.control, counts),
+            participation_peak=peak,
+        )
 
-    async def _write_plan(
-        self, view: ClusterView, counts: dict[int, int] | None, now: float
-    ) -> bool:
-        control = replace(view.control, participant_counts=counts)
+    async def _write_plan(self, view: ClusterView, control: Control, now: float) -> bool:
+        previous_plan = view.control.plan
         view = dataclasses.replace(view, control=control, time=now)
         manifest, metadata = self._context.manifest, self._context.metadata
         control = replan_control(manifest, view, control.settings, control.device_counts)
         puts = {CONTROL_KEY: encode_value(control)}
         if await metadata.transact(view.get_comparisons(CONTROL_KEY), puts) is None:
             return False
-        _logger.info(
-            "participation_changed",
-            participant_count=sum((counts or control.device_counts).values()),
-            quorum=control.plan.quorum,
-            round_seconds=control.plan.round_seconds,
-        )
+        if control.plan != previous_plan:
+            counts = control.participant_counts or control.device_counts
+            _logger.info(
+                "participation_changed",
+                participant_count=sum(counts.values()),
+                required_count=control.participation_peak.required_count,
+                quorum=control.plan.quorum,
+                round_seconds=control.plan.round_seconds,
+            )
         return True
 
 
@@ -162,6 +173,12 @@ def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
         return False
     can_train = contact.reason not in _ABSENCE_REASONS
     return can_train and contact.next_check_in >= earliest_check_in
+
+
+def _is_contributor(record: DeviceRecord, head: Head) -> bool:
+    if record.acknowledged_version is None or record.revoked or record.quarantine is not None:
+        return False
+    return record.acknowledged_version >= head.version - head.model_age
 
 
 def _has_failed_assignment(record: DeviceRecord, round_start: float) -> bool:

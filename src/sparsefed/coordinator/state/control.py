@@ -61,6 +61,8 @@ def replan_control(
     plan = create_plan(
         manifest, settings, device_counts, control.participant_counts, control.progress.pace
     )
+    if settings.quorum is None:
+        plan = replace(plan, quorum=max(plan.quorum, control.participation_peak.required_count))
     has_same_rounds = plan.round_seconds == control.plan.round_seconds
     origin = control.schedule_origin if has_same_rounds else view.time
     return replace(

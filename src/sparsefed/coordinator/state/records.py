@@ -9,6 +9,7 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from sparsefed.budget.participation import ParticipationPeak
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import Recipe
@@ -211,6 +212,7 @@ class Control(Record, frozen=True):
     progress: Progress = msgspec.field(default_factory=Progress)
     sites_digest: bytes = b""
     """Of the value of `SITES_KEY`, which is large and is read only after a change."""
+    participation_peak: ParticipationPeak = msgspec.field(default_factory=ParticipationPeak)
 
 
 class Window(Record, frozen=True):

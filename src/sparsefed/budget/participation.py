@@ -1,0 +1,47 @@
+"""Keeps a remnant of the fleet from undoing what the whole fleet has learned.
+
+A device contributes once to a version, so a quorum above the remnant's size stops training and
+discards nothing. journal/participation.md has the alternatives.
+"""
+
+import math
+
+import msgspec
+
+from sparsefed.units import SECONDS_PER_DAY
+
+_REQUIRED_SHARE = 0.5
+# The smaller a remnant is, the longer it takes to count as the whole fleet.
+_HALF_LIFE_SECONDS = 7 * SECONDS_PER_DAY
+# Half of this many devices train a model as well as any larger fleet.
+_MAXIMUM_PEAK_COUNT = 4_000
+_TOLERATED_GROWTH_FACTOR = 1.1  # Saves writes of the control record.
+
+
+class ParticipationPeak(msgspec.Struct, frozen=True):
+    """The most devices that have trained the current model at one time."""
+
+    device_count: float = 0.0
+    time: float = 0.0
+    """`device_count` decays from this time on."""
+    required_count: int = 0
+    """While too few of them take part: the minimum of the automatic quorum. Otherwise 0."""
+
+
+def update_peak(
+    peak: ParticipationPeak, contributor_count: int, present_count: int, now: float
+) -> ParticipationPeak:
+    """Return `peak` itself unless it has changed enough to be stored again.
+
+    `contributor_count` devices have trained the model and are neither revoked nor quarantined.
+    `present_count` of them take part at the time `now`.
+    """
+    decayed_count = peak.device_count * 0.5 ** (max(now - peak.time, 0) / _HALF_LIFE_SECONDS)
+    count = min(max(decayed_count, present_count), contributor_count, _MAXIMUM_PEAK_COUNT)
+    required_count = math.ceil(_REQUIRED_SHARE * count)
+    if present_count >= required_count:
+        required_count = 0
+    is_near = decayed_count <= count <= _TOLERATED_GROWTH_FACTOR * decayed_count
+    if is_near and required_count == peak.required_count:
+        return peak
+    return ParticipationPeak(count, now, required_count)
