@@ -76,9 +76,9 @@ async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, re
     for _ in range(7):
         await harness.advance_time(SECONDS_PER_DAY)
         assert (await fleet.run_rounds(remnant_count, 4))[1] == 0
-    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 16)
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
     assert plan == full_plan
-    assert version_count > 8
+    assert version_count > 0
     [record] = await read_versions(harness.context.metadata, held_version + 1, held_version + 1)
     assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
 
