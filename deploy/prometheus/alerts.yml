@@ -1,6 +1,74 @@
 # docs/operations.md has a runbook entry for each alert. Every node exports the cluster-wide
 # metrics, so the rules aggregate by job: use one job per cluster.
 groups:
+  # The nodes evaluate these conditions, with the same table as 'sparsefed status' and the dashboard.
+  - name: sparsefed-health
+    rules:
+      - alert: SparsefedMergeStalled
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedMergeStalled"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A sealed version has not been published. {{ $labels.advice }}"
+
+      # The range bridges the moments in which another cause prevails.
+      - alert: SparsefedNoNewVersion
+        expr: max by (job, advice) (max_over_time(sparsefed_condition{alert="SparsefedNoNewVersion"}[15m]))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Rounds keep ending without quorum. {{ $labels.advice }}"
+
+      - alert: SparsefedModelWorseThanRegression
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedModelWorseThanRegression"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The model is worse than most devices' own regression. {{ $labels.advice }}"
+
+      - alert: SparsefedModelWorseThanPersistence
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedModelWorseThanPersistence"})
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "The model's error exceeds persistence's. {{ $labels.advice }}"
+
+      - alert: SparsefedDevicesQuarantined
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDevicesQuarantined"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Many devices are in quarantine. {{ $labels.advice }}"
+
+      - alert: SparsefedDevicesSilent
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDevicesSilent"})
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Many devices have missed their check-in. {{ $labels.advice }}"
+
+      - alert: SparsefedDiskLow
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDiskLow"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node is low on disk space. {{ $labels.advice }}"
+
+      - alert: SparsefedClockSkew
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedClockSkew"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node clocks differ. {{ $labels.advice }}"
+
+      - alert: SparsefedNeedsAttention
+        expr: max by (job, condition, advice) (sparsefed_condition{alert="SparsefedNeedsAttention"})
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster reports {{ $labels.condition }}. {{ $labels.advice }}"
+
+  # These need the scrapes of all nodes, or a history.
   - name: sparsefed-cluster
     rules:
       - alert: SparsefedUnavailable
@@ -19,15 +87,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, cut off or still recovering."
 
-      - alert: SparsefedMergeStalled
-        expr: |
-          max by (job) (sparsefed_merging) == 1
-          and max by (job) (changes(sparsefed_version[5m])) == 0
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: A sealed version has not been published.
-
       - alert: SparsefedRequestsFailing
         expr: |
           sum by (job) (rate(sparsefed_request_seconds_count{outcome="http_503"}[10m]))
@@ -37,78 +96,17 @@ groups:
         annotations:
           summary: Gateways answer more than 5% of device requests with status 503.
 
-      - alert: SparsefedDiskLow
-        expr: min by (job, node) (sparsefed_node_disk_free_bytes) < 5e9
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.node }} has less than 5 GB of free disk space."
-
-      - alert: SparsefedClockSkew
-        expr: min by (job) (max by (job, instance) (abs(sparsefed_node_clock_offset_seconds))) > 10
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: Node clocks differ by more than 10 seconds.
-
-  - name: sparsefed-training
-    rules:
-      - alert: SparsefedNoNewVersion
-        expr: |
-          max by (job) (changes(sparsefed_version[6h])) == 0
-          and max by (job) (increase(sparsefed_aborted_rounds_total[6h])) >= 3
-          and max by (job) (sparsefed_paused) == 0
-          and max by (job) (sparsefed_cohort_size) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: Rounds keep ending without quorum.
-
-      - alert: SparsefedModelWorseThanPersistence
-        expr: min by (job, tier) (sparsefed_error_ratio) > 1
-        for: 3h
-        labels: {severity: warning}
-        annotations:
-          summary: "In the {{ $labels.tier }} MB tier, the model's error exceeds persistence's."
-
-      - alert: SparsefedModelWorseThanRegression
-        expr: |
-          max by (job) (sparsefed_last_good_version)
-          and max by (job) (sparsefed_model_worse_than_regression) == 1
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: >-
-            The model is worse than most devices' own regression.
-            The last good version is {{ $value | printf "%.0f" }}.
-
-      - alert: SparsefedDevicesQuarantined
-        expr: |
-          sum by (job) (sparsefed_devices{state="quarantined"})
-          / sum by (job) (sparsefed_devices{state=~"active|busy|silent|quarantined"}) > 0.02
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: More than 2% of the devices are in quarantine.
-
-      - alert: SparsefedDevicesSilent
-        expr: |
-          sum by (job) (sparsefed_devices{state="silent"})
-          / sum by (job) (sparsefed_devices{state=~"active|busy|silent"}) > 0.3
-        for: 1h
-        labels: {severity: warning}
-        annotations:
-          summary: More than 30% of the devices have missed their check-in.
-
   - name: sparsefed-credentials
     rules:
-      # The second term covers a gateway whose first sample already has the rejection.
+      # The second term covers a rejection before a gateway's first sample or during failed scrapes.
       - alert: SparsefedSecretReused
         expr: |
           sum by (job) (
             increase(sparsefed_rejected_credentials_total{reason="reused_secret"}[6h]) > 0
             or sparsefed_rejected_credentials_total{reason="reused_secret"}
-              unless sparsefed_rejected_credentials_total offset 6h
+              unless sparsefed_rejected_credentials_total == last_over_time(
+                sparsefed_rejected_credentials_total{reason="reused_secret"}[14d] offset 6h
+              )
           ) > 0
         labels: {severity: critical}
         annotations:

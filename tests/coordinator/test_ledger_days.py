@@ -1,6 +1,7 @@
 """Check-ins that repeat an earlier one: duplicates, and devices whose state has gone back."""
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
+from sparsefed.coordinator.fleet.activity import DeviceClassifier
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.registry import read_devices
 from sparsefed.protocol.messages import Action
@@ -30,6 +31,6 @@ async def test_status_counts_the_contacts_of_a_meter_that_is_restored_at_every_b
     for _ in range(11):
         await harness.devices[0].request(carried_bytes=5_000)
     [device] = await read_devices(harness.context.metadata, [0])
-    status = describe_device(device, await harness.read_view())
-    assert status.metered_bytes == 5_000 + 10 * CONTACT_OVERHEAD_BYTES
+    status = describe_device(device, DeviceClassifier(await harness.read_view()))
+    assert status.metered_bytes == 10 * CONTACT_OVERHEAD_BYTES
     assert "forgotten about 24,000 bytes" in status.diagnosis

@@ -6,21 +6,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="sparsefed", instance="a"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", severity="notice"}', values: 1x480}
       - {series: 'sparsefed_metadata_up{job="sparsefed", instance="a"}', values: 1x480}
       - {series: 'sparsefed_ready{job="sparsefed", instance="a"}', values: 1x480}
-      - {series: 'sparsefed_merging{job="sparsefed", instance="a"}', values: 1x480}
-      - {series: 'sparsefed_version{job="sparsefed", instance="a"}', values: 0+1x480}
-      - {series: 'sparsefed_aborted_rounds_total{job="sparsefed", instance="a"}', values: 0+1x480}
-      - {series: 'sparsefed_paused{job="sparsefed", instance="a"}', values: 0x480}
-      - {series: 'sparsefed_cohort_size{job="sparsefed", instance="a"}', values: 50x480}
-      - {series: 'sparsefed_node_disk_free_bytes{job="sparsefed", node="a"}', values: 9e9x480}
-      - {series: 'sparsefed_node_clock_offset_seconds{job="sparsefed", node="a"}', values: 1x480}
-      - {series: 'sparsefed_error_ratio{job="sparsefed", tier="128"}', values: 0.8x480}
-      - {series: 'sparsefed_model_worse_than_regression{job="sparsefed"}', values: 0x480}
-      - {series: 'sparsefed_last_good_version{job="sparsefed"}', values: 5x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="quarantined"}', values: 1x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 85x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 15x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="train"}', values: 0+99x480}
       - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="reused_secret"}', values: 0x480}
       - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="invalid_token"}', values: 0x450 2x29}
@@ -32,19 +20,15 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="sparsefed", instance="a"}', values: 0x480}
-      - {series: 'sparsefed_merging{job="sparsefed", instance="b"}', values: 1x480}
-      - {series: 'sparsefed_version{job="sparsefed", instance="b"}', values: 7x480}
-      - {series: 'sparsefed_aborted_rounds_total{job="sparsefed", instance="b"}', values: 0+1x480}
-      - {series: 'sparsefed_paused{job="sparsefed", instance="b"}', values: 0x480}
-      - {series: 'sparsefed_cohort_size{job="sparsefed", instance="b"}', values: 50x480}
-      - {series: 'sparsefed_node_disk_free_bytes{job="sparsefed", node="a"}', values: 1e9x480}
-      - {series: 'sparsefed_node_clock_offset_seconds{job="sparsefed", node="a"}', values: -60x480}
-      - {series: 'sparsefed_error_ratio{job="sparsefed", tier="128"}', values: 1.1x480}
-      - {series: 'sparsefed_model_worse_than_regression{job="sparsefed"}', values: 1x480}
-      - {series: 'sparsefed_last_good_version{job="sparsefed"}', values: 5x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="quarantined"}', values: 9x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="active"}', values: 50x480}
-      - {series: 'sparsefed_devices{job="sparsefed", state="silent"}', values: 50x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedMergeStalled"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNoNewVersion"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanRegression"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanPersistence"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesQuarantined"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesSilent"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDiskLow"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedClockSkew"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNeedsAttention"}', values: 1x480}
       - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="reused_secret"}', values: _x460 1x20}
       - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="invalid_token"}', values: 0+1x480}
       - {series: 'sparsefed_request_seconds_count{job="sparsefed", outcome="http_503"}', values: 0+1x480}
@@ -65,3 +49,18 @@ tests:
           - {labels: '{alertname="SparsefedDevicesSilent"}', value: 1}
           - {labels: '{alertname="SparsefedSecretReused"}', value: 1}
           - {labels: '{alertname="SparsefedCredentialsRejected"}', value: 1}
+          - {labels: '{alertname="SparsefedNeedsAttention"}', value: 1}
+
+  - name: failed scrapes do not repeat the alert for a reused secret, and hide no new rejection
+    interval: 5m
+    input_series:
+      - series: 'sparsefed_rejected_credentials_total{job="short", reason="reused_secret"}'
+        values: 0x11 1x83 stale _x2 1x300
+      - series: 'sparsefed_rejected_credentials_total{job="long", reason="reused_secret"}'
+        values: 0x11 1x11 stale _x100 1x300
+      - series: 'sparsefed_rejected_credentials_total{job="new", reason="reused_secret"}'
+        values: 0x11 1x11 stale _x100 2x300
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SparsefedSecretReused"})
+        eval_time: 14h6m
+        exp_samples: [{labels: '{job="new"}', value: 1}]

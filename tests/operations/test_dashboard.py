@@ -117,7 +117,7 @@ def test_health_names_the_cause_and_links_to_a_silent_device(cluster, page):
     for _ in range(4):
         devices[2].check_in()
         cluster.start_next_round()
-    wait_for_text(page, "#health.critical", "Most of the others are silent")
+    wait_for_text(page, "#health.critical", "2 devices silent, of 3")
     assert "Rounds end without a quorum" in page.locator("#health li").first.inner_text()
     follow_link(page, "#health", "No device checks in at the site Oslo.")
     follow_link(page, "#devices", "Silent 2")
@@ -152,7 +152,7 @@ def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
     cluster.read_output("quarantine", "--device", "c")
     cluster.read_output("configure", "--site", "Oslo", "--daily-bytes", 5_000_000)
 
-    wait_for_text(page, "#health", "1 device reached the daily budget")
+    wait_for_text(page, "#health", "1 device over budget")
     wait_for_text(page, "#summary", "measured 4 versions ago")
     assert page.locator("#summary .bad").inner_text() == "120%"
     expected_texts = {

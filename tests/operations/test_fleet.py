@@ -3,6 +3,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.records import encode_value, get_device_key
@@ -37,7 +38,7 @@ async def test_callers_share_a_slow_scan_and_do_not_wait_for_it(context, monkeyp
         return await read_range(*arguments)
 
     monkeypatch.setattr(context.metadata, "read_range", read_range_slowly)
-    monitor = FleetMonitor(context)
+    monitor = FleetMonitor(context, FleetScanner(context))
     assert await asyncio.gather(monitor.get_summary(), monitor.get_summary()) == [None, None]
     may_continue.set()
     assert (await monitor.get_summary()).total.device_count == len(DEVICE_IDS)

@@ -32,7 +32,7 @@ def create_operator_application(
     context: CoordinatorContext, leader: Leader, node: NodeInterface
 ) -> web.Application:
     """Return the application. Routes that the caller adds also require a token."""
-    fleet = FleetMonitor(context)
+    fleet = FleetMonitor(context, leader.fleet)
     authenticator = Authenticator(context.metadata, node.operator_token)
     exporter = MetricsExporter(context, leader, node, fleet, authenticator.rejection_counts)
 

@@ -10,6 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
+from sparsefed.coordinator.fleet.activity import DeviceState
+from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.state.records import (
     Control,
     DeviceRecord,
@@ -20,7 +22,7 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.connection import FailoverConnection, TokenSource
-from sparsefed.operations.device_status import DeviceState, DeviceStatus
+from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
     EnrollmentRequest,
@@ -29,7 +31,6 @@ from sparsefed.operations.enrollment import (
     deduplicate_inventory,
     interleave_sites,
 )
-from sparsefed.operations.fleet import FleetSummary
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.protocol.credentials import Credential

@@ -53,6 +53,12 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The first version of the current model."""
     sites: dict[str, SiteSettings] = {}
     """Those that have their own settings."""
+    rollback_version: int | None = None
+    """A rollback that is newer than the reports behind `is_worse_than_regression`."""
+
+    @property
+    def is_merge_late(self) -> bool:
+        return self.is_sealed and self.deadline is not None and self.time > self.deadline
 
     @property
     def phase(self) -> str:
@@ -65,17 +71,24 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
     view, (lease, health_entry) = await read_view_with(context, [LEASE_KEY, MODEL_HEALTH_KEY])
     health = decode_value(ModelHealth, health_entry.value) if health_entry else None
     head = view.head
+    is_worse = health is not None and health.is_worse
+    first_version = min(health.version + 1, head.version) if health and is_worse else head.version
     nodes, segments, versions = await asyncio.gather(
         node.list_nodes(),
         read_segments(context.metadata, head.version),
-        read_versions(context.metadata, head.version, head.version),
+        read_versions(context.metadata, first_version, head.version),
     )
+    rollback_versions = [
+        record.version
+        for record in versions
+        if record.rollback_target is not None and health and record.version > health.version
+    ]
     return ClusterStatus(
         time=view.convert_to_utc(view.time),
         day=view.clock.day,
         is_simulated=view.clock.window is not None,
         version=head.version,
-        version_time=view.convert_to_utc(versions[0].time) if versions else None,
+        version_time=view.convert_to_utc(versions[-1].time) if versions else None,
         oldest_version=head.oldest_version,
         is_sealed=head.sealed,
         deadline=view.convert_to_utc(head.deadline),
@@ -90,6 +103,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         plan=view.control.plan,
         model_version=head.model_version,
         sites=dict(view.sites),
-        is_worse_than_regression=health is not None and health.is_worse,
+        is_worse_than_regression=is_worse,
+        rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
         last_good_version=get_last_good_version(health, head) if health else None,
     )

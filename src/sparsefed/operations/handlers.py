@@ -10,6 +10,7 @@ from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
@@ -20,7 +21,7 @@ from sparsefed.coordinator.state.version_archive import read_version_history
 from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.cluster_status import read_cluster_status
-from sparsefed.operations.device_status import DeviceState, describe_device, get_device_state
+from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
@@ -154,8 +155,8 @@ class OperatorHandlers:
     async def describe_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)
         devices = await require_devices(self._context.metadata, device_ids)
-        view = await read_view(self._context)
-        return create_json_response([describe_device(device, view) for device in devices])
+        classifier = DeviceClassifier(await read_view(self._context))
+        return create_json_response([describe_device(device, classifier) for device in devices])
 
     async def get_device_records(self, request: web.Request) -> web.Response:
         numbers = await read_json_body(request, DeviceNumbers)
@@ -166,13 +167,13 @@ class OperatorHandlers:
         """Return one page, filtered by the optional query parameters `site` and `state`."""
         site = request.query.get("site")
         states = msgspec.convert(request.query.getall("state", []), set[DeviceState])
-        view = await read_view(self._context)
+        classifier = DeviceClassifier(await read_view(self._context))
         first_number = int(request.match_info["first_number"])
         statuses = [
-            describe_device(device, view)
+            describe_device(device, classifier)
             for device in await read_device_page(self._context.metadata, first_number)
             if site in (None, device.record.site)
-            and (not states or get_device_state(device.record, view) in states)
+            and (not states or classifier.get_state(device.record) in states)
         ]
         return create_json_response(statuses)
 

@@ -9,11 +9,13 @@ from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.operations.cluster_status import ClusterStatus, read_cluster_status
-from sparsefed.operations.fleet import FleetMonitor, FleetSummary
+from sparsefed.operations.fleet import FleetMonitor
+from sparsefed.operations.health.findings import list_findings
 from sparsefed.operations.node import NodeInterface, NodeStatus
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -60,11 +62,21 @@ class MetricsExporter:
     async def _read_cluster_metrics(self) -> list[Metric]:
         try:
             status, fleet = await asyncio.gather(
-                read_cluster_status(self._context, self._node), self._fleet.get_scraped_summary()
+                read_cluster_status(self._context, self._node),
+                self._fleet.get_summary(is_scrape=True),
             )
         except MetadataUnavailableError:
             return []
-        metrics = [*_create_round_metrics(status), *_create_node_metrics(status.nodes)]
+        conditions = _create_gauge_family(
+            "condition",
+            "1 for each row of the health table that applies.",
+            {
+                (finding.condition, finding.severity.name.lower(), finding.alert, finding.advice): 1
+                for finding in list_findings(status, fleet)
+            },
+            *("condition", "severity", "alert", "advice"),
+        )
+        metrics = [conditions, *_create_round_metrics(status), *_create_node_metrics(status.nodes)]
         return [*metrics, *_create_fleet_metrics(fleet)] if fleet else metrics
 
 
@@ -127,7 +139,11 @@ def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
     yield _create_gauge_family(
         "devices",
         "Enrolled devices.",
-        {(tier, state): count for tier, group in tiers for state, count in group.states.items()},
+        {
+            (tier, state): group.states.get(state, 0)
+            for tier, group in tiers
+            for state in DeviceState
+        },
         "tier",
         "state",
     )

@@ -1,14 +1,16 @@
 """The text that `sparsefed status` and the dashboard both show."""
 
+import unicodedata
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from rich.filesize import decimal as format_bytes
 
+from sparsefed.coordinator.fleet.activity import DeviceState
+from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
-from sparsefed.operations.device_status import DeviceState, DeviceStatus
-from sparsefed.operations.fleet import FleetSummary, GroupSummary
+from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.node import NodeStatus
 
 MISSING = "-"
@@ -35,11 +37,18 @@ def describe_report_age(group: GroupSummary) -> str:
     if not group.errors.report_count:
         return ""
     age = round(group.error_age_sum / group.errors.report_count)
-    return f" (measured {_format_version_count(age)} ago on average)"
+    return f" (measured {format_count(age, 'version')} ago on average)"
 
 
-def _format_version_count(count: int) -> str:
-    return "1 version" if count == 1 else f"{count:,} versions"
+def format_count(count: int, noun: str) -> str:
+    return f"1 {noun}" if count == 1 else f"{count:,} {noun}s"
+
+
+def isolate_name(name: str) -> str:
+    """Keep a name that is written from right to left from reordering the text around it."""
+    is_right_to_left = any(unicodedata.bidirectional(letter) in ("R", "AL") for letter in name)
+    isolated = f"\N{FIRST STRONG ISOLATE}{name}\N{POP DIRECTIONAL ISOLATE}"
+    return isolated if is_right_to_left else name
 
 
 def format_time(time: float | None, now: float | None = None) -> str:
@@ -57,10 +66,7 @@ def describe_model_health(status: ClusterStatus) -> str:
     if status.last_good_version is None:
         return "too few devices have compared the model with their regression"
     if status.is_worse_than_regression:
-        return (
-            "ALERT: the model is worse than most devices' own regression. The last good version "
-            f"is {status.last_good_version}: 'sparsefed rollback {status.last_good_version}'"
-        )
+        return f"worse than most regressions; the last good version is {status.last_good_version}"
     return f"no alert; the last version confirmed as good is {status.last_good_version}"
 
 
@@ -87,7 +93,7 @@ def list_device_fields(device: DeviceStatus) -> Fields:
     version = verdict = quarantine = MISSING
     error_age = ""
     if device.error_version is not None:
-        age = _format_version_count(device.head_version - device.error_version)
+        age = format_count(device.head_version - device.error_version, "version")
         error_age = f" (measured on version {device.error_version}, {age} ago)"
     if device.version is not None:
         version = f"{device.version} (newest: {device.head_version})"

@@ -8,11 +8,12 @@ import msgspec
 from rich.cells import cell_len
 
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.coordinator.fleet.activity import DeviceState
+from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.errors import InputError
 from sparsefed.operations import presentation
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.device_status import DeviceState
-from sparsefed.operations.fleet import FleetSummary
+from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
 
 _DEVICE_ORDER = attrgetter("site", "device_id")
 
@@ -50,14 +51,21 @@ def run_command(arguments: argparse.Namespace) -> int:
 def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     fleet = client.get_fleet()  # First, because its scan updates the alert in the status.
     status = client.get_status()
+    findings = remove_repetitions(list_findings(status, fleet))
     data = msgspec.structs.asdict(status) | {
         "phase": status.phase,
+        "health": get_severity(findings).headline,
+        "findings": [
+            finding._asdict() | {"severity": finding.severity.name.lower()} for finding in findings
+        ],
         "fleet": fleet,
         "quality": [
             msgspec.structs.asdict(record) for record in client.list_quality(status.version)
         ],
     }
+    lines = [f"{item.severity.name}: {item.cause} {item.advice}" for item in findings]
     sections = [
+        "\n".join([get_severity(findings).headline, *lines]),
         _format_fields(presentation.list_round_fields(status)),
         _format_totals(fleet, presentation.tabulate_tiers),
         _format_table(presentation.tabulate_nodes(status)),

@@ -10,6 +10,7 @@ from sparsefed.coordinator.downloads.catch_up import (
     plan_download,
     resume_download,
 )
+from sparsefed.coordinator.fleet.activity import has_missed_update
 from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
@@ -37,8 +38,10 @@ async def decide_check_in(
     read_difference: DifferenceReader,
 ) -> Decision:
     """Decide on an authenticated check-in that names at least one shell."""
-    daily_bytes = context.view.control.plan.daily_bytes
-    metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, daily_bytes))
+    metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
+    if ledger.has_outdated_reserve(record.ledger, metered.ledger):
+        # The reply carries the budget, so the next check-in has the matching reserve.
+        return Decision(context.create_reply(metered, action=Action.CHECK_IN), metered)
     decision = await _decide_reply(context, metered, check_in, read_difference)
     addresses = context.view.control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
@@ -126,6 +129,8 @@ def _create_contact(
         spent_bytes=ledger.get_spent_bytes(record.ledger, check_in),
         reason=reply.reason,
         next_check_in=reply.next_check_in - context.view.clock.utc_offset,
+        round_seconds=round(reply.round_seconds),
+        has_missed_update=has_missed_update(record, context.view.schedule, context.time),
     )
 
 

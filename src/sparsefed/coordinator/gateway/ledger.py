@@ -4,17 +4,20 @@ from msgspec.structs import replace
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.coordinator.state.records import Ledger, Transfer
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.messages import CheckIn, Part
 
 MAXIMUM_REPEAT_COUNT = 8
 """Free repeats of one transfer. The limit stops a device in a crash loop."""
+# A wire meter reserves at most 11% of the budget that it knows.
+_MAXIMUM_RESERVE_SHARE = 0.125
 
 
 def advance_day(ledger: Ledger, day: int) -> Ledger:
     """Return the ledger of `day`. Charges, credit and the transfer expire with their day."""
     if day <= ledger.day:
         return ledger
-    return Ledger(day, transfer=Transfer(ledger.transfer.number))
+    return Ledger(day, transfer=Transfer(ledger.transfer.number), daily_bytes=ledger.daily_bytes)
 
 
 def is_repeat(ledger: Ledger, transfer_number: int) -> bool:
@@ -31,17 +34,52 @@ def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
     return check_in.carried_bytes if check_in.day < ledger.day else check_in.spent_bytes
 
 
-def record_meter(ledger: Ledger, check_in: CheckIn, daily_bytes: int) -> Ledger:
-    """Keep the meter's count, and what it has forgotten if the device's state has gone back."""
+def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger:
+    """Keep the meter's highest count, and estimate the check-ins that the meter has not counted."""
+    daily_bytes = view.control.plan.daily_bytes
     spent_bytes = get_spent_bytes(ledger, check_in)
-    is_lost = check_in.carried_bytes >= daily_bytes
-    spent_bytes = 0 if is_lost else spent_bytes
-    # An intact meter grows with every exchange. A client without a meter reports 0.
-    has_decreased = 0 < spent_bytes <= ledger.metered_bytes
-    if is_lost or (has_decreased and check_in.transfer_number <= ledger.transfer.number):
-        forgotten_bytes = ledger.metered_bytes - spent_bytes + CONTACT_OVERHEAD_BYTES
-        ledger = replace(ledger, unmetered_bytes=ledger.unmetered_bytes + forgotten_bytes)
-    return replace(ledger, metered_bytes=spent_bytes)
+    is_lost = _is_meter_lost(ledger, check_in, view)
+    counted = replace(
+        ledger,
+        metered_bytes=spent_bytes,
+        reserved_bytes=min(check_in.carried_bytes, spent_bytes),
+        unmetered_bytes=0,
+        daily_bytes=daily_bytes,
+    )
+    # An intact meter grows with every exchange, so growth shows that earlier check-ins without it
+    # were duplicates or were reordered. A client without a meter reports 0.
+    has_grown = spent_bytes > ledger.metered_bytes or (
+        get_dated_bytes(counted) > get_dated_bytes(ledger)
+    )
+    is_new_transfer = check_in.transfer_number > ledger.transfer.number
+    if not is_lost and (has_grown or is_new_transfer or spent_bytes == 0):
+        return counted
+    return replace(
+        ledger,
+        unmetered_bytes=ledger.unmetered_bytes + CONTACT_OVERHEAD_BYTES,
+        is_meter_lost=is_lost or ledger.is_meter_lost,
+    )
+
+
+def get_dated_bytes(ledger: Ledger) -> int:
+    """Return the wire bytes that the device's meter attributes to the ledger's day."""
+    return max(ledger.metered_bytes - ledger.reserved_bytes, 0)
+
+
+def has_outdated_reserve(previous: Ledger, metered: Ledger) -> bool:
+    """Return whether a meter that does not know its budget yet reserves too much of it."""
+    is_new_budget = metered.daily_bytes != previous.daily_bytes
+    return is_new_budget and metered.reserved_bytes > _MAXIMUM_RESERVE_SHARE * metered.daily_bytes
+
+
+def _is_meter_lost(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> bool:
+    """A lost meter reports the budget of the device's credential as both of its counts."""
+    if check_in.spent_bytes != check_in.carried_bytes:
+        return False
+    daily_bytes = view.control.plan.daily_bytes
+    is_budget = check_in.spent_bytes in (daily_bytes, round(daily_bytes / view.budget_share))
+    is_stale = check_in.transfer_number < ledger.transfer.number
+    return is_budget or (is_stale and check_in.spent_bytes > daily_bytes)
 
 
 def charge_download(ledger: Ledger, transfer_number: int, parts: tuple[Part, ...]) -> Ledger:

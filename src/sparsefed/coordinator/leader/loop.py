@@ -8,6 +8,7 @@ from time import monotonic
 import structlog
 
 from sparsefed.coordinator.clock.driver import ClockDriver
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
@@ -36,6 +37,7 @@ _logger = structlog.get_logger()
 class Leader:
     def __init__(self, context: CoordinatorContext, clock: ClockDriver) -> None:
         self.is_leading = False
+        self.fleet = FleetScanner(context)
         self._context = context
         self._clock = clock
         self._participation = ParticipationMonitor(context)

@@ -272,9 +272,14 @@ class Ledger(Record, frozen=True):
     transfer_day: int = -1
     transfer: Transfer = Transfer()
     metered_bytes: int = 0
-    """The count that the device's wire meter last reported. No decision depends on it."""
+    """The highest count that the device's wire meter has reported. No decision depends on it."""
     unmetered_bytes: int = 0
     """An estimate of the wire bytes that a lost or restored meter no longer counts."""
+    reserved_bytes: int = 0
+    """The part of `metered_bytes` that is the meter's reserve, or may belong to another day."""
+    daily_bytes: int = 0
+    """The budget in the last reply to a check-in, or 0 if it is unknown."""
+    is_meter_lost: bool = False
 
 
 class Receipt(Record, frozen=True):
@@ -296,6 +301,10 @@ class Contact(Record, frozen=True):
     spent_bytes: int
     reason: Reason = Reason.NONE
     next_check_in: float = 0.0
+    round_seconds: int = 0
+    """The interval at which the device repeats a missed check-in, or 0 if it is unknown."""
+    has_missed_update: bool = False
+    """Whether an assignment of an earlier round had ended without an update."""
 
 
 class ErrorReport(Record, frozen=True):

@@ -14,6 +14,9 @@ import jinja2
 import msgspec
 from aiohttp import web
 
+from sparsefed.coordinator.fleet.activity import DeviceClassifier
+from sparsefed.coordinator.fleet.index import CONDITIONS, DeviceIndex, fold_text
+from sparsefed.coordinator.fleet.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import VersionQuality, VersionRecord
 from sparsefed.coordinator.state.versions import read_versions
@@ -27,10 +30,10 @@ from sparsefed.operations.dashboard.charts import (
     create_bar_chart,
     create_line_chart,
 )
-from sparsefed.operations.dashboard.health import Finding, Severity, check_nodes, list_findings
-from sparsefed.operations.device_index import CONDITIONS
 from sparsefed.operations.device_status import DeviceStatus, describe_device
-from sparsefed.operations.fleet import BUDGET_BOUNDS, LAG_BOUNDS, FleetMonitor, FleetSummary
+from sparsefed.operations.fleet import FleetMonitor
+from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
+from sparsefed.operations.health.unavailability import explain_unavailability
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import pool_reports, read_quality
 from sparsefed.operations.registry import find_devices, read_devices
@@ -97,7 +100,7 @@ class Dashboard:
             http_status = HTTPStatus.SERVICE_UNAVAILABLE
             name, values = "unavailable", await self._read_outage(error)
         nonce = secrets.token_urlsafe()
-        severity = max((item.severity for item in values["findings"]), default=Severity.NOTICE)
+        severity = get_severity(values["findings"])
         template = self._environment.get_template(f"{name}.html")
         page = template.render(values, query=query, severity=severity, nonce=nonce)
         headers = {
@@ -110,41 +113,43 @@ class Dashboard:
 
     async def _read_page(self, query: _Query) -> tuple[str, dict[str, Any]]:
         """Return the name of a template and its values."""
-        status, fleet, device = await asyncio.gather(
+        status, scan, device = await asyncio.gather(
             read_cluster_status(self._context, self._node),
-            self._fleet.get_summary(),
+            self._fleet.get_scan(),
             self._find_device(query.device or query.search),
         )
+        fleet = scan.summary if scan else None
         values: dict[str, Any] = {
             "status": status,
             "fleet": fleet,
-            "findings": list_findings(status, fleet),
+            "findings": remove_repetitions(list_findings(status, fleet)),
         }
         is_site_name = fleet is not None and query.search in fleet.sites
         if query.device or (device and not is_site_name):
             return "device", values | {"device": device}
-        if fleet is not None:
-            index, text = self._fleet.index, query.search.casefold()
+        if scan is not None:
+            index, text = scan.index, fold_text(query.search)
             values["counts"] = {name: index.count_by_site(name) for name in CONDITIONS}
-            sites = presentation.sort_sites(fleet)
-            values["sites"] = [(name, group) for name, group in sites if text in name.casefold()]
+            sites = presentation.sort_sites(scan.summary)
+            values["sites"] = [(name, group) for name, group in sites if text in fold_text(name)]
             if query.view:
                 return query.view, values
             if query.site or query.condition or query.search:
-                return "devices", values | await self._read_devices(query)
+                return "devices", values | await self._read_devices(index, query)
         return "overview", values | await self._read_charts(status, fleet)
 
     async def _find_device(self, device_id: str) -> DeviceStatus | None:
         if not device_id:
             return None
         device = (await find_devices(self._context.metadata, [device_id])).get(device_id)
-        return describe_device(device, await read_view(self._context)) if device else None
+        classifier = DeviceClassifier(await read_view(self._context))
+        return describe_device(device, classifier) if device else None
 
-    async def _read_devices(self, query: _Query) -> dict[str, Any]:
-        numbers = self._fleet.index.find_numbers(query.site, query.condition, query.search)
+    async def _read_devices(self, index: DeviceIndex, query: _Query) -> dict[str, Any]:
+        numbers = index.find_numbers(query.site, query.condition, query.search)
         devices = await read_devices(self._context.metadata, numbers[query.rows].tolist())
-        view = await read_view(self._context)
-        statuses = [describe_device(device, view) for device in devices]
+        classifier = DeviceClassifier(await read_view(self._context))
+        statuses = [describe_device(device, classifier) for device in devices]
         return {"devices": statuses, "device_count": len(numbers)}
 
     async def _read_charts(
@@ -162,16 +167,7 @@ class Dashboard:
 
     async def _read_outage(self, error: MetadataUnavailableError) -> dict[str, Any]:
         nodes = await self._node.list_nodes()
-        voters = [node for node in nodes if node.is_voter]
-        lost_names = [node.name for node in voters if not node.is_reachable]
-        if 2 * len(lost_names) >= len(voters):
-            cause = f"This node has no metadata quorum without {' and '.join(lost_names)}."
-            action = "Training continues by itself once a majority of the voters is connected."
-        else:
-            cause = f"This node cannot read the metadata: {error}."
-            action = "If this lasts, read its log, and open the dashboard of another node."
-        finding = Finding(Severity.CRITICAL, cause, f"Devices keep forecasting. {action}")
-        return {"status": None, "nodes": nodes, "findings": [finding, *check_nodes(nodes)]}
+        return {"status": None, "nodes": nodes, "findings": explain_unavailability(error, nodes)}
 
 
 def _create_quality_chart(history: Sequence[VersionQuality]) -> LineChart | None:

@@ -1,38 +1,51 @@
 """Finds devices by site, condition and part of the ID, without another scan of their records."""
 
+import unicodedata
 from array import array
 from collections import Counter
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
 from sparsefed.coordinator.state.records import DeviceRecord
-from sparsefed.operations.device_status import DeviceState
 from sparsefed.protocol.faults import DeviceFault
 
-OVER_BUDGET = "over_budget"
 WITH_FAULTS = "with_faults"
-CONDITIONS = (*map(str, DeviceState), OVER_BUDGET, WITH_FAULTS)
+CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, WITH_FAULTS))))
 
 _BITS = {condition: 1 << index for index, condition in enumerate(CONDITIONS)}
+# A condition that has the name of both a state and an activity means the state.
+_ACTIVITY_BITS = _BITS | dict.fromkeys(DeviceState, 0)
+_NORMAL_BITS = sum(_BITS[condition] for condition in (DeviceState.ACTIVE, *READY))
+# Unicode has no decomposition for these letters.
+_BASE_LETTERS = str.maketrans(
+    {"\N{LATIN SMALL LETTER DOTLESS I}": "i", "ø": "o", "ł": "l", "đ": "d", "ð": "d", "ħ": "h"}
+    | {"æ": "ae", "œ": "oe", "þ": "th"}
+)
 _FAULT_MASK = ~int(DeviceFault.BUSY)
 _SEPARATOR = b"\xff"  # UTF-8 never has this byte.
 
 
 class DeviceIndex:
-    """One scan's devices in the order of their numbers. Each takes 6 bytes and its ID."""
+    """One scan's devices in the order of their numbers. Each takes 9 bytes and its ID."""
 
     def __init__(self) -> None:
         self._site_numbers: dict[str, int] = {}
         self._sites = array("I")
-        self._conditions = array("B")
+        self._conditions = array("I")
         self._ids = bytearray()
 
-    def add_device(self, record: DeviceRecord, state: DeviceState, is_over_budget: bool) -> None:
+    def __len__(self) -> int:
+        return len(self._sites)
+
+    def add_device(
+        self, record: DeviceRecord, state: DeviceState, activity: Activity, is_over_budget: bool
+    ) -> None:
         self._sites.append(self._site_numbers.setdefault(record.site, len(self._site_numbers)))
-        bits = _BITS[state]
+        bits = _BITS[state] | _ACTIVITY_BITS[activity]
         if is_over_budget:
-            bits |= _BITS[OVER_BUDGET]
+            bits |= _BITS[Activity.OVER_BUDGET]
         if record.faults & _FAULT_MASK and not record.revoked:
             bits |= _BITS[WITH_FAULTS]
         self._conditions.append(bits)
@@ -54,7 +67,7 @@ class DeviceIndex:
             mask &= self._match_condition(condition)
         if text:
             mask &= self._match_text(_encode_text(text))
-        is_normal = np.asarray(self._conditions) == _BITS[DeviceState.ACTIVE]
+        is_normal = np.asarray(self._conditions) | _NORMAL_BITS == _NORMAL_BITS
         return np.concatenate([np.flatnonzero(mask & ~is_normal), np.flatnonzero(mask & is_normal)])
 
     def _match_condition(self, condition: str) -> NDArray[np.bool_]:
@@ -73,5 +86,13 @@ class DeviceIndex:
         return np.logical_or.reduceat(is_match, starts)
 
 
+def fold_text(text: str) -> str:
+    """Return `text` without letter case and diacritics, so that "zurich" matches "Zürich"."""
+    if text.isascii():
+        return text.lower()
+    letters = unicodedata.normalize("NFKD", text).casefold().translate(_BASE_LETTERS)
+    return "".join(letter for letter in letters if not unicodedata.combining(letter))
+
+
 def _encode_text(text: str) -> bytes:
-    return text.casefold().encode(errors="replace")
+    return fold_text(text).encode(errors="replace")

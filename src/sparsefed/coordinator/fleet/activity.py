@@ -1,0 +1,216 @@
+"""What a device's record says about it: its state, its use of the budget, and why it trains or not.
+
+`operations.health.activities` has the text and the advice for each `Activity`.
+"""
+
+import functools
+from enum import StrEnum, auto
+
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.coordinator.gateway.ledger import get_dated_bytes
+from sparsefed.coordinator.state.cluster_time import get_day_start
+from sparsefed.coordinator.state.records import Contact, DeviceRecord, Ledger
+from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.messages import Reason
+
+# A device that misses its check-in tries again in each following round.
+_SILENCE_ROUND_COUNT = 2
+# A busy device first delays its check-in by two rounds.
+_BUSY_SILENCE_ROUND_COUNT = _SILENCE_ROUND_COUNT + 2
+_LATE_SECONDS = 240.0
+_BUSY_BIT = DeviceFault.BUSY.value
+# Duplicated and reordered check-ins also look like a meter that has gone back.
+_DUPLICATE_CHECK_IN_BYTES = 4 * CONTACT_OVERHEAD_BYTES
+_NEARLY_SPENT_SHARE = 0.9
+
+
+class DeviceState(StrEnum):
+    ACTIVE = "active"
+    SILENT = "silent"
+    NEVER_SEEN = "never_seen"
+    REVOKED = "revoked"
+    QUARANTINED = "quarantined"
+    BUSY = "busy"
+    BEHIND = "behind"
+    """It checks in, but has another model, or could not afford the current version."""
+
+
+class Activity(StrEnum):
+    """What a device is doing, or the first thing that keeps it from training."""
+
+    REVOKED = auto()
+    NEVER_SEEN = auto()
+    STATE_LOST = auto()
+    METER_STOPPED = auto()
+    OUTDATED_AGENT = auto()
+    UNREACHABLE = auto()
+    QUARANTINED = auto()
+    PAUSED = auto()
+    SITE_PAUSED = auto()
+    OUTSIDE_HOURS = auto()
+    BUSY = auto()
+    CANNOT_TRAIN = auto()
+    OTHER_MODEL = auto()
+    LATE_CHECK_IN = auto()
+    OVER_BUDGET = auto()
+    BUDGET_SPENT = auto()
+    REPEATED_TRANSFER = auto()
+    CATCHING_UP = auto()
+    NO_UPDATE = auto()
+    INVALID_UPDATE = auto()
+    LATE_UPDATE = auto()
+    TRAINING = auto()
+    STAGED = auto()
+    IDLE = auto()
+
+
+_ORDER = list(Activity)
+ABSENT = frozenset(_ORDER[: _ORDER.index(Activity.OVER_BUDGET)])
+"""The plan expects no updates from these devices."""
+FAILED = frozenset({Activity.NO_UPDATE, Activity.INVALID_UPDATE})
+READY = frozenset({Activity.TRAINING, Activity.STAGED, Activity.IDLE})
+
+_BEHIND_REASONS = (Reason.IDENTITY_MISMATCH, Reason.CATCHING_UP)
+_CONTACT_ACTIVITIES = {
+    Reason.CANNOT_TRAIN: Activity.CANNOT_TRAIN,
+    Reason.IDENTITY_MISMATCH: Activity.OTHER_MODEL,
+}
+_DAILY_ACTIVITIES = {
+    Reason.OVER_BUDGET: Activity.BUDGET_SPENT,
+    Reason.TOO_MANY_REPEATS: Activity.REPEATED_TRANSFER,
+    Reason.CATCHING_UP: Activity.CATCHING_UP,
+}
+_RECEIPT_ACTIVITIES = {
+    Reason.VERSION_CLOSED: Activity.LATE_UPDATE,
+    Reason.INVALID_PAYLOAD: Activity.INVALID_UPDATE,
+    Reason.NORM_EXCEEDED: Activity.INVALID_UPDATE,
+    Reason.TOO_MANY_REPEATS: Activity.REPEATED_TRANSFER,
+}
+
+
+class DeviceClassifier:
+    """Classifies device records at the time and with the settings of `view`."""
+
+    def __init__(self, view: ClusterView) -> None:
+        self.view = view
+        self._day_start = get_day_start(view.clock)
+        self._find_site_activity = functools.cache(functools.partial(_find_site_activity, view))
+
+    def get_daily_bytes(self, record: DeviceRecord) -> int:
+        site = self.view.sites.get(record.site, DEFAULT_SITE_SETTINGS)
+        return site.daily_bytes or self.view.control.plan.daily_bytes
+
+    def get_used_bytes(self, record: DeviceRecord) -> int:
+        """Return the larger of today's charged and metered bytes."""
+        return _get_used_bytes(record.ledger) if record.ledger.day == self.view.clock.day else 0
+
+    def is_connected(self, record: DeviceRecord) -> bool:
+        """Return whether the device keeps to its schedule of check-ins."""
+        if (contact := record.contact) is None or record.revoked:
+            return False
+        return not self._is_overdue(record, contact, max(contact.next_check_in, contact.time))
+
+    def get_state(self, record: DeviceRecord) -> DeviceState:
+        if record.revoked:
+            return DeviceState.REVOKED
+        if record.quarantine is not None:
+            return DeviceState.QUARANTINED
+        if record.contact is None:
+            return DeviceState.NEVER_SEEN
+        if not self.is_connected(record):
+            return DeviceState.SILENT
+        if record.contact.reason in _BEHIND_REASONS:
+            return DeviceState.BEHIND
+        return DeviceState.BUSY if record.faults & _BUSY_BIT else DeviceState.ACTIVE
+
+    def get_activity(self, record: DeviceRecord) -> Activity:
+        if record.revoked:
+            return Activity.REVOKED
+        if (contact := record.contact) is None:
+            return Activity.NEVER_SEEN
+        ledger, day = record.ledger, self.view.clock.day
+        # A device that its meter has stopped returns in the first rounds of the next day.
+        is_ledger_current = ledger.day == day or (
+            ledger.day == day - 1 and not self._is_overdue(record, contact, self._day_start)
+        )
+        has_lost_state = ledger.is_meter_lost or ledger.unmetered_bytes > _DUPLICATE_CHECK_IN_BYTES
+        if is_ledger_current and has_lost_state:
+            return Activity.STATE_LOST
+        if self.is_connected(record):
+            return self._find_obstacle(record, contact) or self._get_progress(record, contact)
+        known_daily_bytes = ledger.daily_bytes or self.get_daily_bytes(record)
+        if is_ledger_current and _get_used_bytes(ledger) >= _NEARLY_SPENT_SHARE * known_daily_bytes:
+            return Activity.METER_STOPPED
+        # Only 0.1.0 issued credentials without an enrollment ID, and reported no agent version.
+        is_outdated = record.enrollment_id == record.agent_version == 0
+        return Activity.OUTDATED_AGENT if is_outdated else Activity.UNREACHABLE
+
+    def _is_overdue(self, record: DeviceRecord, contact: Contact, expected_time: float) -> bool:
+        is_busy = record.faults & _BUSY_BIT
+        round_count = _BUSY_SILENCE_ROUND_COUNT if is_busy else _SILENCE_ROUND_COUNT
+        round_seconds = contact.round_seconds or self.view.control.plan.round_seconds
+        return self.view.time > expected_time + round_count * round_seconds
+
+    def _find_obstacle(self, record: DeviceRecord, contact: Contact) -> Activity | None:
+        if record.quarantine is not None:
+            return Activity.QUARANTINED
+        if activity := self._find_site_activity(record.site):
+            return activity
+        if record.faults & _BUSY_BIT:
+            return Activity.BUSY
+        if activity := _CONTACT_ACTIVITIES.get(contact.reason):
+            return activity
+        if self.view.time > contact.next_check_in + _LATE_SECONDS:
+            return Activity.LATE_CHECK_IN
+        if record.ledger.day != self.view.clock.day:
+            return None
+        if _get_used_bytes(record.ledger) > self.get_daily_bytes(record):
+            return Activity.OVER_BUDGET
+        return _DAILY_ACTIVITIES.get(contact.reason)
+
+    def _get_progress(self, record: DeviceRecord, contact: Contact) -> Activity:
+        if record.acknowledged_version == self.view.head.version:
+            return Activity.STAGED
+        if record.selected_version is None:
+            return _RECEIPT_ACTIVITIES.get(record.receipt.reason, Activity.IDLE)
+        if contact.has_missed_update or has_missed_update(
+            record, self.view.schedule, self.view.time
+        ):
+            return Activity.NO_UPDATE
+        return _RECEIPT_ACTIVITIES.get(record.receipt.reason, Activity.TRAINING)
+
+
+def has_missed_update(record: DeviceRecord, schedule: Schedule, time: float) -> bool:
+    """Return whether the round of the device's assignment has ended without its update."""
+    if record.selected_version is None or record.contact is None:
+        return False
+    return time >= schedule.get_deadline(record.contact.time)
+
+
+def get_metered_bytes(ledger: Ledger) -> int:
+    return get_dated_bytes(ledger) + ledger.unmetered_bytes
+
+
+def get_held_version(record: DeviceRecord, contact: Contact) -> int:
+    """Return the newest version that the device is known to have activated.
+
+    `contact.version` precedes that contact's download. An update proves its base version.
+    """
+    was_assigned = contact.reason == Reason.NONE
+    return max(contact.version, record.receipt.base_version) if was_assigned else contact.version
+
+
+def _get_used_bytes(ledger: Ledger) -> int:
+    return max(ledger.charged_bytes, get_metered_bytes(ledger))
+
+
+def _find_site_activity(view: ClusterView, name: str) -> Activity | None:
+    site = view.sites.get(name, DEFAULT_SITE_SETTINGS)
+    if view.control.settings.paused:
+        return Activity.PAUSED
+    if site.paused:
+        return Activity.SITE_PAUSED
+    return None if site.is_within_hours(view.convert_to_utc(view.time)) else Activity.OUTSIDE_HOURS

@@ -1,0 +1,201 @@
+"""The aggregates of one scan of all device records."""
+
+import bisect
+from collections import Counter, defaultdict
+from functools import cached_property
+from typing import Any
+
+import msgspec
+
+from sparsefed.coordinator.fleet.activity import (
+    ABSENT,
+    FAILED,
+    Activity,
+    DeviceClassifier,
+    DeviceState,
+    get_held_version,
+)
+from sparsefed.coordinator.fleet.index import DeviceIndex
+from sparsefed.coordinator.state.records import DeviceRecord, ErrorReport, ErrorReports
+from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.protocol.faults import list_fault_names
+from sparsefed.protocol.tiers import TIERS
+from sparsefed.version import format_version_code
+
+LAG_BOUNDS = (0, 1, 3, 7, 15, 31, 63, 127, 255, 511)
+"""Inclusive upper bounds of the version lag buckets. One more bucket has no bound."""
+BUDGET_BOUNDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
+"""The same for the share of the daily budget that a device has used."""
+
+
+class GroupSummary(msgspec.Struct):
+    """The devices of a tier or a site, or all devices. Revoked ones count only in `states`."""
+
+    states: dict[DeviceState, int] = msgspec.field(
+        default_factory=lambda: {state: 0 for state in DeviceState if state != DeviceState.BEHIND}
+    )
+    """`BEHIND` is absent while it is 0, because the commands of 0.2.0 refuse that key."""
+    errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
+    """The latest report of each active device."""
+    used_bytes: int = 0
+    """Today's sum over devices of the larger of charged and metered bytes."""
+    maximum_used_bytes: int = 0
+    version_lag_sum: int = 0
+    """Over active devices."""
+    regression_errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
+    """Like `errors`, in percent of the error of each device's own regression."""
+    error_age_sum: int = 0
+    """Over the reports in `errors`, in versions."""
+    over_budget_count: int = 0
+    """Devices that have used more than the budget now in force."""
+    activities: dict[str, int] = {}
+    """Devices by `Activity`, without zeros. A later release may add keys."""
+    connected_count: int = 0
+    """Devices that check in on schedule, also in quarantine."""
+
+    @property
+    def gain(self) -> float | None:
+        ratio = self.regression_errors.mean_ratio
+        return None if ratio is None else 1 - ratio
+
+    @property
+    def has_outage(self) -> bool:
+        return Activity.UNREACHABLE in self.activities and self.connected_count == 0
+
+    @property
+    def device_count(self) -> int:
+        return sum(self.states.values()) - self.states[DeviceState.REVOKED]
+
+    @property
+    def mean_version_lag(self) -> float | None:
+        active_count = self.states[DeviceState.ACTIVE]
+        return self.version_lag_sum / active_count if active_count else None
+
+    def merge(self, other: "GroupSummary") -> None:
+        _add_counts(self.states, other.states)
+        self.errors.add(other.errors.percent_sum, other.errors.report_count)
+        self.used_bytes += other.used_bytes
+        self.maximum_used_bytes = max(self.maximum_used_bytes, other.maximum_used_bytes)
+        self.version_lag_sum += other.version_lag_sum
+        reports = other.regression_errors
+        self.regression_errors.add(reports.percent_sum, reports.report_count)
+        self.error_age_sum += other.error_age_sum
+        self.over_budget_count += other.over_budget_count
+        self.connected_count += other.connected_count
+        _add_counts(self.activities, other.activities)
+
+
+def _add_counts(counts: dict[Any, int], other_counts: dict[Any, int]) -> None:
+    for key, count in other_counts.items():
+        counts[key] = counts.get(key, 0) + count
+
+
+class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
+    time: float
+    """The cluster's time at the start of the scan."""
+    total: GroupSummary
+    tiers: dict[int, GroupSummary]
+    sites: dict[str, GroupSummary]
+    lag_counts: list[int]
+    """Devices that have checked in, per bucket of `LAG_BOUNDS`."""
+    budget_counts: list[int]
+    """The same for `BUDGET_BOUNDS`."""
+    fault_counts: dict[str, int] = {}
+    """Devices by the faults that they last reported."""
+    retired_secret_count: int = 0
+    """Devices that have not exchanged their secret since the last rotation."""
+    agent_versions: dict[str, int] = {}
+    """Devices by the software version of their last check-in."""
+    maximum_budget_share: float = 0.0
+    """The largest share of its own budget that a device has used today."""
+
+
+class FleetScan:
+    def __init__(self, view: ClusterView, secret_generation: int) -> None:
+        self._secret_generation = secret_generation
+        self._retired_secret_count = 0
+        self._view = view
+        self._groups: defaultdict[tuple[str, int], GroupSummary] = defaultdict(GroupSummary)
+        self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
+        self._budget_counts = [0] * (len(BUDGET_BOUNDS) + 1)
+        self._fault_counts: Counter[str] = Counter()
+        self._version_counts: Counter[int] = Counter()
+        self._classifier = DeviceClassifier(view)
+        self._maximum_budget_share = 0.0
+        self.index = DeviceIndex()
+        self.active_reports: list[ErrorReport] = []
+        """The latest report of each active device."""
+        self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
+            lambda: defaultdict(ErrorReports)
+        )
+
+    def add_device(self, record: DeviceRecord) -> None:
+        view, classifier, contact = self._view, self._classifier, record.contact
+        group = self._groups[record.site, record.tier]
+        state, activity = classifier.get_state(record), classifier.get_activity(record)
+        group.states[state] = group.states.get(state, 0) + 1
+        group.activities[activity] = group.activities.get(activity, 0) + 1
+        used_bytes = 0 if record.revoked else classifier.get_used_bytes(record)
+        used_share = used_bytes / classifier.get_daily_bytes(record)
+        group.over_budget_count += used_share > 1
+        self.index.add_device(record, state, activity, used_share > 1)
+        if record.secret_generation < self._secret_generation and not record.revoked:
+            self._retired_secret_count += 1
+        if contact is None or record.revoked:
+            return
+        group.connected_count += state is DeviceState.ACTIVE or classifier.is_connected(record)
+        group.used_bytes += used_bytes
+        group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
+        self._maximum_budget_share = max(self._maximum_budget_share, used_share)
+        self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
+        lag = view.head.version - get_held_version(record, contact)
+        self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
+        self._version_counts[record.agent_version] += 1
+        if record.faults:
+            self._fault_counts.update(list_fault_names(record.faults))
+        if report := record.error_report:
+            self.reports[report.version][record.tier].add(report.percent)
+        if state is DeviceState.ACTIVE:
+            group.version_lag_sum += lag
+            if report:
+                self.active_reports.append(report)
+                group.errors.add(report.percent)
+                group.error_age_sum += view.head.version - report.version
+            if report and report.regression_percent is not None:
+                group.regression_errors.add(report.regression_percent)
+
+    def count_participants(self, requires_update: bool) -> dict[int, int]:
+        """Count by tier. `requires_update` omits the devices whose last assignment has failed."""
+        excluded = ABSENT | FAILED if requires_update else ABSENT
+        return {
+            tier: sum(
+                count
+                for activity, count in self.summary.tiers[tier].activities.items()
+                if activity not in excluded
+            )
+            for tier in self._view.control.device_counts
+        }
+
+    @cached_property
+    def summary(self) -> FleetSummary:
+        total = GroupSummary()
+        tiers = {tier: GroupSummary() for tier in TIERS}
+        sites: defaultdict[str, GroupSummary] = defaultdict(GroupSummary)
+        for (site, tier), group in self._groups.items():
+            for summary in (total, tiers[tier], sites[site]):
+                summary.merge(group)
+        return FleetSummary(
+            time=self._view.convert_to_utc(self._view.time),
+            total=total,
+            tiers=tiers,
+            sites=dict(sites),
+            lag_counts=self._lag_counts,
+            budget_counts=self._budget_counts,
+            fault_counts=dict(self._fault_counts),
+            agent_versions={
+                format_version_code(code): count
+                for code, count in sorted(self._version_counts.items())
+            },
+            maximum_budget_share=self._maximum_budget_share,
+            retired_secret_count=self._retired_secret_count,
+        )

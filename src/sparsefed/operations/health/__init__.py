@@ -1,0 +1,1 @@
+"""States and their advice, for `sparsefed status`, the dashboard and the alerts."""

@@ -1,0 +1,171 @@
+"""The device rows of the health table: what each activity means, and what to do about it."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.coordinator.gateway.quarantine import OPERATOR_CAUSE
+
+
+class Severity(IntEnum):
+    NOTICE = 0
+    WARNING = 1
+    CRITICAL = 2
+
+    @property
+    def headline(self) -> str:
+        return ("Training is healthy", "Training needs attention", "Training is not healthy")[self]
+
+
+class ActivityRow(NamedTuple):
+    label: str
+    """Follows a count of devices."""
+    diagnosis: str
+    """Of one device."""
+    advice: str = ""
+    """For one device or many."""
+    stall_severity: Severity = Severity.CRITICAL
+    """If this activity is why no version is published."""
+
+
+ACTIVITIES = {
+    Activity.REVOKED: ActivityRow(
+        "revoked",
+        "Its credential is revoked.",
+        "'sparsefed enroll --replace-revoked' issues a new credential.",
+    ),
+    Activity.NEVER_SEEN: ActivityRow(
+        "never checked in",
+        "It has never checked in.",
+        "Check that the agent runs and can reach the device port. In its log, status 401 means "
+        "another cluster's credential, and 426 that the agent needs an upgrade.",
+    ),
+    Activity.STATE_LOST: ActivityRow(
+        "with lost state",
+        "Its state directory is lost or restored when it restarts, or two devices share its "
+        "credential.",
+        "Keep the enrollment directory on persistent storage. A loss costs that UTC day's budget.",
+    ),
+    Activity.METER_STOPPED: ActivityRow(
+        "silent with a nearly spent budget",
+        "It missed its check-in, and its budget was nearly spent. Its wire meter has probably "
+        "stopped it.",
+        "Training continues there on the next UTC day. If this repeats, look for packet loss.",
+        Severity.WARNING,
+    ),
+    Activity.OUTDATED_AGENT: ActivityRow(
+        "last seen with agent 0.1.0",
+        "Its last check-in came from agent 0.1.0, which this cluster refuses with status 426.",
+        "Upgrade the agent. It keeps its state.",
+    ),
+    Activity.UNREACHABLE: ActivityRow(
+        "silent",
+        "It missed its check-in: it is off, its agent has stopped, or it cannot reach a gateway.",
+        "For a whole site, check its uplink and power; for all sites, the load balancer and the "
+        "device port. Otherwise read the agent's log: status 426 means that it needs an upgrade.",
+    ),
+    Activity.QUARANTINED: ActivityRow(
+        "in quarantine",
+        "It gets new versions, but no regular assignment.",
+        "Look for a common firmware or site. After a repair, run 'sparsefed release'.",
+    ),
+    Activity.PAUSED: ActivityRow(
+        "paused", "Training is paused.", "Run 'sparsefed resume'.", Severity.NOTICE
+    ),
+    Activity.SITE_PAUSED: ActivityRow(
+        "at paused sites",
+        "Its site is paused.",
+        "'sparsefed configure --site SITE --resume' continues a site's training.",
+        Severity.WARNING,
+    ),
+    Activity.OUTSIDE_HOURS: ActivityRow(
+        "outside the training hours",
+        "Its site is outside its training hours.",
+        "Training continues by itself when the training hours begin.",
+        Severity.NOTICE,
+    ),
+    Activity.BUSY: ActivityRow(
+        "busy",
+        "Its busy signal was set at its last contact. It still gets new versions.",
+        "Training continues once the firmware clears the busy signal.",
+        Severity.WARNING,
+    ),
+    Activity.CANNOT_TRAIN: ActivityRow(
+        "without usable telemetry",
+        "It cannot train, because it has too few usable telemetry rows.",
+        "Run 'sparsefed check-telemetry' on the telemetry file.",
+    ),
+    Activity.OTHER_MODEL: ActivityRow(
+        "without the cluster's model",
+        "It cannot train the cluster's model.",
+        "The agent's log names the cause. After 'sparsefed replace-model', supply the missing "
+        "telemetry column or model files, or run 'sparsefed replace-model --undo'. Otherwise copy "
+        "the model files of the enrollment again, or, if the cluster runs on data directories from "
+        "before a restore, use 'sparsefed backup' and 'sparsefed restore'.",
+    ),
+    Activity.LATE_CHECK_IN: ActivityRow(
+        "late for a check-in",
+        "Its check-in is late: it is busy, off or cut off.",
+        "A device retries in every round, and counts as silent after two.",
+        Severity.WARNING,
+    ),
+    Activity.OVER_BUDGET: ActivityRow(
+        "over budget",
+        "It has used more bytes today than the budget now in force.",
+        "This is expected on the day on which a budget is lowered. Training continues there on the "
+        "next UTC day.",
+        Severity.WARNING,
+    ),
+    Activity.BUDGET_SPENT: ActivityRow(
+        "with the daily budget spent",
+        "The rest of its daily budget does not pay for another contact.",
+        "Training continues there on the next UTC day. If this repeats, look for packet loss.",
+        Severity.WARNING,
+    ),
+    Activity.REPEATED_TRANSFER: ActivityRow(
+        "repeating one transfer",
+        "It repeated one transfer too often.",
+        "Look for a reboot loop, a read-only state directory or a link that drops long transfers.",
+    ),
+    Activity.CATCHING_UP: ActivityRow(
+        "catching up",
+        "It is downloading the current model, and trains once it has it.",
+        "The download continues on the next UTC day. If it takes many, raise the budget.",
+        Severity.WARNING,
+    ),
+    Activity.NO_UPDATE: ActivityRow(
+        "sent no update",
+        "It sent no update for its last assignment: it has no usable telemetry, became busy, lost "
+        "its link, or is too slow for the round.",
+        "Read the agent's log, and run 'sparsefed check-telemetry' on its telemetry file.",
+    ),
+    Activity.INVALID_UPDATE: ActivityRow(
+        "sent an invalid update",
+        "Its last update was malformed or exceeded the norm bound.",
+        "Check the agent's version and the hardware.",
+    ),
+    Activity.LATE_UPDATE: ActivityRow(
+        "sent a late update",
+        "Its last update arrived after the version was sealed.",
+        "If this repeats, the link or the processor is too slow for the round: raise 'sparsefed "
+        "configure --round-seconds N'.",
+    ),
+    Activity.TRAINING: ActivityRow("training", "It is training for this round."),
+    Activity.STAGED: ActivityRow(
+        "with a staged update",
+        "Its update is acknowledged, and is applied when the version reaches its quorum.",
+    ),
+    Activity.IDLE: ActivityRow(
+        "idle", "It is on schedule. A device is idle between its check-ins."
+    ),
+}
+QUARANTINE_CAUSES = {
+    "unrelated": "Its updates kept changing weights that other devices' updates do not change.",
+    "opposed": "Its large updates kept pointing against those of the other devices.",
+    "repeated": "It kept sending nearly the same large update, unlike the other devices.",
+    OPERATOR_CAUSE: "An operator has quarantined it.",
+}
+REPEATED_CHECK_IN_NOTE = (
+    "Its last check-in repeated an earlier one. If its files were restored from a copy, it waits "
+    "for the next UTC day."
+)

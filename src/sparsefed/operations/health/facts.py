@@ -1,0 +1,101 @@
+"""What the conditions of the health table are evaluated on."""
+
+from collections import Counter
+from dataclasses import dataclass
+from functools import cached_property
+
+from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
+from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
+from sparsefed.operations.cluster_status import ClusterStatus
+
+# After a round that is sealed early, the next version is due within two rounds.
+_VERSION_ROUND_COUNT = 2
+_DISCONNECTED = {
+    Activity.NEVER_SEEN,
+    Activity.OUTDATED_AGENT,
+    Activity.UNREACHABLE,
+    Activity.QUARANTINED,
+}
+
+
+@dataclass(frozen=True)
+class Facts:
+    status: ClusterStatus
+    fleet: FleetSummary | None
+    """None during a node's first scan. `total` and `sites` are then empty."""
+
+    @cached_property
+    def total(self) -> GroupSummary:
+        return self.fleet.total if self.fleet else GroupSummary()
+
+    @property
+    def sites(self) -> dict[str, GroupSummary]:
+        return self.fleet.sites if self.fleet else {}
+
+    @cached_property
+    def outages(self) -> list[str]:
+        return [name for name, site in self.sites.items() if site.has_outage]
+
+    def list_tiers_worse_than_persistence(self) -> list[int]:
+        """Return none while the comparison with the regressions says more."""
+        status = self.status
+        if self.fleet is None or status.is_worse_than_regression:
+            return []
+        return [
+            tier for tier, group in self.fleet.tiers.items() if (group.errors.mean_ratio or 0) > 1
+        ]
+
+    @property
+    def device_count(self) -> int:
+        """Without revoked devices, once they are known."""
+        return self.total.device_count if self.fleet else self.status.device_count
+
+    @property
+    def is_collecting(self) -> bool:
+        return self.status.phase == "collecting" and self.device_count > 0
+
+    @property
+    def is_quorum_too_large(self) -> bool:
+        return self.is_collecting and self.status.plan.quorum > self.device_count
+
+    def count_devices(self, activity: Activity) -> int:
+        if activity is Activity.QUARANTINED:  # Also those that are off.
+            return self.total.states[DeviceState.QUARANTINED]
+        if activity is Activity.OVER_BUDGET:
+            return self.total.over_budget_count
+        return self.total.activities.get(activity, 0)
+
+    def get_share(self, activity: Activity) -> float:
+        """Return the share among the devices that have checked in, or that have `activity`."""
+        unseen_count = (
+            0 if activity is Activity.NEVER_SEEN else self.count_devices(Activity.NEVER_SEEN)
+        )
+        return self.count_devices(activity) / max(self.total.device_count - unseen_count, 1)
+
+    @property
+    def is_version_late(self) -> bool:
+        status, plan = self.status, self.status.plan
+        age_seconds = status.time - (status.version_time or 0)
+        return (
+            self.is_collecting
+            and not self.is_quorum_too_large
+            and status.aborted_count > 0
+            and status.staged_update_count < plan.quorum
+            and age_seconds >= _VERSION_ROUND_COUNT * plan.round_seconds
+        )
+
+    @cached_property
+    def stall_cause(self) -> Activity | None:
+        """Why the version is late. None if enough devices are ready to complete it."""
+        counts = Counter({key: self.total.activities.get(key, 0) for key in Activity})
+        del counts[Activity.REVOKED]
+        plan, ready_count = self.status.plan, sum(counts.pop(key) for key in READY)
+        ready_share = ready_count / max(self.status.participant_count or self.device_count, 1)
+        is_slow = ready_share * plan.cohort_size < min(plan.quorum, plan.cohort_size / 2)
+        if not self.is_version_late or not (ready_count < plan.quorum or is_slow):
+            return None
+        # During a rollout most devices are absent, but the others would reach the quorum.
+        connected = Counter({key: counts[key] for key in counts if key not in _DISCONNECTED})
+        if ready_count < plan.quorum <= ready_count + connected.total():
+            counts = connected
+        return max(+counts, key=counts.__getitem__, default=None)

@@ -1,0 +1,236 @@
+"""The health table: every condition, its advice and its alert.
+
+`sparsefed status`, the dashboard and the metric `sparsefed_condition` show the rows that apply.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from typing import NamedTuple
+
+from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.operations.health.activities import ACTIVITIES, Severity
+from sparsefed.operations.health.facts import Facts
+
+NOTICE, WARNING, CRITICAL = Severity
+
+
+class Condition(NamedTuple):
+    """`cause`, `advice` and `query` are format strings with `status`, `facts` and `value`."""
+
+    name: str
+    severity: Severity
+    find: Callable[[Facts], object]
+    """Returns the `value`, which is false if the row does not apply, or a list of values."""
+    cause: str
+    advice: str
+    """A label of the metric, so it must have no count that changes while the condition lasts."""
+    alert: str = "SparsefedNeedsAttention"
+    """A rule of deploy/prometheus/alerts.yml. A notice raises no alert."""
+    query: Mapping[str, str] = {}
+    """Of the dashboard page that has the details."""
+
+
+def _create_stall_condition(activity: Activity) -> Condition:
+    row = ACTIVITIES[activity]
+    effect = "Rounds end without a quorum" if row.stall_severity is CRITICAL else "Training waits"
+    return Condition(
+        f"stalled_{activity}",
+        row.stall_severity,
+        lambda facts: facts.stall_cause is activity and facts.count_devices(activity),
+        f"{effect}: {{value:device}} {row.label}, of {{facts.device_count:,}}.",
+        row.advice,
+        "SparsefedNoNewVersion",
+        {"condition": activity},
+    )
+
+
+def _create_device_conditions(
+    activity: Activity, warning_share: float, alert: str = "SparsefedNeedsAttention"
+) -> Iterator[Condition]:
+    """Yield a notice for up to `warning_share` of the devices, and a warning for more."""
+
+    def create_condition(severity: Severity) -> Condition:
+        return Condition(
+            f"devices_{activity}",
+            severity,
+            lambda facts: (
+                (facts.get_share(activity) > warning_share) == (severity is WARNING)
+                and facts.count_devices(activity)
+            ),
+            f"{{value:device}} {ACTIVITIES[activity].label}.",
+            ACTIVITIES[activity].advice,
+            alert,
+            {"condition": activity},
+        )
+
+    return map(create_condition, (NOTICE, WARNING))
+
+
+CONDITIONS = (
+    # Rounds
+    Condition(
+        "no_leader",
+        CRITICAL,
+        lambda facts: facts.status.leader is None,
+        "No node leads the rounds.",
+        "An election takes seconds. If this lasts, read the logs of the nodes.",
+    ),
+    Condition(
+        "no_devices",
+        CRITICAL,
+        lambda facts: facts.status.device_count == 0,
+        "No device is enrolled.",
+        "Run 'sparsefed enroll' or 'sparsefed provision'.",
+        alert="",
+    ),
+    Condition(
+        "all_revoked",
+        CRITICAL,
+        lambda facts: facts.device_count == 0 and facts.count_devices(Activity.REVOKED),
+        "Every device is revoked.",
+        ACTIVITIES[Activity.REVOKED].advice,
+    ),
+    Condition(
+        "merge_stalled",
+        CRITICAL,
+        lambda facts: facts.status.is_merge_late,
+        "The next version is sealed, but is not being published.",
+        "Start all nodes, free disk space, and look for 'leader_step_failed' in the leader's log.",
+        "SparsefedMergeStalled",
+    ),
+    Condition(
+        "paused",
+        WARNING,
+        lambda facts: facts.status.settings.paused,
+        ACTIVITIES[Activity.PAUSED].diagnosis,
+        ACTIVITIES[Activity.PAUSED].advice,
+        alert="",
+    ),
+    Condition(
+        "quorum_too_large",
+        CRITICAL,
+        lambda facts: facts.is_quorum_too_large and facts.status.settings.quorum,
+        "The quorum is {status.plan.quorum:,}, but the fleet has {facts.device_count:device}.",
+        "Run 'sparsefed configure --quorum auto', or enroll more devices.",
+        "SparsefedNoNewVersion",
+    ),
+    Condition(
+        "too_few_devices",
+        CRITICAL,
+        lambda facts: facts.is_quorum_too_large and not facts.status.settings.quorum,
+        "The quorum is {status.plan.quorum:,}, but the fleet has {facts.device_count:device}.",
+        "The automatic quorum follows the fleet after a round. If this lasts, enroll more devices.",
+        "SparsefedNoNewVersion",
+    ),
+    *map(_create_stall_condition, Activity),
+    Condition(
+        "version_late",
+        NOTICE,
+        lambda facts: facts.is_version_late and facts.stall_cause is None,
+        "The next version is late, with {status.staged_update_count:,} of "
+        "{status.plan.quorum:update}.",
+        "It is published once enough devices have had their turn.",
+    ),
+    # The model
+    Condition(
+        "worse_than_regression",
+        CRITICAL,
+        lambda facts: facts.status.is_worse_than_regression and not facts.status.rollback_version,
+        "The model is worse than most devices' own regression.",
+        "Undo the last change of firmware or settings, or quarantine the affected devices. "
+        "Then run 'sparsefed rollback {status.last_good_version}'.",
+        "SparsefedModelWorseThanRegression",
+    ),
+    Condition(
+        "rollback_unconfirmed",
+        WARNING,
+        lambda facts: facts.status.rollback_version,
+        "Version {value} has rolled back a bad model, and too few devices have reported on it.",
+        "Do not roll back again. Devices report every 6 hours.",
+        alert="",
+    ),
+    Condition(
+        "worse_than_persistence",
+        WARNING,
+        lambda facts: facts.list_tiers_worse_than_persistence(),
+        "In the {value} MB tier, the model's error exceeds that of persistence.",
+        "If a few sites have a high error ratio, check their telemetry. If it rose at one "
+        "version, run 'sparsefed rollback VERSION' with an earlier one.",
+        "SparsefedModelWorseThanPersistence",
+    ),
+    # Nodes. SparsefedNodeDown follows the scrapes, because no node can report the loss of all.
+    Condition(
+        "node_unreachable",
+        WARNING,
+        lambda facts: [node for node in facts.status.nodes if not node.is_reachable],
+        "{value.name} is unreachable.",
+        "Start {value.name}, or check the network between the nodes. If it runs, read its /readyz.",
+        alert="",
+    ),
+    Condition(
+        "node_unready",
+        WARNING,
+        lambda facts: [node for node in facts.status.nodes if node.unready_reason],
+        "{value.name} is not ready: {value.unready_reason}.",
+        "If this lasts, do what /readyz of {value.name} says, or read its log.",
+        alert="",
+    ),
+    Condition(
+        "disk_low",
+        WARNING,
+        lambda facts: [
+            node
+            for node in facts.status.nodes
+            if node.disk_free_bytes is not None and node.disk_free_bytes < 5e9
+        ],
+        "{value.name} has less than 5 GB of free disk space.",
+        "Free some on {value.name}, outside its data directory, or enlarge its disk.",
+        "SparsefedDiskLow",
+    ),
+    Condition(
+        "clock_skew",
+        WARNING,
+        lambda facts: [
+            node for node in facts.status.nodes if abs(node.clock_offset_seconds or 0) > 10
+        ],
+        "The clock of {value.name} differs from this node's by "
+        "{value.clock_offset_seconds:+,.0f} s.",
+        "Repair NTP. Training continues meanwhile.",
+        "SparsefedClockSkew",
+    ),
+    # Sites and devices
+    Condition(
+        "site_outage",
+        NOTICE,
+        lambda facts: len(facts.outages) == 1 and facts.outages,
+        "No device checks in at the site {value:name}.",
+        "Check the uplink and the power.",
+        query={"site": "{value}"},
+    ),
+    Condition(
+        "site_outage",
+        NOTICE,
+        lambda facts: len(facts.outages) > 1 and len(facts.outages),
+        "No device checks in at {value:site}.",
+        "Check the uplinks and the power.",
+        query={"view": "sites"},
+    ),
+    Condition(
+        "sites_paused",
+        NOTICE,
+        lambda facts: sum(site.paused for site in facts.status.sites.values()),
+        "Training is paused at {value:site}.",
+        ACTIVITIES[Activity.SITE_PAUSED].advice,
+        query={"view": "settings"},
+    ),
+    *_create_device_conditions(Activity.UNREACHABLE, 0.3, "SparsefedDevicesSilent"),
+    *_create_device_conditions(Activity.OUTDATED_AGENT, 0.3, "SparsefedDevicesSilent"),
+    *_create_device_conditions(Activity.QUARANTINED, 0.02, "SparsefedDevicesQuarantined"),
+    *_create_device_conditions(Activity.NEVER_SEEN, 0.999),
+    *_create_device_conditions(Activity.STATE_LOST, 0.3),
+    *_create_device_conditions(Activity.CANNOT_TRAIN, 0.3),
+    *_create_device_conditions(Activity.OTHER_MODEL, 0.3),
+    *_create_device_conditions(Activity.CATCHING_UP, 1),
+    *_create_device_conditions(Activity.METER_STOPPED, 1),
+    *_create_device_conditions(Activity.BUDGET_SPENT, 1),
+    *_create_device_conditions(Activity.OVER_BUDGET, 1),
+)
