@@ -1,25 +1,45 @@
 """Prometheus metrics. Every node exports the cluster-wide ones, so any node can be lost."""
 
 import asyncio
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any
 
 from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.operations.cluster_status import ClusterStatus, read_cluster_status
 from sparsefed.operations.fleet import FleetMonitor
-from sparsefed.operations.health.findings import list_findings
-from sparsefed.operations.node import NodeInterface, NodeStatus
+from sparsefed.operations.health.activities import Severity
+from sparsefed.operations.health.findings import Finding, list_findings
+from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _PREFIX = "sparsefed_"
+# The name, the documentation and the attribute of each gauge.
+_NODE_GAUGES = (
+    ("node_ready", "Whether the member is reachable and ready.", "is_ready"),
+    ("node_clock_offset_seconds", "The member's clock minus this node's.", "clock_offset_seconds"),
+    ("node_disk_free_bytes", "Free space in the member's data directory.", "disk_free_bytes"),
+)
+_TIER_GAUGES = (
+    ("error_ratio", "Active devices' model error over persistence error.", "errors.mean_ratio"),
+    ("used_bytes", "Bytes that all devices have used today.", "used_bytes"),
+    ("maximum_used_bytes", "The most bytes that one device has used today.", "maximum_used_bytes"),
+    ("mean_version_lag", "How many versions active devices are behind.", "mean_version_lag"),
+)
+_QUALITY_GAUGES = (
+    ("gain", "1 minus active devices' model error over their regressions' error.", "gain"),
+    ("onset_recall", "The share of surge onsets that were flagged.", "surges.onset_recall"),
+    ("false_alarms_per_day", "False surge flags per device-day.", "surges.false_alarms_per_day"),
+)
 
 
 @dataclass(frozen=True)
@@ -67,16 +87,11 @@ class MetricsExporter:
             )
         except MetadataUnavailableError:
             return []
-        conditions = _create_gauge_family(
-            "condition",
-            "1 for each row of the health table that applies.",
-            {
-                (finding.condition, finding.severity.name.lower(), finding.alert, finding.advice): 1
-                for finding in list_findings(status, fleet)
-            },
-            *("condition", "severity", "alert", "advice"),
-        )
-        metrics = [conditions, *_create_round_metrics(status), *_create_node_metrics(status.nodes)]
+        metrics = [
+            *_create_health_metrics(list_findings(status, fleet)),
+            *_create_round_metrics(status),
+            *_create_gauges(_NODE_GAUGES, "node", {node.name: node for node in status.nodes}),
+        ]
         return [*metrics, *_create_fleet_metrics(fleet)] if fleet else metrics
 
 
@@ -108,24 +123,16 @@ def _create_round_metrics(status: ClusterStatus) -> Iterator[Metric]:
     )
 
 
-def _create_node_metrics(nodes: list[NodeStatus]) -> Iterator[Metric]:
+def _create_health_metrics(findings: list[Finding]) -> Iterator[Metric]:
+    findings = findings or [Finding("healthy", Severity.NOTICE, "", "")]
     yield _create_gauge_family(
-        "node_ready",
-        "Whether the member is reachable and ready.",
-        {(node.name,): node.is_ready for node in nodes},
-        "node",
-    )
-    yield _create_gauge_family(
-        "node_clock_offset_seconds",
-        "The member's clock minus this node's.",
-        {(node.name,): node.clock_offset_seconds for node in nodes},
-        "node",
-    )
-    yield _create_gauge_family(
-        "node_disk_free_bytes",
-        "Free space in the member's data directory.",
-        {(node.name,): node.disk_free_bytes for node in nodes},
-        "node",
+        "condition",
+        "1 for each row of the health table that applies.",
+        {
+            (item.condition, item.severity.name.lower(), item.alert, item.advice): 1
+            for item in findings
+        },
+        *("condition", "severity", "alert", "advice"),
     )
 
 
@@ -153,30 +160,19 @@ def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
         {(name,): count for name, count in fleet.fault_counts.items()},
         "fault",
     )
-    yield _create_gauge_family(
-        "error_ratio",
-        "The mean of active devices' model error over persistence error.",
-        {(tier,): group.errors.mean_ratio for tier, group in tiers},
-        "tier",
-    )
-    yield _create_gauge_family(
-        "used_bytes",
-        "Bytes that all devices have used today.",
-        {(tier,): group.used_bytes for tier, group in tiers},
-        "tier",
-    )
-    yield _create_gauge_family(
-        "maximum_used_bytes",
-        "The most bytes that one device has used today.",
-        {(tier,): group.maximum_used_bytes for tier, group in tiers},
-        "tier",
-    )
-    yield _create_gauge_family(
-        "mean_version_lag",
-        "The newest version minus the mean version that active devices hold.",
-        {(tier,): group.mean_version_lag for tier, group in tiers},
-        "tier",
-    )
+    yield from _create_gauges(_TIER_GAUGES, "tier", fleet.tiers)
+    for name, documentation, attribute in _QUALITY_GAUGES:
+        yield _create_gauge_family(name, documentation, {(): attrgetter(attribute)(fleet.total)})
+        yield from _create_gauges([(f"site_{name}", documentation, attribute)], "site", fleet.sites)
+
+
+def _create_gauges(
+    gauges: Iterable[tuple[str, str, str]], label: str, subjects: Mapping[Any, object]
+) -> Iterator[Metric]:
+    """`subjects` maps each value of `label` to the object that has the gauges' attributes."""
+    for name, documentation, attribute in gauges:
+        samples = {(key,): attrgetter(attribute)(subject) for key, subject in subjects.items()}
+        yield _create_gauge_family(name, documentation, samples, label)
 
 
 def _create_gauge(name: str, documentation: str, value: float) -> Metric:

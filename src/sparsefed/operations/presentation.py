@@ -126,11 +126,19 @@ def list_device_fields(device: DeviceStatus) -> Fields:
     }
 
 
+def list_quality_fields(group: GroupSummary) -> Fields:
+    return {
+        "Gain": format_gain(group.gain),
+        "Onsets flagged": format_number(group.surges.onset_recall, ".1%"),
+        "False alarms/day": format_number(group.surges.false_alarms_per_day),
+    }
+
+
 def list_site_fields(status: ClusterStatus, name: str, group: GroupSummary) -> Fields:
     fields = {
         "Devices": f"{group.device_count:,}" + (", none checks in" if group.has_outage else ""),
-        "Gain": format_gain(group.gain),
         "Error ratio": format_number(group.errors.mean_ratio) + describe_report_age(group),
+        **list_quality_fields(group),
     }
     settings = tabulate_site_settings(status)
     for row in settings.rows:
@@ -240,7 +248,9 @@ def _tabulate_groups(label: str, groups: Iterable[tuple[str, GroupSummary]]) -> 
             format_number(group.errors.mean_ratio),
             format_bytes(group.maximum_used_bytes),
             format_number(group.mean_version_lag, ",.0f"),
+            *list_quality_fields(group).values(),
         )
         for name, group in groups
     ]
-    return TextTable((label, *states, "Error ratio", "Max bytes", "Mean lag"), rows)
+    figures = ("Error ratio", "Max bytes", "Mean lag", *list_quality_fields(GroupSummary()))
+    return TextTable((label, *states, *figures), rows)

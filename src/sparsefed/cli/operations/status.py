@@ -3,13 +3,14 @@
 import argparse
 from collections.abc import Callable
 from operator import attrgetter
+from typing import Any
 
 import msgspec
 from rich.cells import cell_len
 
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.coordinator.fleet.activity import DeviceState
-from sparsefed.coordinator.fleet.summary import FleetSummary
+from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.errors import InputError
 from sparsefed.operations import presentation
 from sparsefed.operations.client import OperatorClient
@@ -41,7 +42,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             data, text = _list_quarantined_devices(client)
         elif arguments.sites:
             fleet = client.get_fleet()
-            data, text = fleet and fleet.sites, _format_totals(fleet, presentation.tabulate_sites)
+            data = _convert_fleet(fleet)["sites"] if fleet else None
+            text = _format_totals(fleet, presentation.tabulate_sites)
         else:
             data, text = _describe_cluster(client)
     print(msgspec.json.encode(data).decode() if arguments.json else text)
@@ -52,13 +54,16 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     fleet = client.get_fleet()  # First, because its scan updates the alert in the status.
     status = client.get_status()
     findings = remove_repetitions(list_findings(status, fleet))
+    total = _convert_group(fleet.total if fleet else GroupSummary())
     data = msgspec.structs.asdict(status) | {
         "phase": status.phase,
         "health": get_severity(findings).headline,
         "findings": [
             finding._asdict() | {"severity": finding.severity.name.lower()} for finding in findings
         ],
-        "fleet": fleet,
+        "fleet": _convert_fleet(fleet) if fleet else None,
+        "gain": total["gain"],
+        "surges": total["surges"],
         "quality": [
             msgspec.structs.asdict(record) for record in client.list_quality(status.version)
         ],
@@ -77,6 +82,21 @@ def _describe_cluster(client: OperatorClient) -> tuple[object, str]:
     if fleet and fleet.fault_counts:
         sections.append(_format_table(presentation.tabulate_faults(fleet)))
     return data, "\n\n".join(sections)
+
+
+def _convert_fleet(fleet: FleetSummary) -> dict[str, Any]:
+    sites = {name: _convert_group(site) for name, site in fleet.sites.items()}
+    return msgspec.structs.asdict(fleet) | {"total": _convert_group(fleet.total), "sites": sites}
+
+
+def _convert_group(group: GroupSummary) -> dict[str, Any]:
+    """Return the fields of `group` and the values that follow from them."""
+    surges = msgspec.structs.asdict(group.surges) | {
+        "onset_recall": group.surges.onset_recall,
+        "false_alarms_per_day": group.surges.false_alarms_per_day,
+    }
+    derived = {"gain": group.gain, "has_outage": group.has_outage, "surges": surges}
+    return msgspec.structs.asdict(group) | derived
 
 
 def _describe_device(client: OperatorClient, device_id: str) -> tuple[object, str]:

@@ -163,7 +163,7 @@ class DeviceClassifier:
             return Activity.BUSY
         if activity := _CONTACT_ACTIVITIES.get(contact.reason):
             return activity
-        if self.view.time > contact.next_check_in + _LATE_SECONDS:
+        if self.view.time > max(contact.next_check_in, contact.time) + _LATE_SECONDS:
             return Activity.LATE_CHECK_IN
         if record.ledger.day != self.view.clock.day:
             return None

@@ -17,6 +17,7 @@ from sparsefed.coordinator.fleet.activity import (
 )
 from sparsefed.coordinator.fleet.index import DeviceIndex
 from sparsefed.coordinator.state.records import DeviceRecord, ErrorReport, ErrorReports
+from sparsefed.coordinator.state.surges import SurgeTotals
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
@@ -52,6 +53,7 @@ class GroupSummary(msgspec.Struct):
     """Devices by `Activity`, without zeros. A later release may add keys."""
     connected_count: int = 0
     """Devices that check in on schedule, also in quarantine."""
+    surges: SurgeTotals = msgspec.field(default_factory=SurgeTotals)
 
     @property
     def gain(self) -> float | None:
@@ -73,12 +75,12 @@ class GroupSummary(msgspec.Struct):
 
     def merge(self, other: "GroupSummary") -> None:
         _add_counts(self.states, other.states)
-        self.errors.add(other.errors.percent_sum, other.errors.report_count)
+        self.errors.merge(other.errors)
+        self.surges.merge(other.surges)
         self.used_bytes += other.used_bytes
         self.maximum_used_bytes = max(self.maximum_used_bytes, other.maximum_used_bytes)
         self.version_lag_sum += other.version_lag_sum
-        reports = other.regression_errors
-        self.regression_errors.add(reports.percent_sum, reports.report_count)
+        self.regression_errors.merge(other.regression_errors)
         self.error_age_sum += other.error_age_sum
         self.over_budget_count += other.over_budget_count
         self.connected_count += other.connected_count
@@ -153,7 +155,11 @@ class FleetScan:
         self._version_counts[record.agent_version] += 1
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
-        if report := record.error_report:
+        group.surges.add_report(record.surge_report, view.clock.day)
+        report = record.error_report
+        if report and report.version < view.head.model_version:
+            report = None  # It is about a model that has been replaced.
+        if report:
             self.reports[report.version][record.tier].add(report.percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
