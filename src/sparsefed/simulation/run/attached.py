@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
+from sparsefed.coordinator.state.records import Window
 from sparsefed.errors import InputError
 from sparsefed.simulation.run.clock import ClockClient
 from sparsefed.simulation.run.local_run import RunOptions
@@ -38,22 +39,25 @@ def run_attached_shard(
         setup, shard_count, options.output_directory, options.writes_forecasts, _TIMEOUT_SECONDS
     )
     observers = {index * shard_count // _OBSERVER_COUNT for index in range(_OBSERVER_COUNT)}
-    (assignment,) = layout.enroll_shards(config, [shard_index])
-    _check_devices_are_new(assignment)
+    if shard_index == 0:
+        # If each shard enrolled its own devices, a round would select those of only a few shards.
+        layout.enroll_shards(config, range(shard_count))
     clock = ClockClient(config, shard_index, shard_count, _TIMEOUT_SECONDS)
     with ProgressDisplay(scenario.days, options.is_quiet) as display, clock:
+        display.show_stage("Waiting for the other shards")
+        window = clock.join_run()
+        (assignment,) = layout.enroll_shards(config, [shard_index])
+        _check_devices_are_new(assignment)
         shard = Shard(assignment)
-        _run_windows(setup, shard, clock, display)
+        _run_windows(setup, shard, clock, window, display)
         # A shard that fell behind may have uploaded after the others recorded the cluster's state.
         shard.write_output(observes_cluster=shard_index in observers or clock.has_missed_windows)
     return assignment.output_directory
 
 
 def _run_windows(
-    setup: RunSetup, shard: Shard, clock: ClockClient, display: ProgressDisplay
+    setup: RunSetup, shard: Shard, clock: ClockClient, window: Window, display: ProgressDisplay
 ) -> None:
-    display.show_stage("Waiting for the other shards")
-    window = clock.join_run()
     display.show_stage("Training")
     while window.start < setup.end_time:
         end_time = min(window.end, setup.end_time)
