@@ -1,7 +1,6 @@
 """`sparsefed backup` and `sparsefed restore` on real clusters, with scripted devices."""
 
 import os
-import re
 
 import pytest
 
@@ -9,58 +8,9 @@ from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
-from sparsefed.operations.client import OperatorClient
+from tests.support.backups import call_after_request, lose_all_disks, restart_nodes, train_rounds
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
-
-
-@pytest.fixture
-def cluster(tmp_path, request):
-    with run_operated_cluster(tmp_path / "cluster", getattr(request, "param", 1)) as cluster:
-        cluster.devices = cluster.enroll([("a", "Oslo", 128), ("b", "Lima", 512)])
-        cluster.start_next_round()
-        train_rounds(cluster, 3)
-        yield cluster
-
-
-@pytest.fixture
-def path(cluster, tmp_path):
-    """A backup of version 3 with one staged update."""
-    cluster.devices[0].contribute()
-    assert "version 3 and 2 devices" in cluster.read_output("backup", "--output", tmp_path / "file")
-    return tmp_path / "file"
-
-
-def train_rounds(cluster, round_count):
-    for _ in range(round_count):
-        for device in cluster.devices:
-            device.contribute()
-        cluster.start_next_round()
-
-
-def restart_nodes(cluster, wipes_disks):
-    for node in cluster.cluster.nodes.values():
-        node.wipe_disk() if wipes_disks else node.kill()
-    cluster.cluster.start()
-
-
-def lose_all_disks(cluster):
-    restart_nodes(cluster, wipes_disks=True)
-    cluster.cluster.wait_until_ready()
-
-
-def call_after_request(monkeypatch, path_pattern, function):
-    """Call `function` once, after the first request whose path matches."""
-    request_binary = OperatorClient.request_binary
-
-    def send_request(client, method, path, *arguments):
-        response = request_binary(client, method, path, *arguments)
-        if re.search(path_pattern, path):
-            monkeypatch.undo()
-            function()
-        return response
-
-    monkeypatch.setattr(OperatorClient, "request_binary", send_request)
 
 
 def assert_cluster_holds(cluster, path):

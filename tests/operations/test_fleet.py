@@ -12,6 +12,7 @@ from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Reg
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.registry import read_devices
 from sparsefed.storage.sqlite_store import SqliteStore
+from tests.support.coordinator_harness import store_cluster_secret
 from tests.support.operated_cluster import MANIFEST, SETTINGS, START_TIME
 
 DEVICE_IDS = ["a", "b", "c"]
@@ -20,7 +21,8 @@ DEVICE_IDS = ["a", "b", "c"]
 @pytest.fixture
 async def context(tmp_path):
     metadata = SqliteStore(tmp_path / "metadata.sqlite")
-    context = CoordinatorContext("node0", MANIFEST, metadata, None, b"secret", tmp_path)
+    context = CoordinatorContext("node0", MANIFEST, metadata, None, tmp_path)
+    await store_cluster_secret(metadata)
     await initialize_cluster(context, SETTINGS, START_TIME)
     rows = [InventoryRow(device_id, "Oslo", 128) for device_id in DEVICE_IDS]
     await Registrar(context).enroll(EnrollmentRequest(rows))

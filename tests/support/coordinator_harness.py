@@ -15,6 +15,7 @@ from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.epochs import register_model
+from sparsefed.coordinator.state.records import SECRETS_KEY, ClusterSecrets, encode_value
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.model.digest import compute_model_digest
@@ -48,6 +49,10 @@ AMPLE_SETTINGS = Settings(
 )
 
 
+async def store_cluster_secret(metadata):
+    await metadata.transact({}, {SECRETS_KEY: encode_value(ClusterSecrets(b"cluster secret"))})
+
+
 class CoordinatorHarness:
     @classmethod
     async def create(cls, directory, tiers=(128, 256, 512), settings=AMPLE_SETTINGS, manifest=None):
@@ -61,9 +66,9 @@ class CoordinatorHarness:
             self.manifest,
             SqliteStore(directory / "metadata.sqlite"),
             LocalBlobStore(directory / "blobs"),
-            b"cluster secret",
             directory / "cache",
         )
+        await store_cluster_secret(self.context.metadata)
         await register_model(self.context.metadata, compute_model_digest(self.manifest))
         await initialize_cluster(self.context, settings, START_TIME)
         rows = [InventoryRow(f"ap{index}", "site", tier) for index, tier in enumerate(tiers)]

@@ -22,6 +22,7 @@ from sparsefed.forecasting.surge.flag import (
     DEFAULT_FALSE_ALARMS_PER_DAY,
     MAXIMUM_FALSE_ALARMS_PER_DAY,
 )
+from sparsefed.process.output_files import resolve_output_file
 
 _LOWEST_PRIORITY = 19
 _PROXY_VARIABLE = "SPARSEFED_PROXY"
@@ -66,13 +67,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     forecast_path = arguments.forecast_file
-    if forecast_path is not None and (
-        not forecast_path.parent.is_dir()
-        or (forecast_path.exists() and not forecast_path.is_file())
-    ):
-        raise InputError(
-            f"--forecast-file {forecast_path} must name a regular file in an existing directory"
-        )
+    if forecast_path is not None:
+        forecast_path = resolve_output_file(forecast_path, "--forecast-file")
     if not 0 < arguments.false_alarms_per_day <= MAXIMUM_FALSE_ALARMS_PER_DAY:
         raise InputError(
             f"--false-alarms-per-day must be above 0 and at most {MAXIMUM_FALSE_ALARMS_PER_DAY:g}, "

@@ -38,11 +38,6 @@ def add_config_argument(parser: argparse.ArgumentParser, is_required: bool = Tru
     )
 
 
-def check_output_file(path: Path) -> None:
-    if (path.exists() and not path.is_file()) or not path.parent.is_dir():
-        raise InputError(f"--output {path} must name a file in an existing directory")
-
-
 def connect_operator(arguments: argparse.Namespace) -> OperatorClient:
     if arguments.config is None:
         raise InputError(f"--config or ${_CONFIG_VARIABLE} is required")

@@ -33,7 +33,7 @@ def create_operator_application(
 ) -> web.Application:
     """Return the application. Routes that the caller adds also require a token."""
     fleet = FleetMonitor(context, leader.fleet)
-    authenticator = Authenticator(context.metadata, node.operator_token)
+    authenticator = Authenticator(context.metadata, node.get_unready_reason)
     exporter = MetricsExporter(context, leader, node, fleet, authenticator.rejection_counts)
 
     async def check_liveness(_request: web.Request) -> web.Response:

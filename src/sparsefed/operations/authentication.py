@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 from http import HTTPStatus
 
@@ -16,7 +17,6 @@ from sparsefed.operations.access.messages import CREDENTIALS_PREFIX
 from sparsefed.operations.access.tokens import (
     Caller,
     compute_token_digest,
-    index_callers,
     read_callers,
 )
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -40,10 +40,13 @@ _logger = structlog.get_logger()
 class Authenticator:
     """Denies every path outside `PUBLIC_PATHS` to a caller without a token for it."""
 
-    def __init__(self, metadata: MetadataStore, initial_token: str) -> None:
+    def __init__(
+        self, metadata: MetadataStore, get_unready_reason: Callable[[], str | None]
+    ) -> None:
         self.rejection_counts = Counter(invalid_token=0, insufficient_role=0)
-        self._callers = index_callers(initial_token, {})
-        self._stored_callers = SharedRead(partial(read_callers, metadata, initial_token))
+        self._get_unready_reason = get_unready_reason
+        self._callers: dict[bytes, Caller] = {}
+        self._stored_callers = SharedRead(partial(read_callers, metadata))
 
     @web.middleware
     async def check_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -87,13 +90,14 @@ class Authenticator:
 
     async def _refresh_callers(self, request: web.Request) -> None:
         """Monitoring must work without a quorum, so it may use the tokens that were read last."""
-        is_api = request.path.startswith(_API_PREFIX)
+        needs_read = request.path.startswith(_API_PREFIX) or not self._callers
         try:
-            async with asyncio.timeout(None if is_api else _MONITORING_TIMEOUT_SECONDS):
+            async with asyncio.timeout(None if needs_read else _MONITORING_TIMEOUT_SECONDS):
                 self._callers = await self._stored_callers.read()
         except (MetadataUnavailableError, TimeoutError) as error:
-            if is_api:
-                raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {error}") from error
+            if needs_read:
+                reason = self._get_unready_reason() or error
+                raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {reason}") from error
 
 
 def _parse_token(request: web.Request) -> str | None:

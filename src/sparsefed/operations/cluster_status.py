@@ -18,6 +18,7 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view_with
+from sparsefed.operations.backup.freshness import list_changes_since_backup
 from sparsefed.operations.node import NodeInterface, NodeStatus
 from sparsefed.operations.quality import get_last_good_version
 
@@ -59,6 +60,9 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_merge_late(self) -> bool:
         return self.is_sealed and self.deadline is not None and self.time > self.deadline
+
+    changes_since_backup: tuple[str, ...] = ()
+    """The rotations and membership changes that need a new backup."""
 
     @property
     def phase(self) -> str:
@@ -105,5 +109,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         sites=dict(view.sites),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
+        changes_since_backup=await list_changes_since_backup(context.metadata, node),
+        is_worse_than_regression=health is not None and health.is_worse,
         last_good_version=get_last_good_version(health, head) if health else None,
     )

@@ -154,7 +154,7 @@ class Registrar:
         index_keys = list(map(get_factory_index_key, request.factory_key_digests.values()))
         view, (secrets, *entries) = await read_view_with(self._context, [SECRETS_KEY, *index_keys])
         known = await find_devices(self._context.metadata, [row.device_id for row in rows])
-        batch = _EnrollmentBatch(view, decode_secrets(self._context, secrets))
+        batch = _EnrollmentBatch(view, decode_secrets(secrets))
         await self._check_key_holders(request, known, filter(None, entries))
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)

@@ -1,10 +1,12 @@
 """What the operator API needs from the node that serves it."""
 
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+
+from sparsefed.coordinator.state.records import ConfigurationState
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -28,7 +30,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 @dataclass(frozen=True)
 class NodeInterface:
     name: str
-    operator_token: str = field(repr=False)
+    read_configuration_state: Callable[[], Awaitable[ConfigurationState]]
     list_device_addresses: Callable[[], Awaitable[tuple[str, ...]]]
     """The gateways or load balancers that go into device credentials, as "host:port"."""
     device_authority_certificate: str

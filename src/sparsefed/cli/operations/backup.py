@@ -4,9 +4,15 @@ import argparse
 from datetime import UTC, datetime
 from pathlib import Path
 
-from sparsefed.cli.options import add_config_argument, check_output_file, connect_operator
+from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.operations.backup.transfer import count_devices, create_backup
+from sparsefed.operations.backup.restore import count_devices
+from sparsefed.operations.backup.transfer import create_backup
+from sparsefed.process.output_files import (
+    STANDARD_STREAM,
+    check_output,
+    get_message_stream,
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -16,17 +22,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         required=True,
         metavar="FILE",
-        help="the file to write; an existing one is replaced only by a complete backup",
+        help="the file to write, or - for standard output; only a complete backup replaces a file",
     )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    check_output_file(arguments.output)
+    check_output(arguments.output)
     with connect_operator(arguments) as client:
         view = create_backup(client, arguments.output)
-    size = arguments.output.stat().st_size
-    print(f"Wrote {describe_backup(view)} to {arguments.output} ({size:,} bytes).")
-    print("It holds no credentials: a restore also needs the configuration directory.")
+    path, stream = arguments.output, get_message_stream(arguments.output)
+    target = (
+        "standard output" if path == STANDARD_STREAM else f"{path} ({path.stat().st_size:,} bytes)"
+    )
+    print(f"Wrote {describe_backup(view)} to {target}.", file=stream)
+    print(
+        "It holds no credentials: also keep a current copy of the configuration directory.",
+        file=stream,
+    )
     return 0
 
 

@@ -5,18 +5,24 @@ from pathlib import Path
 
 import safetensors.numpy
 
-from sparsefed.cli.options import add_config_argument, check_output_file, connect_operator
+from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
+from sparsefed.process.output_files import (
+    check_output,
+    get_message_stream,
+    write_output,
+)
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
-    parser.add_argument("--output", type=Path, required=True, help="the .safetensors file to write")
+    parser.add_argument(
+        "--output", type=Path, required=True, help="the .safetensors file, or - for standard output"
+    )
     parser.add_argument("--version", type=int, help="default: the newest")
     size = parser.add_mutually_exclusive_group()
     size.add_argument(
@@ -26,7 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    check_output_file(arguments.output)
+    check_output(arguments.output)
     with connect_operator(arguments) as client:
         manifest = client.get_manifest()
         shell_count = _select_shell_count(manifest, arguments.width, arguments.tier)
@@ -36,8 +42,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     width = manifest.widths[shell_count - 1]
     metadata = {"version": str(version), "width": str(width), "manifest": manifest.to_json()}
     content = safetensors.numpy.save(unflatten_slice(manifest, weights, shell_count), metadata)
-    write_atomically(arguments.output, [content], mode=0o644)
-    print(f"Wrote version {version} at width {width:g} to {arguments.output}.")
+    write_output(arguments.output, [content])
+    print(
+        f"Wrote version {version} at width {width:g} to {arguments.output}.",
+        file=get_message_stream(arguments.output),
+    )
     return 0
 
 

@@ -6,19 +6,29 @@ from pathlib import Path
 from sparsefed.cli.operations.backup import describe_backup
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
+from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
+from sparsefed.operations.backup.archive import spool_archive
+from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
 from sparsefed.operations.inventory import read_device_ids
 
 _LOSS_NOTICE = """\
-Lost: all later updates, versions, enrollments, revocations, token changes and settings,
-and the rotations that the configuration directory does not have.
-Revoke and configure again what you did not pass to this command, and enroll later devices again.
-All other devices continue by themselves."""
+Lost: all later updates, versions, enrollments, revocations and settings, and every named token.
+Revoke and configure again what you did not pass to this command, enroll later devices again,
+and create the named tokens again with 'sparsefed token create'.
+Devices are locked out if this configuration directory lacks a later rotation:
+  of the certificates: all that have connected or enrolled since, even with a factory key;
+  of the cluster secret: those of them without a factory key.
+'cluster remove-node' rotates both. Then restore again with the newest directory, or enroll
+those devices into empty directories."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("file", type=Path, metavar="FILE", help="from 'sparsefed backup'")
+    parser.add_argument(
+        "file", type=Path, metavar="FILE", help="from 'sparsefed backup', or - for standard input"
+    )
     add_config_argument(parser, is_required=False)
     parser.add_argument(
         "--verify-only", action="store_true", help="check FILE, and contact no cluster"
@@ -41,16 +51,26 @@ def run_command(arguments: argparse.Namespace) -> int:
     revoked_ids = list(arguments.revoke)
     if arguments.revoke_inventory:
         revoked_ids += read_device_ids(arguments.revoke_inventory)
-    if arguments.verify_only:
-        view = decode_view(verify_backup(arguments.file, revoked_ids))
-        print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
-        return 0
     changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
-    with connect_operator(arguments) as client:
-        view, was_complete = restore_backup(client, arguments.file, revoked_ids, changes)
+    with spool_archive(arguments.file) as path:
+        if arguments.verify_only:
+            view = decode_view(verify_backup(path, revoked_ids).header)
+            print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
+            return 0
+        with connect_operator(arguments) as client:
+            directory = _read_directory_state(load_config(arguments.config))
+            view, was_complete = restore_backup(
+                client, path, revoked_ids, changes, directory=directory
+            )
     if was_complete:
         print(f"The cluster has already restored {describe_backup(view)}. Nothing was changed.")
     else:
         print(f"Restored {describe_backup(view)}, as a new epoch.")
     print(_LOSS_NOTICE)
     return 0
+
+
+def _read_directory_state(config: ClusterConfig) -> DirectoryState | None:
+    if not config.secret_path.exists():  # The holder of a named token needs no secret.
+        return None
+    return DirectoryState(read_certificate_stage(config), config.load_secrets())

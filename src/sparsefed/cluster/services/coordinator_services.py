@@ -21,7 +21,11 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
 from sparsefed.cluster.rotation.certificate_route import create_certificate_route
-from sparsefed.cluster.rotation.shared_secrets import save_rotated_secrets
+from sparsefed.cluster.rotation.configuration_state import (
+    maintain_configuration,
+    read_certificate_stage,
+    read_configuration_state,
+)
 from sparsefed.cluster.services.membership_changes import MembershipChanges
 from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
@@ -39,6 +43,7 @@ from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.api import create_operator_application
+from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
 from sparsefed.process.processes import wait_until
@@ -78,23 +83,24 @@ async def run_controller(node: Node) -> None:
         context = _create_context(node, stores)
         clock, clock_routes = _create_clock_driver(node, stores, context)
         leader = Leader(context, clock)
-        application = create_operator_application(
-            context, leader, _create_interface(node, stores, context)
-        )
+        interface = _create_interface(node, stores, context)
+        application = create_operator_application(context, leader, interface)
         application.middlewares.append(_create_startup_middleware(node))
         application.add_routes([*clock_routes, create_certificate_route(node)])
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
         async with node.serve(application, "operator", node.config.operator_port):
-            await _initialize_cluster(node, context)
+            await _initialize_cluster(node, context, interface)
             await wait_until(lambda: node.state.has_checked_blobs)
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(save_rotated_secrets(node.cluster_config, context.metadata))
+                tasks.create_task(maintain_configuration(node, context.metadata))
                 tasks.create_task(watch_model(node, context))
                 await leader.run()
 
 
-async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
+async def _initialize_cluster(
+    node: Node, context: CoordinatorContext, interface: NodeInterface
+) -> None:
     config = node.cluster_config
 
     @cache
@@ -106,6 +112,7 @@ async def _initialize_cluster(node: Node, context: CoordinatorContext) -> None:
     while not node.state.is_initialized:
         try:
             await check_secret(node, context.metadata)
+            await record_first_configuration(context.metadata, interface)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):
@@ -147,7 +154,6 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         model_version=model_version,
         metadata=stores.metadata,
         blobs=stores.blobs,
-        device_secret=node.cluster_config.load_secret(),
         cache_directory=node.cache_directory,
         is_node_slow=node.is_slow,
         merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
@@ -165,7 +171,9 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
 
     return NodeInterface(
         name=node.name,
-        operator_token=config.load_operator_token(),
+        read_configuration_state=partial(
+            read_configuration_state, stores.metadata, read_certificate_stage(config)
+        ),
         list_device_addresses=list_device_addresses,
         device_authority_certificate=config.get_authority_path("device").read_text("utf-8"),
         list_nodes=partial(list_nodes, node, stores),

@@ -1,73 +1,141 @@
-"""The check that all nodes have the cluster.secret from which the devices' secrets derive."""
+"""Gives a new cluster its operator token and cluster secret, and checks a starting node's files.
+
+From then on only the metadata decides who may enter. A node's files may have missed a rotation, so
+the first values are the newest that a majority of the voters has.
+"""
 
 import asyncio
 import hmac
-import operator
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
+import structlog
 from aiohttp import web
+from msgspec.structs import replace
 
-from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService, create_operator_client
 from sparsefed.cluster.node.peers import call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
+from sparsefed.coordinator.state.cluster_secrets import have_same_history, merge_secrets
 from sparsefed.coordinator.state.records import (
+    OPERATOR_TOKEN_KEY,
     SECRET_DIGEST_KEY,
     SECRETS_KEY,
     ClusterSecrets,
     decode_value,
     encode_value,
 )
+from sparsefed.errors import InputError
+from sparsefed.operations.access.tokens import get_issue_time
 from sparsefed.operations.json_bodies import create_json_response
-from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
-SECRET_DIGEST_PATH = "/v1/secret-digest"
+_CREDENTIALS_PATH = "/v1/shared-credentials"
+_RETRY_SECONDS = 0.5
+
+_logger = structlog.get_logger()
+
+
+class _Credentials(NamedTuple):
+    token: str
+    secrets: ClusterSecrets
 
 
 def create_secret_route(node: Node) -> web.RouteDef:
-    digest = _compute_secret_digest(node)
+    """Only peers can call the route, and they can read the same values from etcd."""
 
     async def handle_request(_request: web.Request) -> web.Response:
-        return create_json_response(digest)
+        return create_json_response(_load_credentials(node))
 
-    return web.get(SECRET_DIGEST_PATH, handle_request)
+    return web.get(_CREDENTIALS_PATH, handle_request)
 
 
 async def check_secret(node: Node, metadata: MetadataStore) -> None:
-    """Raise FatalNodeError unless the node's secret is the cluster's, of any generation.
+    """Store the credentials if they are absent. Raise FatalNodeError for another cluster's secret.
 
-    Rotations that only the file has, after a restore, go back into the metadata.
+    A rotation that only the files have, because the disk is an old copy, is stored too.
     """
-    await _check_first_secret(node, metadata)
-    own = node.cluster_config.load_secrets()
+    own = _load_credentials(node)
     while True:
-        (entry,) = await metadata.read([SECRETS_KEY])
-        first = ClusterSecrets(own.list_secrets()[0])
-        stored = decode_value(ClusterSecrets, entry.value) if entry else first
-        if any(map(operator.ne, own.list_secrets(), stored.list_secrets())):
+        token, secrets, digest = await metadata.read(
+            [OPERATOR_TOKEN_KEY, SECRETS_KEY, SECRET_DIGEST_KEY]
+        )
+        if digest and digest.value != _compute_secret_digest(own.secrets):
             _refuse_secret(node)
-        if own.generation <= stored.generation:
+        first = own if token and secrets else await _fetch_newest_credentials(node, own)
+        stored = _Credentials(
+            token.value.decode() if token else first.token,
+            decode_value(ClusterSecrets, secrets.value) if secrets else first.secrets,
+        )
+        if not have_same_history(own.secrets, stored.secrets):
+            _refuse_secret(node)
+        newest = _add_rotations(stored, own)
+        if token and secrets and newest == stored:
             return
-        comparisons = {SECRETS_KEY: entry.revision if entry else 0}
-        await metadata.transact(comparisons, {SECRETS_KEY: encode_value(own)})
+        await metadata.transact(
+            {
+                OPERATOR_TOKEN_KEY: token.revision if token else 0,
+                SECRETS_KEY: secrets.revision if secrets else 0,
+            },
+            {OPERATOR_TOKEN_KEY: newest.token.encode(), SECRETS_KEY: encode_value(newest.secrets)},
+        )
 
 
-async def _check_first_secret(node: Node, metadata: MetadataStore) -> None:
-    """Compare the secret of generation 0, which identifies the cluster across rotations.
+def _add_rotations(stored: _Credentials, own: _Credentials) -> _Credentials:
+    has_later_secret = own.secrets.generation > stored.secrets.generation
+    return _Credentials(
+        max(stored.token, own.token, key=get_issue_time),
+        merge_secrets(stored.secrets, own.secrets) if has_later_secret else stored.secrets,
+    )
 
-    The digest is stored only once a majority of the voters has it, so that a node with a wrong
-    file cannot lock the others out by starting first.
-    """
-    digest = _compute_secret_digest(node)
-    (entry,) = await metadata.read([SECRET_DIGEST_KEY])
-    if entry is None:
-        digests = await _fetch_voter_digests(node, digest)
-        if 2 * digests.count(digest) > len(digests):
-            await metadata.transact({SECRET_DIGEST_KEY: 0}, {SECRET_DIGEST_KEY: digest.encode()})
-            return
-    else:
-        digests = [entry.value.decode()]
-    if set(digests) - {digest, None}:
+
+async def _fetch_newest_credentials(node: Node, own: _Credentials) -> _Credentials:
+    answers = await _fetch_voter_credentials(node, own)
+    votes = [item for item in answers if item and have_same_history(item.secrets, own.secrets)]
+    if 2 * (len(votes) + answers.count(None)) <= len(answers):
         _refuse_secret(node)
+    if 2 * len(votes) <= len(answers):
+        remedy = "start the other voters, or copy the current operator.token to this node"
+        _logger.warning("credentials_not_confirmed", remedy=remedy)
+        await asyncio.sleep(_RETRY_SECONDS)
+        raise MetadataUnavailableError("no majority of the voters has named its credentials")
+    tokens, secrets = [vote.token for vote in votes], [vote.secrets for vote in votes]
+    secrets.sort(key=ClusterSecrets.list_expiry_times)  # A tie goes to the shortest overlap.
+    return _Credentials(
+        max(tokens, key=lambda item: (get_issue_time(item), tokens.count(item))),
+        max(secrets, key=lambda item: (item.generation, secrets.count(item))),
+    )
+
+
+async def _fetch_voter_credentials(node: Node, own: _Credentials) -> list[_Credentials | None]:
+    """Return None for a voter whose credentials are unknown."""
+    async with create_peer_session(node.cluster_config, node.name) as session:
+
+        async def fetch_credentials(voter: NodeConfig) -> _Credentials | None:
+            if voter.name == node.name:
+                return own
+            service = PeerService.COLD_START
+            if answer := await call_peer(session, voter, service, _CREDENTIALS_PATH, _Credentials):
+                return answer
+            return own if await asyncio.to_thread(_accepts_token, node, voter, own.token) else None
+
+        return await asyncio.gather(*map(fetch_credentials, node.membership.load().voters))
+
+
+def _accepts_token(node: Node, voter: NodeConfig, token: str) -> bool:
+    """A voter of 0.2.0 lacks the peer route, and confirms a token by accepting it."""
+    try:
+        with create_operator_client(
+            replace(node.cluster_config, nodes=(voter,)), 0, token
+        ) as client:
+            client.request("GET", "/v1/epoch", None, object)
+    except (InputError, OSError):
+        return False
+    return True
+
+
+def _load_credentials(node: Node) -> _Credentials:
+    config = node.cluster_config
+    return _Credentials(config.load_operator_token(), config.load_secrets())
 
 
 def _refuse_secret(node: Node) -> NoReturn:
@@ -77,18 +145,5 @@ def _refuse_secret(node: Node) -> NoReturn:
     )
 
 
-async def _fetch_voter_digests(node: Node, own_digest: str) -> list[str | None]:
-    """Return None for a voter that is unreachable, or runs a release without the route."""
-    async with create_peer_session(node.cluster_config, node.name) as session:
-
-        async def fetch_digest(voter: NodeConfig) -> str | None:
-            if voter.name == node.name:
-                return own_digest
-            return await call_peer(session, voter, PeerService.COLD_START, SECRET_DIGEST_PATH, str)
-
-        return await asyncio.gather(*map(fetch_digest, node.membership.load().voters))
-
-
-def _compute_secret_digest(node: Node) -> str:
-    first_secret = node.cluster_config.load_secrets().list_secrets()[0]
-    return hmac.digest(first_secret, b"secret digest", "sha256").hex()
+def _compute_secret_digest(secrets: ClusterSecrets) -> bytes:
+    return hmac.digest(secrets.list_secrets()[0], b"secret digest", "sha256").hex().encode()

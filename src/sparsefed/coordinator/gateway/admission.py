@@ -210,7 +210,7 @@ class Admission:
         view, all_entries = await read_view_with(self._context, keys)
         secrets_entry, epoch_entry, version_entry, *entries = all_entries
         if self._secrets is not None:
-            self._secrets.record_read(decode_secrets(self._context, secrets_entry), start_time)
+            self._secrets.record_read(decode_secrets(secrets_entry), start_time)
         epoch = decode_epoch(epoch_entry)
         if cache is None or epoch != cache.epoch or version_entry != expected.entry:
             cache = self._epoch_cache = EpochCache(self._context, epoch)

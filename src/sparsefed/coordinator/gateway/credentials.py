@@ -124,7 +124,7 @@ class DeviceCredentials:
         record = decode_value(DeviceRecord, entry.value)
         if record.revoked:
             raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)
-        secrets = decode_secrets(self._context, secrets_entry)
+        secrets = decode_secrets(secrets_entry)
         return _Read(number, record, entry.revision, secrets, view.convert_to_utc(view.time))
 
     async def _issue_secret(

@@ -1,7 +1,7 @@
 """What a coordinator process gets from its node."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 from sparsefed.coordinator.state.partial_sums import MergePeers
@@ -16,8 +16,6 @@ class CoordinatorContext:
     manifest: Manifest
     metadata: MetadataStore
     blobs: BlobStore
-    device_secret: bytes = field(repr=False)
-    """The cluster secret from which each device's secret is derived."""
     cache_directory: Path
     """Shared by the node's processes. Its files can be recomputed and are not synced."""
     merge_peers: MergePeers | None = None

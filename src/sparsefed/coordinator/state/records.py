@@ -1,4 +1,4 @@
-"""The schema of the metadata store: every key, and the record that it holds.
+"""The keys and records of the metadata store. `schema.py` needs a row for each key.
 
 A value is the format version (one byte) and a MessagePack array of the record's fields. New fields
 go last and have defaults, so stored records stay readable. An earlier release keeps them as long as
@@ -43,11 +43,13 @@ QUALITY_PREFIX = "quality/"
 MEMBERSHIP_KEY = "cluster/membership"
 """Holds the JSON of `cluster.node.membership.Membership`."""
 SECRET_DIGEST_KEY = "cluster/secret-digest"
-"""Identifies the cluster's first secret."""
+"""Identifies the first secret of a cluster that 0.2.0 has run."""
 SECRETS_KEY = "cluster/secrets"
-"""Holds `ClusterSecrets`, from their first rotation on."""
+"""Holds `ClusterSecrets`."""
 OPERATOR_TOKEN_KEY = "cluster/operator-token"
-"""Holds the token as text, from its first rotation on."""
+"""Holds the token as text."""
+LAST_BACKUP_KEY = "cluster/last-backup"
+"""Holds the `ConfigurationState` of the last complete backup."""
 INCARNATION_PREFIX = get_incarnation_key("")
 """A node's incarnation is the revision of its key. The value is its `VERSION_CODE`, since 0.3.0."""
 
@@ -111,6 +113,21 @@ class ClusterSecrets(Record, frozen=True):
     def list_secrets(self) -> list[bytes]:
         """Return the secret of each generation."""
         return [*(item.secret for item in self.retired), self.current]
+
+    def list_expiry_times(self) -> tuple[float, ...]:
+        return tuple(item.expiry_time for item in self.retired)
+
+
+class ConfigurationState(Record, frozen=True):
+    """The rotations and the members of a cluster, without any secret."""
+
+    certificate_stage: int
+    """Twice the generation of the authorities, minus 1 while the retired ones are still trusted."""
+    expiry_times: tuple[float, ...]
+    """Of the retired cluster secrets."""
+    token_issue_time: int
+    token_digest: bytes
+    node_addresses: dict[str, str]
 
 
 class BlobHold(Record, frozen=True):

@@ -7,7 +7,7 @@ from aiohttp import web
 
 from sparsefed.coordinator.state.cluster_secrets import MAXIMUM_CACHE_SECONDS, rotate_secret
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
+from sparsefed.coordinator.state.records import NamedToken
 from sparsefed.operations.access import messages, tokens
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
@@ -29,7 +29,7 @@ class AccessRoutes:
 
     async def _rotate_operator_token(self, request: web.Request) -> web.Response:
         token = await read_json_body(request, messages.OperatorToken)
-        await self._context.metadata.transact({}, {OPERATOR_TOKEN_KEY: token.encode()})
+        await tokens.replace_operator_token(self._context.metadata, token)
         _logger.info("operator_token_rotated")
         return create_json_response(None)
 

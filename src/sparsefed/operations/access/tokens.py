@@ -3,6 +3,8 @@
 import hashlib
 import hmac
 import re
+import secrets
+import time
 from collections.abc import Callable
 from typing import Literal, NamedTuple
 
@@ -15,16 +17,17 @@ from sparsefed.coordinator.state.records import (
     NamedTokens,
     Role,
     decode_value,
-    encode_value,
 )
+from sparsefed.coordinator.state.transactions import read_record, update_record
 from sparsefed.errors import InputError
-from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
 OPERATOR_TOKEN_NAME = "operator.token"
 METRICS_TOKEN_NAME = "metrics.token"
 MAXIMUM_TOKEN_COUNT = 1000
 
 _NAME_PATTERN = re.compile(r"\w[\w.@+-]{0,63}")
+_ISSUE_TIME_PATTERN = re.compile(r"0{8}([0-9a-f]{12})[0-9a-f]{44}")
 
 
 class Caller(NamedTuple):
@@ -41,9 +44,42 @@ def compute_token_digest(token: str) -> bytes:
     return hashlib.sha256(token.encode(errors="surrogateescape")).digest()
 
 
-def index_callers(operator_token: str, tokens: dict[str, NamedToken]) -> dict[bytes, Caller]:
+def generate_next_token(current_token: str) -> str:
+    """Return an operator token that starts with its issue time, which orders two nodes' files."""
+    issue_time = max(time.time_ns() // 1_000_000, get_issue_time(current_token) + 1)
+    return f"{issue_time:020x}{secrets.token_hex(22)}"
+
+
+def get_issue_time(operator_token: str) -> int:
+    """Return Unix milliseconds, or 0 for a cluster's first token and for one of 0.2.0."""
+    match = _ISSUE_TIME_PATTERN.fullmatch(operator_token)
+    return int(match[1], 16) if match else 0
+
+
+def decode_operator_token(entry: Entry | None) -> str:
+    if entry is None:
+        raise MetadataUnavailableError("the cluster has no operator token yet")
+    return entry.value.decode()
+
+
+async def replace_operator_token(metadata: MetadataStore, token: str) -> None:
+    (entry,) = await metadata.read([OPERATOR_TOKEN_KEY])
+    if get_issue_time(token) < get_issue_time(decode_operator_token(entry)):
+        raise InputError(
+            "the cluster's operator token was issued later than the new one; repeat the command "
+            "with the current operator.token and the nodes' release"
+        )
+    comparisons = {OPERATOR_TOKEN_KEY: entry.revision if entry else 0}
+    if not await metadata.transact(comparisons, {OPERATOR_TOKEN_KEY: token.encode()}):
+        await replace_operator_token(metadata, token)
+
+
+async def read_callers(metadata: MetadataStore) -> dict[bytes, Caller]:
     """Return all valid callers, by the digest of their token."""
+    operator_entry, named_entry = await metadata.read([OPERATOR_TOKEN_KEY, TOKENS_KEY])
+    operator_token = decode_operator_token(operator_entry)
     metrics_token = derive_metrics_token(operator_token)
+    tokens = decode_value(NamedTokens, named_entry.value).tokens if named_entry else {}
     return {
         **{token.digest: Caller(name, token.role) for name, token in tokens.items()},
         compute_token_digest(operator_token): Caller(OPERATOR_TOKEN_NAME, "operator"),
@@ -51,17 +87,10 @@ def index_callers(operator_token: str, tokens: dict[str, NamedToken]) -> dict[by
     }
 
 
-async def read_callers(metadata: MetadataStore, initial_token: str) -> dict[bytes, Caller]:
-    """`initial_token` is the operator token until the first rotation."""
-    rotated, named = await metadata.read([OPERATOR_TOKEN_KEY, TOKENS_KEY])
-    operator_token = rotated.value.decode() if rotated else initial_token
-    return index_callers(operator_token, _decode_tokens(named).tokens)
-
-
 async def read_roles(metadata: MetadataStore) -> dict[str, Role]:
     """Return the role of each named token."""
-    (entry,) = await metadata.read([TOKENS_KEY])
-    return {name: token.role for name, token in sorted(_decode_tokens(entry).tokens.items())}
+    record = await read_record(metadata, TOKENS_KEY, NamedTokens) or NamedTokens({})
+    return {name: token.role for name, token in sorted(record.tokens.items())}
 
 
 async def add_token(metadata: MetadataStore, name: str, token: NamedToken) -> None:
@@ -87,14 +116,8 @@ async def revoke_token(metadata: MetadataStore, name: str) -> None:
 async def _change_tokens(
     metadata: MetadataStore, mutate_tokens: Callable[[dict[str, NamedToken]], object]
 ) -> None:
-    while True:
-        (entry,) = await metadata.read([TOKENS_KEY])
-        record = _decode_tokens(entry)
+    def change_record(record: NamedTokens) -> NamedTokens:
         mutate_tokens(tokens := dict(record.tokens))
-        puts = {TOKENS_KEY: encode_value(replace(record, tokens=tokens))}
-        if await metadata.transact({TOKENS_KEY: entry.revision if entry else 0}, puts):
-            return
+        return replace(record, tokens=tokens)
 
-
-def _decode_tokens(entry: Entry | None) -> NamedTokens:
-    return decode_value(NamedTokens, entry.value) if entry else NamedTokens({})
+    await update_record(metadata, TOKENS_KEY, NamedTokens({}), change_record)

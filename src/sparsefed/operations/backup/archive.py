@@ -5,42 +5,66 @@ there. The header comes first, then the blobs, then the entries. An empty frame 
 """
 
 import itertools
+import shutil
 import struct
+import sys
+import tempfile
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 import xxhash
 
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
 from sparsefed.operations.backup.messages import MAXIMUM_PART_BYTES, BackupPart
+from sparsefed.process.output_files import STANDARD_STREAM, write_output
 
 _SIGNATURE = b"sparsefed backup"
-_FORMAT_VERSION = b"\x01"
+# gzip, bzip2, xz, Zstandard, LZ4 and ZIP.
+_COMPRESSION_SIGNATURES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"(\xb5/\xfd", b"\x04\x22M\x18", b"PK")
+# The frames are the same. 0.2.0 refuses the second, whose blobs and records it could misread.
+_FORMAT_VERSIONS = (b"\x01", b"\x02")
 _FRAME_SIZE = struct.Struct("<Q")
 
 
-def write_archive(path: Path, parts: Iterable[BackupPart]) -> None:
+def write_archive(path: Path, parts: Iterable[BackupPart], has_new_formats: bool = False) -> None:
     """Replace `path` once all `parts` are durable."""
 
     def generate_chunks() -> Iterator[bytes]:
-        yield _SIGNATURE + _FORMAT_VERSION
+        yield _SIGNATURE + _FORMAT_VERSIONS[has_new_formats]
         checksum = xxhash.xxh3_128()
         for data in itertools.chain(map(msgspec.msgpack.encode, parts), [b""]):
             checksum.update(size := _FRAME_SIZE.pack(len(data)))
             checksum.update(data)
             yield from (size, data, checksum.digest())
 
-    write_atomically(path, generate_chunks())
+    write_output(path, generate_chunks(), mode=0o600)
+
+
+@contextmanager
+def spool_archive(path: Path) -> Iterator[Path]:
+    """Yield `path`, or a temporary copy if it is a pipe, because a restore reads it twice."""
+    if path != STANDARD_STREAM and not path.is_fifo():
+        yield path
+        return
+    with (
+        sys.stdin.buffer if path == STANDARD_STREAM else path.open("rb") as pipe,
+        tempfile.NamedTemporaryFile(prefix="piped-backup-") as file,
+    ):
+        shutil.copyfileobj(pipe, file)
+        file.flush()
+        yield Path(file.name)
 
 
 def read_archive(path: Path) -> Iterator[BackupPart]:
     """Yield each part after verifying it. Raise InputError at the first damage."""
     with path.open("rb") as file:
-        if file.read(len(_SIGNATURE)) != _SIGNATURE:
+        if (signature := file.read(len(_SIGNATURE))).startswith(_COMPRESSION_SIGNATURES):
+            raise InputError(f"{path} is compressed; decompress it into a file or a pipe")
+        if signature != _SIGNATURE:
             raise InputError(f"{path} is damaged, or was not written by 'sparsefed backup'")
-        if file.read(1) != _FORMAT_VERSION:
+        if file.read(1) not in _FORMAT_VERSIONS:
             raise InputError(f"{path} is damaged, or was written by a later release")
         checksum = xxhash.xxh3_128()
         while True:

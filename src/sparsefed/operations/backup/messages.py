@@ -13,12 +13,6 @@ BATCH_BYTES = 4 << 20
 MAXIMUM_PART_BYTES = MAXIMUM_BLOB_BYTES + 2 * BATCH_BYTES
 RECORD_PAGE_SIZE = 2000
 
-HEADER_KEYS = (records.HEAD_KEY, records.CONTROL_KEY, records.CLOCK_KEY, records.EPOCH_KEY)
-"""A restore writes these at its start or its end, and not with the other entries."""
-# They describe the nodes of one cluster, or work that is in progress on them.
-_LOCAL_KEYS = (records.LEASE_KEY, records.RESTORE_KEY)
-_LOCAL_PREFIXES = ("cluster/", records.INCARNATION_PREFIX, records.BLOB_HOLD_PREFIX)
-
 
 class BackupHeader(msgspec.Struct, frozen=True, tag="header"):
     backup_id: str
@@ -26,7 +20,11 @@ class BackupHeader(msgspec.Struct, frozen=True, tag="header"):
     """On the cluster's clock."""
     credential_digest: bytes
     values: dict[str, bytes]
-    """Of `HEADER_KEYS`."""
+    """Of the keys with `BackupPolicy.HEADER`."""
+    configuration: records.ConfigurationState | None = None
+    """None in a backup of 0.2.0."""
+    required_release: int = 0
+    """The backup may hold formats that a node of an earlier release cannot read."""
 
 
 class BlobBatch(msgspec.Struct, frozen=True, tag="blobs"):
@@ -50,6 +48,13 @@ class BackupContents(msgspec.Struct, frozen=True):
     """Each device's last acknowledgement since the backup began, by device number."""
 
 
+class DirectoryState(msgspec.Struct, frozen=True):
+    """The rotations in the operator's configuration directory, which the nodes' may lack."""
+
+    certificate_stage: int
+    secrets: records.ClusterSecrets
+
+
 class RestoreRequest(msgspec.Struct, frozen=True):
     restore_id: str
     """Covers the backup and the operator's changes, so equal IDs write equal values."""
@@ -57,17 +62,15 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     setting_changes: dict[str, Any]
     simulated_clock: records.Clock | None
     """Where a simulation continues. A real clock catches up by itself."""
+    model: bytes | None = None
+    """The backup's value of `MODEL_KEY`, against which the settings are checked."""
+    directory: DirectoryState | None = None
 
 
 class EntryRequest(msgspec.Struct, frozen=True):
     values: dict[str, bytes]
     incarnations: dict[str, int]
     """The comparisons of all blobs that the restore has written."""
-
-
-def is_copied_key(key: str) -> bool:
-    """Return whether `key` belongs into an `EntryBatch`."""
-    return key not in HEADER_KEYS and key not in _LOCAL_KEYS and not key.startswith(_LOCAL_PREFIXES)
 
 
 def compute_credential_digest(cluster_secret: bytes, device_authority_certificate: str) -> bytes:

@@ -8,24 +8,34 @@ import asyncio
 from collections.abc import Mapping
 
 from sparsefed.budget.settings import apply_changes
-from sparsefed.coordinator.state.cluster_secrets import read_secrets
+from sparsefed.coordinator.state.cluster_secrets import (
+    have_same_history,
+    limit_overlaps,
+    merge_secrets,
+    read_secrets,
+)
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
+from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
     CONTROL_KEY,
     EPOCH_KEY,
     HEAD_KEY,
+    LAST_BACKUP_KEY,
     RESTORE_KEY,
+    SECRETS_KEY,
     Clock,
+    ClusterSecrets,
     Control,
     Epoch,
     Head,
     Restore,
+    StoredModel,
     decode_value,
     encode_value,
 )
+from sparsefed.coordinator.state.schema import BackupPolicy, select_values
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
@@ -33,14 +43,18 @@ from sparsefed.operations.backup.messages import (
     EntryRequest,
     RestoreRequest,
     compute_credential_digest,
-    is_copied_key,
 )
+from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import get_blob_version, is_intact
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 
 _CONCURRENT_WRITE_COUNT = 16
+_COPY_REMEDY = (
+    "Copy the newest configuration directory of the backup's cluster to every node, and start "
+    "them with empty data directories"
+)
 
 
 def decode_view(header: BackupHeader) -> ClusterView:
@@ -54,11 +68,15 @@ def decode_view(header: BackupHeader) -> ClusterView:
     )
 
 
+def count_devices(view: ClusterView) -> int:
+    return sum(view.control.device_counts.values())
+
+
 class Restorer:
-    def __init__(self, context: CoordinatorContext, device_authorities: list[str]) -> None:
+    def __init__(self, context: CoordinatorContext, node: NodeInterface) -> None:
         self._context = context
         self._metadata = context.metadata
-        self._device_authorities = device_authorities
+        self._node = node
 
     async def begin_restore(self, request: RestoreRequest) -> bool:
         """Stop serving, unless `request` is invalid. Return False if it is already complete."""
@@ -106,10 +124,9 @@ class Restorer:
         return incarnations
 
     async def write_entries(self, restore_id: str, request: EntryRequest) -> None:
-        if not all(map(is_copied_key, request.values)):
-            raise InputError("the request has a key that no backup holds")
+        values = select_values(request.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
         comparisons = request.incarnations | await self._read_comparisons(restore_id)
-        if not await self._metadata.transact(comparisons, request.values):
+        if not await self._metadata.transact(comparisons, values):
             raise InputError("a node restarted or another restore began; repeat the restore")
 
     async def finish_restore(self, request: RestoreRequest) -> None:
@@ -130,17 +147,8 @@ class Restorer:
     async def _create_final_values(self, request: RestoreRequest) -> dict[str, bytes]:
         """Raise InputError if the backup does not fit this cluster, or the settings do not fit."""
         header, view = request.header, decode_view(request.header)
-        known_digests = [
-            compute_credential_digest(secret, authority)
-            for secret in (await read_secrets(self._context)).list_secrets()
-            for authority in self._device_authorities
-        ]
-        if header.credential_digest not in known_digests:
-            raise InputError(
-                "the backup is of a cluster with another cluster.secret or device_authority.pem, "
-                "so its devices could not connect. Use that cluster's configuration directory, "
-                "or create one with 'sparsefed init --from'"
-            )
+        secrets = await self._merge_secrets(request)
+        await self._check_rotations(request)
         epoch = decode_value(Epoch, header.values[EPOCH_KEY])
         if (await read_epoch(self._metadata)).model_digest not in epoch.list_model_digests():
             raise InputError("the backup is of another manifest.json or initial_weights.npy")
@@ -151,17 +159,62 @@ class Restorer:
         control = view.control
         if request.setting_changes:
             settings = apply_changes(control.settings, request.setting_changes)
-            # A model that has replaced the configuration's arrives with the backup's entries.
-            if model := await read_stored_model(self._metadata):
-                control = apply_settings(decompress_manifest(model.manifest), view, settings)
-            elif not view.head.model_version:
-                control = apply_settings(self._context.manifest, view, settings)
+            manifest = self._context.manifest
+            if view.head.model_version:
+                if request.model is None:
+                    raise InputError("use 'sparsefed restore' of the nodes' release")
+                manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
+            control = apply_settings(manifest, view, settings)
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
-        return {
-            CONTROL_KEY: encode_value(control),
-            CLOCK_KEY: encode_value(clock),
-            EPOCH_KEY: encode_value(epoch),
+        values = {
+            CONTROL_KEY: control,
+            CLOCK_KEY: clock,
+            EPOCH_KEY: epoch,
+            SECRETS_KEY: secrets,
+            LAST_BACKUP_KEY: header.configuration,
         }
+        return {key: encode_value(record) for key, record in values.items() if record}
+
+    async def _merge_secrets(self, request: RestoreRequest) -> ClusterSecrets:
+        """End each overlap that the nodes, the operator's directory or the backup has ended."""
+        secrets, header = await read_secrets(self._context), request.header
+        if request.directory:
+            if not have_same_history(secrets, request.directory.secrets):
+                raise InputError(f"the nodes have another cluster.secret. {_COPY_REMEDY}")
+            secrets = merge_secrets(secrets, request.directory.secrets)
+        node = self._node
+        known_digests = [
+            compute_credential_digest(secret, authority)
+            for secret in secrets.list_secrets()
+            for authority in (node.device_authority_certificate, *node.rotated_device_authorities)
+        ]
+        if header.credential_digest not in known_digests:
+            raise InputError(
+                "the backup is of another cluster.secret or device_authority.pem, so its devices "
+                "would be locked out: the configuration directory is another cluster's, or is "
+                f"from before a rotation. {_COPY_REMEDY}"
+            )
+        return limit_overlaps(
+            secrets, header.configuration.expiry_times if header.configuration else ()
+        )
+
+    async def _check_rotations(self, request: RestoreRequest) -> None:
+        """Raise InputError if the nodes accept a certificate or a token that has been replaced."""
+        current = await self._node.read_configuration_state()
+        saved = request.header.configuration or current
+        stage = max(saved.certificate_stage, (request.directory or saved).certificate_stage)
+        if current.certificate_stage < stage:
+            raise InputError(
+                f"the certificates of {self._node.name} are from before a rotation. {_COPY_REMEDY}"
+            )
+        if (
+            current.token_digest != saved.token_digest
+            and current.token_issue_time <= saved.token_issue_time
+        ):
+            raise InputError(
+                f"this operator.token was replaced before the backup. {_COPY_REMEDY}. If that "
+                "directory is lost, run 'sparsefed rotate operator-token' and repeat the restore"
+            )
 
 
 def merge_incarnations(incarnations: dict[str, int], others: Mapping[str, int]) -> None:

@@ -9,10 +9,15 @@ import structlog
 from aiohttp import web
 
 from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
-from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.records import get_device_key
+from sparsefed.coordinator.state.records import (
+    LAST_BACKUP_KEY,
+    ConfigurationState,
+    encode_value,
+    get_device_key,
+)
+from sparsefed.coordinator.state.releases import is_release_active
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
@@ -33,8 +38,8 @@ _logger = structlog.get_logger()
 class BackupRoutes:
     def __init__(self, context: CoordinatorContext, node: NodeInterface) -> None:
         self._context = context
-        self._authority = node.device_authority_certificate
-        self._restorer = Restorer(context, [self._authority, *node.rotated_device_authorities])
+        self._node = node
+        self._restorer = Restorer(context, node)
 
     def list_routes(self) -> list[web.RouteDef]:
         backup_path, restore_path = "/v1/backups/{id:[0-9a-f]{32}}", "/v1/restore"
@@ -48,6 +53,7 @@ class BackupRoutes:
             web.post(restore_path + "/{id}/blobs", self._write_blobs),
             web.post(restore_path + "/{id}/entries", self._write_entries),
             web.post(restore_path + "/finish", self._finish_restore),
+            web.get(restore_path + r"/releases/{number:\d{1,10}}", self._check_release),
             web.get("/v1/clock", self._get_clock),
             web.get("/v1/epoch", self._get_epoch),
         ]
@@ -60,18 +66,12 @@ class BackupRoutes:
     async def _read_contents(self, request: web.Request) -> web.StreamResponse:
         await self._renew_hold(request)
         backup_id, version = request.match_info["id"], int(request.match_info["number"])
-        contents = await read_contents(
-            self._context, backup_id, version, await self._compute_credential_digest()
-        )
+        contents = await read_contents(self._context, self._node, backup_id, version)
         return await _send_response(request, contents)
 
     async def _renew_hold(self, request: web.Request) -> None:
         head = (await read_view(self._context)).head
         await renew_hold(self._context.metadata, request.match_info["id"], head.version)
-
-    async def _compute_credential_digest(self) -> bytes:
-        secret = (await read_secrets(self._context)).current
-        return messages.compute_credential_digest(secret, self._authority)
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])
@@ -89,6 +89,10 @@ class BackupRoutes:
         return await _send_response(request, {entry.key: entry.value for entry in entries})
 
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:
+        """The request has the header's `configuration` if the backup is complete."""
+        if request.can_read_body:
+            value = encode_value(await _read_request(request, ConfigurationState))
+            await self._context.metadata.transact({}, {LAST_BACKUP_KEY: value})
         await delete_hold(self._context.metadata, request.match_info["id"])
         return await _send_response(request, None)
 
@@ -111,6 +115,11 @@ class BackupRoutes:
         body = await _read_request(request, messages.RestoreRequest)
         await self._restorer.finish_restore(body)
         _logger.info("restore_finished", backup_id=body.header.backup_id)
+        return await _send_response(request, None)
+
+    async def _check_release(self, request: web.Request) -> web.StreamResponse:
+        if not await is_release_active(self._context.metadata, int(request.match_info["number"])):
+            raise web.HTTPNotFound  # Like a node of 0.2.0, which lacks this route.
         return await _send_response(request, None)
 
     async def _get_clock(self, request: web.Request) -> web.Response:

@@ -1,33 +1,39 @@
 """Fixes the contents of a backup, while rounds continue."""
 
-import bisect
-import sys
-from collections.abc import Sequence
-from operator import attrgetter
+from collections.abc import Mapping
 
-from sparsefed.coordinator.leader.retention import list_live_blobs
+from sparsefed.coordinator.leader.retention import (
+    compute_watermarks,
+    list_live_blobs,
+    list_required_blobs,
+)
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.blob_holds import create_hold
+from sparsefed.coordinator.state.cluster_secrets import read_secrets
+from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.state.schema import (
+    SCHEMA,
+    BackupPolicy,
+    SnapshotGroup,
+    list_keys,
+    select_values,
+)
 from sparsefed.coordinator.state.version_archive import read_archives
-from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
-    HEADER_KEYS,
     BackupContents,
     BackupHeader,
-    is_copied_key,
+    compute_credential_digest,
 )
+from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
-from sparsefed.storage.metadata import (
-    SCAN_PAGE_SIZE,
-    Entry,
-    MetadataStore,
-    get_key_range,
-    get_prefix_end,
-)
+from sparsefed.storage.metadata import SCAN_PAGE_SIZE, get_prefix_end, scan_pages
+
+Updates = dict[int, list[records.StagedUpdate]]
+"""By base version, in increasing order."""
 
 
 async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
@@ -39,97 +45,78 @@ async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
 
 
 async def read_contents(
-    context: CoordinatorContext, backup_id: str, start_version: int, credential_digest: bytes
+    context: CoordinatorContext, node: NodeInterface, backup_id: str, start_version: int
 ) -> BackupContents:
     """Return the state at the current head, with the acknowledgements since `start_version`."""
-    while True:
-        view, fixed = await read_view_with(context, [records.CHECKPOINT_KEY, *HEADER_KEYS])
-        entries = await _read_other_entries(context.metadata, view)
-        entries = sorted([*entries, *filter(None, fixed)])
-        store = _SnapshotStore(entries)
-        # A publication that moves the retention window deletes the oldest snapshot, and a new
-        # archive deletes version records.
-        is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
-        if is_same_window and await read_archives(context.metadata) == await read_archives(store):
-            break
-    _, pointers = await list_live_blobs(store)
-    version = records.decode_value(records.Checkpoint, fixed[0].value).version if fixed[0] else 0
-    first_segment_key = records.get_segment_prefix(version)
-    header_values = {entry.key: entry.value for entry in entries if entry.key in HEADER_KEYS}
+    view, values = await _read_snapshot(context)
+    updates = list_updates(values, start_version, view.head.version)
+    if (expired_version := find_incomplete_version(values, updates)) is not None:
+        raise InputError(f"the backup stalled until version {expired_version} expired; repeat it")
+    # In this order, the digest is of every secret that a device record or `configuration` names.
+    configuration = await node.read_configuration_state()
+    secret = (await read_secrets(context)).current
+    digest = compute_credential_digest(secret, node.device_authority_certificate)
+    release = RELEASE_0_3 if await is_release_active(context.metadata, RELEASE_0_3) else 0
+    header_values = select_values(values, BackupPolicy.HEADER)
+    watermarks = compute_watermarks(values)
+    first_segment_key = records.get_segment_prefix(watermarks[SEGMENT_KIND])
     return BackupContents(
-        BackupHeader(backup_id, view.time, credential_digest, header_values),
+        BackupHeader(backup_id, view.time, digest, header_values, configuration, release),
         {
             key: value
-            for key, value, _ in entries
-            if is_copied_key(key) and not records.SEGMENT_PREFIX <= key < first_segment_key
+            for key, value in select_values(values, BackupPolicy.COPIED).items()
+            if not records.SEGMENT_PREFIX <= key < first_segment_key
         },
-        list({pointer.key: pointer for pointer in pointers}.values()),
-        await _read_receipts(store, start_version, view.head.version),
+        list({item.key: item for item in list_required_blobs(values, watermarks)}.values()),
+        {
+            item.device_number: records.Receipt(
+                item.sequence, item.digest, version, Verdict.ACKNOWLEDGED
+            )
+            for version, items in updates.items()
+            for item in items
+        },
     )
 
 
-async def _read_other_entries(metadata: MetadataStore, view: ClusterView) -> list[Entry]:
-    """Return every entry that is neither read separately nor of a later version than `view`'s.
-
-    A segment that arrives meanwhile may be among them or not, because it brings its own receipts.
-    """
-    next_version = view.head.version + 1
-    prefixes = (records.DEVICE_PREFIX, records.DEVICE_ID_PREFIX)
-    skipped_ranges = [
-        *map(get_key_range, (records.CHECKPOINT_KEY, *HEADER_KEYS, chr(sys.maxunicode))),
-        *((prefix, get_prefix_end(prefix)) for prefix in prefixes),
-        (records.get_quality_key(next_version), get_prefix_end(records.QUALITY_PREFIX)),
-        (records.get_segment_prefix(next_version), get_prefix_end(records.SEGMENT_PREFIX)),
-        (records.get_snapshot_key(next_version), get_prefix_end(records.SNAPSHOT_PREFIX)),
-        (records.get_version_key(next_version), get_prefix_end(records.VERSION_PREFIX)),
-    ]
-    entries: list[Entry] = []
-    start = "\x01"
-    for end, next_start in sorted(skipped_ranges):
-        while page := await metadata.read_range(start, end, SCAN_PAGE_SIZE):
-            entries += page
-            _, start = get_key_range(page[-1].key)
-        start = next_start
-    return entries
+def list_updates(values: Mapping[str, bytes], first_version: int, head_version: int) -> Updates:
+    updates: Updates = {version: [] for version in range(first_version, head_version + 1)}
+    for key, value in values.items():
+        if (
+            key.startswith(records.SEGMENT_PREFIX)
+            and (version := int(key.split("/")[1])) in updates
+        ):
+            updates[version] += records.decode_value(records.Segment, value).updates
+    return updates
 
 
-async def _read_receipts(
-    store: MetadataStore, start_version: int, head_version: int
-) -> dict[int, records.Receipt]:
-    receipts = {}
-    for version in range(start_version, head_version + 1):
-        segments = await read_segments(store, version)
-        for record in await read_versions(store, version + 1, min(version + 1, head_version)):
-            if record.update_counts[0] != count_updates(segments):
-                raise InputError(f"the backup stalled until version {version} expired; repeat it")
-        for segment in segments.values():
-            for update in segment.updates:
-                receipts[update.device_number] = records.Receipt(
-                    update.sequence, update.digest, version, Verdict.ACKNOWLEDGED
-                )
-    return receipts
+def find_incomplete_version(values: Mapping[str, bytes], updates: Updates) -> int | None:
+    """Return a version whose successor in `values` was built from other than its `updates`."""
+    for version, items in updates.items():
+        value = values.get(records.get_version_key(version + 1))
+        if value and records.decode_value(records.VersionRecord, value).update_counts[0] != len(
+            items
+        ):
+            return version
+    return None
 
 
-class _SnapshotStore:
-    """A read-only `MetadataStore` of sorted `entries`."""
-
-    def __init__(self, entries: list[Entry]) -> None:
-        self._entries = entries
-
-    async def read(self, keys: Sequence[str]) -> list[Entry | None]:
-        return [next(iter(await self.read_range(key, key + "\0")), None) for key in keys]
-
-    async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
-        first, stop = (
-            bisect.bisect_left(self._entries, key, key=attrgetter("key")) for key in (start, end)
-        )
-        return self._entries[first:stop][: limit or None]
-
-    async def transact(self, *_: object, **__: object) -> None:
-        raise TypeError("a snapshot is read-only")
-
-    async def report_changes(self, *_: object, **__: object) -> None:
-        """A snapshot never changes."""
-
-    async def close(self) -> None:
-        """There is no connection."""
+async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict[str, bytes]]:
+    """A segment that arrives meanwhile may be included or not, because it brings its receipts."""
+    metadata = context.metadata
+    while True:
+        archives = await read_archives(metadata)
+        view, entries = await read_view_with(context, list_keys(SnapshotGroup.HEAD))
+        ranges = [
+            (key, f"{key}{view.head.version + 1:010}") for key in list_keys(SnapshotGroup.VERSIONS)
+        ]
+        for key in list_keys(SnapshotGroup.DEVICES):
+            if SCHEMA[key].policy is BackupPolicy.COPIED:
+                ranges.append((key, get_prefix_end(key)))
+        for key_range in ranges:
+            async for page in scan_pages(metadata, key_range, SCAN_PAGE_SIZE):
+                entries += page
+        # A publication that moves the retention window deletes the oldest snapshot, and a new
+        # archive deletes version records.
+        is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
+        if is_same_window and await read_archives(metadata) == archives:
+            return view, {entry.key: entry.value for entry in entries if entry}

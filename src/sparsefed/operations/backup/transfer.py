@@ -12,12 +12,8 @@ import xxhash
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import (
-    DEVICE_PREFIX,
+    MODEL_KEY,
     Clock,
-    DeviceRecord,
-    decode_value,
-    encode_value,
-    get_device_id_key,
 )
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
@@ -30,14 +26,18 @@ from sparsefed.operations.backup.messages import (
     BackupHeader,
     BackupPart,
     BlobBatch,
+    DirectoryState,
     EntryBatch,
     EntryRequest,
     RestoreRequest,
 )
 from sparsefed.operations.backup.parallel_requests import post_in_parallel
-from sparsefed.operations.backup.restore import decode_view, merge_incarnations
+from sparsefed.operations.backup.restore import count_devices, decode_view, merge_incarnations
+from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError
+from sparsefed.process.output_files import STANDARD_STREAM
+from sparsefed.version import VERSION
 
 ItemT = TypeVar("ItemT")
 
@@ -57,6 +57,7 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
     """Write everything that the cluster has acknowledged to `path`, and return that state."""
     route = f"/v1/backups/{secrets.token_hex(16)}"
     start_version = client.request_binary("PUT", route, None, int)
+    saved_configuration = None
     try:
         contents = _download_contents(client, route, start_version)
         if not count_devices(decode_view(contents.header)) and _has_devices(path):
@@ -64,10 +65,13 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
                 f"the cluster has no devices, so its backup would replace {path} with an empty "
                 "one. If the cluster has lost its disks, restore that file"
             )
-        write_archive(path, _download_parts(client, route, contents))
+        index = BackupIndex("the new backup", contents.header)
+        parts = index.verify_parts(_download_parts(client, route, contents))
+        write_archive(path, parts, has_new_formats=contents.header.required_release > 0)
+        saved_configuration = contents.header.configuration
     finally:
         with contextlib.suppress(ClusterUnavailableError):  # The hold then expires by itself.
-            client.request_binary("DELETE", route, None, object)
+            client.request_binary("DELETE", route, saved_configuration, object)
     return decode_view(contents.header)
 
 
@@ -77,12 +81,17 @@ def restore_backup(
     revoked_ids: Collection[str] = (),
     setting_changes: Mapping[str, Any] | None = None,
     simulated_clock: Clock | None = None,
+    directory: DirectoryState | None = None,
+    report_repair: Callable[[str], None] = print,
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too."""
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
-    header = verify_backup(path, revoked_ids)
+    index = verify_backup(path, revoked_ids, report_repair)
+    header, model = index.header, index.values.get(MODEL_KEY)
+    _check_release(client, header)
     identity = msgspec.json.encode([header.backup_id, revoked_ids, changes], order="sorted")
-    request = RestoreRequest(xxhash.xxh3_128_hexdigest(identity), header, changes, simulated_clock)
+    restore_id = xxhash.xxh3_128_hexdigest(identity)
+    request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(decode_view(header), was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
@@ -92,39 +101,51 @@ def restore_backup(
                 merge_incarnations(incarnations, written)
         elif part_type is EntryBatch:
             for part in cast(Iterator[EntryBatch], parts):
-                body = EntryRequest(_revoke_devices(part.values, revoked_ids), incarnations)
+                body = EntryRequest(index.prepare_entries(part, revoked_ids), incarnations)
                 client.request_binary("POST", f"{route}/entries", body, object)
-        elif list(parts) != [header]:
+        elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:
             raise InputError(f"{path} was replaced during the restore")
     client.request_binary("POST", "/v1/restore/finish", request, object)
     return RestoreResult(decode_view(header), was_complete=False)
 
 
-def verify_backup(path: Path, device_ids: Iterable[str] = ()) -> BackupHeader:
-    """Read all of `path`. Raise InputError if it is damaged or lacks one of `device_ids`."""
+def verify_backup(
+    path: Path, device_ids: Iterable[str] = (), report_repair: Callable[[str], None] = print
+) -> BackupIndex:
+    """Read all of `path`. Raise InputError if it cannot be restored or lacks a device."""
     parts = read_archive(path)
     if not isinstance(header := next(parts, None), BackupHeader):
         raise InputError(f"{path} has no header")
-    unknown_ids = {get_device_id_key(device_id): device_id for device_id in device_ids}
-    for part in parts:
-        if isinstance(part, EntryBatch):
-            for key in part.values:
-                unknown_ids.pop(key, None)
-    if unknown_ids:
+    index = BackupIndex(str(path), header)
+    for _ in index.verify_parts(parts):
+        pass
+    if unknown_ids := set(device_ids) - index.device_numbers.keys():
         raise InputError(
-            f"device {min(unknown_ids.values())!r} is not in the backup ({len(unknown_ids):,} such "
+            f"device {min(unknown_ids)!r} is not in the backup ({len(unknown_ids):,} such "
             "devices). One that was enrolled later needs no revocation"
         )
-    return header
+    for repair in index.repairs:
+        report_repair(repair)
+    return index
 
 
-def count_devices(view: ClusterView) -> int:
-    return sum(view.control.device_counts.values())
+def _check_release(client: OperatorClient, header: BackupHeader) -> None:
+    try:
+        if header.required_release:
+            client.request_binary(
+                "GET", f"/v1/restore/releases/{header.required_release}", None, object
+            )
+    except InputError as error:
+        if str(error).startswith("404"):
+            raise InputError(
+                f"the backup needs release {VERSION} on every node; upgrade and start all nodes"
+            ) from error
+        raise
 
 
 def _has_devices(path: Path) -> bool:
     try:
-        header = next(read_archive(path), None)
+        header = None if path == STANDARD_STREAM else next(read_archive(path), None)
     except (FileNotFoundError, InputError):
         return False
     return isinstance(header, BackupHeader) and count_devices(decode_view(header)) > 0
@@ -169,16 +190,3 @@ def _split_batches(
             batch, byte_count = [], 0
     if batch:
         yield batch
-
-
-def _revoke_devices(values: dict[str, bytes], device_ids: Collection[str]) -> dict[str, bytes]:
-    records = {
-        key: decode_value(DeviceRecord, value)
-        for key, value in values.items()
-        if device_ids and key.startswith(DEVICE_PREFIX)
-    }
-    return values | {
-        key: encode_value(replace(record, revoked=True))
-        for key, record in records.items()
-        if record.device_id in device_ids
-    }

@@ -10,7 +10,9 @@ import msgspec
 from sparsefed.audit.checker import audit_histories
 from sparsefed.audit.result import AuditResult
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.process.output_files import (
+    write_output,
+)
 from sparsefed.simulation.evaluation import results
 from sparsefed.simulation.evaluation.quality import summarize_quality
 from sparsefed.simulation.evaluation.results import ShardResult
@@ -38,7 +40,7 @@ def write_report(shard_directories: Sequence[Path], output_directory: Path) -> d
     report = _create_report(shards, audit_histories(shard_directories))
     output_directory.mkdir(parents=True, exist_ok=True)
     text = json.dumps(report, indent=2, allow_nan=False) + "\n"
-    write_atomically(output_directory / JSON_FILE_NAME, [text.encode()], mode=0o644)
+    write_output(output_directory / JSON_FILE_NAME, [text.encode()])
     write_html_report(report, output_directory / HTML_FILE_NAME)
     _merge_forecasts(finished, output_directory / results.FORECASTS_FILE_NAME)
     return report
@@ -113,4 +115,4 @@ def _merge_forecasts(directories: Sequence[Path], output_path: Path) -> None:
     paths = [directory / results.FORECASTS_FILE_NAME for directory in directories]
     if contents := [path.read_bytes() for path in paths if path.is_file()]:
         later_rows = [content.partition(b"\n")[2] for content in contents[1:]]
-        write_atomically(output_path, [contents[0], *later_rows], mode=0o644)
+        write_output(output_path, [contents[0], *later_rows])

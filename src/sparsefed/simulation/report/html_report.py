@@ -7,7 +7,9 @@ from typing import Any
 
 import jinja2
 
-from sparsefed.files import write_atomically
+from sparsefed.process.output_files import (
+    write_output,
+)
 from sparsefed.simulation.report import plots as report_plots
 
 MAXIMUM_LIST_LENGTH = 100
@@ -33,7 +35,7 @@ def write_html_report(report: Mapping[str, Any], path: Path) -> None:
         baseline_labels=report_plots.BASELINE_LABELS,
         list_limit=MAXIMUM_LIST_LENGTH,
     )
-    write_atomically(path, [page.encode()], mode=0o644)
+    write_output(path, [page.encode()])
 
 
 def _create_plots(report: Mapping[str, Any]) -> dict[str, str]:

@@ -1,0 +1,126 @@
+"""Follows every reference in a backup, and repairs those that separate reads can break."""
+
+from collections.abc import Collection, Iterable, Iterator
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from sparsefed.coordinator.leader.retention import (
+    MOVES_KIND,
+    compute_watermarks,
+    list_required_blobs,
+)
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.commits import SEGMENT_KIND
+from sparsefed.coordinator.state.head_transitions import cancel_rollback
+from sparsefed.coordinator.state.records import decode_value, encode_value
+from sparsefed.coordinator.state.schema import (
+    BackupPolicy,
+    find_schema,
+    list_pointers,
+    select_values,
+)
+from sparsefed.errors import InputError
+from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch
+from sparsefed.operations.backup.restore import count_devices, decode_view
+from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
+from sparsefed.protocol.messages import compute_digest
+from sparsefed.storage.blobs import BlobPointer, is_intact
+
+
+class BackupIndex:
+    """What a backup holds, without its blobs and device records. `name` is used in errors."""
+
+    def __init__(self, name: str, header: BackupHeader) -> None:
+        self.header = header
+        self.values = dict(header.values)
+        self.device_numbers: dict[str, int] = {}
+        """The current number of each device ID."""
+        self.repairs: list[str] = []
+        """A sentence for each change that was made to `header`."""
+        self._name = name
+        self._blob_sizes: dict[str, int] = {}
+        self._record_count = 0
+
+    def verify_parts(self, parts: Iterable[BackupPart]) -> Iterator[BackupPart]:
+        """Yield `parts`. Then raise InputError unless a cluster could run on them."""
+        for part in parts:
+            if isinstance(part, BlobBatch):
+                intact = {
+                    key: len(data) for key, data in part.blobs.items() if is_intact(key, data)
+                }
+                self._blob_sizes |= intact
+            elif isinstance(part, EntryBatch):
+                for key, value in part.values.items():
+                    self._add_entry(key, value)
+            yield part
+        self._repair_header()
+        self._check_references()
+
+    def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
+        """Return the values of `batch` as a restore writes them."""
+        values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
+        for key, value in batch.values.items():
+            if key.startswith(records.DEVICE_PREFIX):
+                record = decode_value(records.DeviceRecord, value)
+                # A record may have been read before the transaction that replaced its device.
+                is_replaced = key != records.get_device_key(self.device_numbers[record.device_id])
+                if is_replaced or record.device_id in revoked_ids:
+                    values[key] = encode_value(replace(record, revoked=True))
+            elif (
+                key.startswith(records.FACTORY_INDEX_PREFIX)
+                and decode_value(records.DeviceNumber, value).number >= self._record_count
+            ):
+                del values[key]  # Its key would open the next device that gets this number.
+        return values
+
+    def _add_entry(self, key: str, value: bytes) -> None:
+        if find_schema(key) is None:
+            raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
+        if key.startswith(records.DEVICE_PREFIX):
+            self._record_count += 1
+        elif key.startswith(records.DEVICE_ID_PREFIX):
+            number = decode_value(records.DeviceNumber, value).number
+            self.device_numbers[key.removeprefix(records.DEVICE_ID_PREFIX)] = number
+        else:
+            self.values[key] = value
+
+    def _repair_header(self) -> None:
+        """0.2.0 read the sites after the head, and omitted the blobs that the head points to."""
+        view, values = decode_view(self.header), self.values
+        sites = values.get(records.SITES_KEY)
+        if sites and (digest := compute_digest(sites)) != view.control.sites_digest:
+            values[records.CONTROL_KEY] = encode_value(replace(view.control, sites_digest=digest))
+            self.repairs.append("A site changed during the backup. Its later settings apply.")
+        if self._find_missing_blob(list_pointers(records.HEAD_KEY, values[records.HEAD_KEY])):
+            values[records.HEAD_KEY] = encode_value(cancel_rollback(view.head))
+            self.repairs.append(
+                "The backup lacks the weights of a model replacement that was in progress. "
+                "Repeat 'sparsefed replace-model' after the restore."
+            )
+        self.header = replace(self.header, values=select_values(values, BackupPolicy.HEADER))
+
+    def _check_references(self) -> None:
+        view, watermarks = decode_view(self.header), compute_watermarks(self.values)
+        versions = range(max(watermarks[MOVES_KIND], 1), view.head.version + 1)
+        keys = set(map(records.get_version_key, versions))
+        if view.control.sites_digest:
+            keys.add(records.SITES_KEY)
+        if view.head.model_version:
+            keys.add(records.MODEL_KEY)
+        if missing_keys := keys - self.values.keys():
+            self._refuse_backup(f"the record {min(missing_keys)!r}")
+        if self._record_count != (device_count := count_devices(view)):
+            self._refuse_backup(f"{device_count - self._record_count:,} device records")
+        if blob_key := self._find_missing_blob(list_required_blobs(self.values, watermarks)):
+            self._refuse_backup(f"the blob {blob_key}")
+        updates = list_updates(self.values, watermarks[SEGMENT_KIND], view.head.version)
+        if (version := find_incomplete_version(self.values, updates)) is not None:
+            self._refuse_backup(f"updates of version {version}")
+
+    def _find_missing_blob(self, pointers: Iterable[BlobPointer]) -> str | None:
+        keys = (item.key for item in pointers if self._blob_sizes.get(item.key) != item.size)
+        return next(keys, None)
+
+    def _refuse_backup(self, missing: str) -> NoReturn:
+        raise InputError(f"{self._name} cannot be restored: it lacks {missing}")

@@ -1,0 +1,157 @@
+"""A restore revives no credential that the backup or a configuration directory has revoked."""
+
+import secrets
+import shutil
+
+from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
+from sparsefed.operations.access.tokens import derive_metrics_token
+from sparsefed.protocol.messages import SecretExchange
+from tests.support.backups import lose_all_disks
+from tests.support.devices.credential_agents import send_message
+from tests.support.polling import wait_until
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+
+def get_http_status(cluster, token, path="/v1/status", node_index=0):
+    return cluster.send_request("GET", path, f"Bearer {token}", node_index=node_index)[0]
+
+
+def copy_configuration(source, target):
+    """Replace the files of `target`, apart from a node's data and logs."""
+    shutil.rmtree(target / "device_authorities", ignore_errors=True)
+    ignore = shutil.ignore_patterns("data", "logs")
+    return shutil.copytree(source, target, ignore=ignore, dirs_exist_ok=True)
+
+
+def restart_with_configuration(cluster, directory):
+    cluster.cluster.stop()
+    copy_configuration(directory, cluster.config.directory)
+    lose_all_disks(cluster)
+
+
+def list_changes(cluster):
+    with cluster.create_client(0) as client:
+        return client.get_status().changes_since_backup
+
+
+def test_nodes_that_missed_rotations_revive_neither_the_token_nor_an_overlap(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        (device,) = cluster.enroll([("ap", "Oslo", 128)])
+        old_token = cluster.config.load_operator_token()
+        cluster.read_output("rotate", "cluster-secret")
+        cluster.read_output("backup", "--output", tmp_path / "backup")
+        old_directory = copy_configuration(cluster.config.directory, tmp_path / "old")
+        cluster.read_output("rotate", "operator-token")
+        cluster.read_output("rotate", "cluster-secret", "--overlap-only", "--overlap-days=0")
+        cluster.wait_for_saved_secrets()
+        cluster.cluster.stop()
+        for name in ("node0", "node1"):
+            copy_configuration(old_directory, tmp_path / name)
+
+        cluster.cluster.nodes["node0"].start()
+        wait_until(lambda: "refused" not in cluster.cluster.get_unready_reason("node0"))
+        status_without_quorum = get_http_status(
+            cluster, derive_metrics_token(old_token), "/metrics"
+        )
+        lose_all_disks(cluster)
+
+        assert cluster.list_statuses(old_token) == [401] * 3
+        cluster.read_output("restore", tmp_path / "backup")
+        assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
+        cluster.cluster.wait_until_ready()
+        assert send_message(device.credential, SecretExchange(b"nonce")) == 401
+        assert status_without_quorum == 503
+        cluster.wait_for_saved_secrets()
+
+
+def test_majority_decides_between_tokens_without_an_issue_time(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        old_token, token = cluster.config.load_operator_token(), secrets.token_hex(32)
+        cluster.cluster.nodes["node0"].kill()
+        cluster.client.request("PUT", OPERATOR_TOKEN_PATH, token, object)
+        paths = [tmp_path / name / "operator.token" for name in ("node1", "node2")]
+        wait_until(lambda: all(path.read_text() == token for path in paths))
+
+        lose_all_disks(cluster)
+
+        assert cluster.list_statuses(old_token) == [401] * 3
+        assert cluster.list_statuses(token) == [200] * 3
+
+
+def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        (device,) = cluster.enroll([("ap", "Oslo", 128)])
+        for name, options in [("open", []), ("ended", ["--overlap-only", "--overlap-days=0"])]:
+            cluster.read_output("rotate", "cluster-secret", *options)
+            cluster.read_output("backup", "--output", tmp_path / f"{name}.backup")
+            copy_configuration(cluster.config.directory, tmp_path / name)
+
+        for backup_name, directory_name, expected_status in [
+            ("ended", "open", 401),
+            ("open", "ended", 401),
+            ("open", "open", 200),
+        ]:
+            cluster.cluster.stop()
+            copy_configuration(tmp_path / "open", tmp_path / "node0")
+            restart_with_configuration(cluster, tmp_path / directory_name)
+            cluster.read_output("restore", tmp_path / f"{backup_name}.backup")
+            assert send_message(device.credential, SecretExchange(b"nonce")) == expected_status
+
+
+def test_named_tokens_must_be_created_again(cluster, path):
+    token = cluster.read_output("token", "create", "--name=otto", "--role=operator").strip()
+    cluster.read_output("backup", "--output", path)
+    cluster.read_output("token", "revoke", "--name=otto")
+    lose_all_disks(cluster)
+
+    output = cluster.read_output("restore", path)
+
+    assert get_http_status(cluster, token) == 401
+    assert "sparsefed token create" in output
+
+
+def test_old_disk_of_a_single_node_keeps_the_rotated_token(cluster):
+    node, old_token = cluster.cluster.nodes["node0"], cluster.config.load_operator_token()
+    node.snapshot_disk()
+    cluster.read_output("rotate", "operator-token")
+    token = cluster.config.load_operator_token()
+
+    node.restore_disk()
+    node.start()
+    cluster.cluster.wait_until_ready()
+
+    assert [get_http_status(cluster, item) for item in (old_token, token)] == [401, 200]
+
+
+def test_rotation_needs_a_new_backup_that_refuses_the_earlier_directory(cluster, path, tmp_path):
+    errors = {
+        "certificates": "from before a rotation",
+        "cluster secret": "from before a rotation",
+        "operator token": "operator.token was replaced before the backup",
+    }
+    for name in errors:
+        copy_configuration(cluster.config.directory, tmp_path / name)
+        cluster.read_output("rotate", name.replace(" ", "-"))
+        assert list_changes(cluster) == (name,)
+        cluster.read_output("backup", "--output", tmp_path / f"{name}.backup")
+        assert list_changes(cluster) == ()
+    lose_all_disks(cluster)
+    cluster.read_output("restore", path)
+    assert list_changes(cluster) == tuple(errors)
+
+    for name, expected in errors.items():
+        restart_with_configuration(cluster, tmp_path / name)
+        assert expected in cluster.read_error("restore", tmp_path / f"{name}.backup")
+        assert cluster.cluster.get_unready_reason("node0") is None
+
+    cluster.read_output("rotate", "operator-token")
+    cluster.read_output("restore", tmp_path / "operator token.backup")
+
+
+def test_restore_names_the_devices_that_an_outdated_directory_locks_out(cluster, path):
+    lose_all_disks(cluster)
+
+    output = cluster.read_output("restore", path)
+
+    assert "continue by themselves" not in output
+    assert "certificates: all that have connected or enrolled since" in output
