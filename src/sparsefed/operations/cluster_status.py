@@ -110,6 +110,5 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
         changes_since_backup=await list_changes_since_backup(context.metadata, node),
-        is_worse_than_regression=health is not None and health.is_worse,
         last_good_version=get_last_good_version(health, head) if health else None,
     )
