@@ -69,6 +69,18 @@ def test_output_that_cannot_be_what_its_name_says_is_refused(cluster, tmp_path, 
     assert "would not be compressed" in cluster.read_error(command, "--output", tmp_path / "a.gz")
 
 
+@pytest.mark.parametrize("name", ["operator.token", "cluster.secret"])
+def test_rotation_updates_the_target_of_a_link(cluster, tmp_path, name):
+    link = cluster.config.directory / name
+    link.symlink_to(target := link.rename(tmp_path / name))
+    old_content = target.read_text()
+
+    cluster.read_output("rotate", name.replace(".", "-"))
+
+    assert link.is_symlink()
+    assert target.read_text() != old_content
+
+
 @pytest.mark.parametrize("module", [gzip, bz2, lzma])
 def test_compressed_backup_is_not_called_damaged(cluster, tmp_path, module):
     cluster.read_output("backup", "--output", path := tmp_path / "backup")

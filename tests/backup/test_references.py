@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from sparsefed.coordinator.state import records
+from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
 from sparsefed.operations.backup.messages import BlobBatch, EntryBatch
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
@@ -149,6 +150,18 @@ def test_device_that_is_replaced_during_a_backup_stays_revoked(cluster, path, mo
 
     revocations = [record.revoked for record in cluster.client.get_device_records(range(3))]
     assert revocations == [True, False, False]
+
+
+def test_backup_does_not_continue_in_a_restored_cluster(cluster, path, monkeypatch):
+    def restore_cluster():
+        lose_all_disks(cluster)
+        restore_backup(cluster.client, path)
+
+    cluster.devices[1].contribute()  # The restored cluster lacks the update of this record.
+    call_after_request(monkeypatch, "devices", restore_cluster)
+
+    with pytest.raises(InputError, match="restored meanwhile"):
+        create_backup(cluster.client, path)
 
 
 def test_factory_key_of_a_device_from_after_the_head_is_not_restored(cluster, path):

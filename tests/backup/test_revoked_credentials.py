@@ -2,11 +2,20 @@
 
 import secrets
 import shutil
+from types import SimpleNamespace
 
+import pytest
+
+from sparsefed.coordinator.gateway.credentials import DeviceCredentials, SignedMessage
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.cluster_secrets import rotate_secret
 from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
 from sparsefed.operations.access.tokens import derive_metrics_token
+from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import SecretExchange
+from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.backups import lose_all_disks
+from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import send_message
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
@@ -96,6 +105,21 @@ def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
             restart_with_configuration(cluster, tmp_path / directory_name)
             cluster.read_output("restore", tmp_path / f"{backup_name}.backup")
             assert send_message(device.credential, SecretExchange(b"nonce")) == expected_status
+
+
+async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path)
+    context = harness.context
+    await rotate_secret(context, b"next secret", overlap_seconds=0)
+    await context.metadata.transact(
+        {}, {records.CLOCK_KEY: records.encode_value(records.Clock(day=1))}
+    )
+    prefix = SimpleNamespace(device_number=0, enrollment_id=get_enrollment_id(harness.secrets[0]))
+    signed = SignedMessage(prefix, SecretExchange(b"nonce"), generation=0, is_retired=True)
+
+    with pytest.raises(MetadataUnavailableError, match="whether the overlap has ended"):
+        await DeviceCredentials(context).exchange_secret(signed, b"nonce")
+    await context.metadata.close()
 
 
 def test_named_tokens_must_be_created_again(cluster, path):

@@ -17,12 +17,12 @@ from sparsefed.coordinator.state.records import (
     ConfigurationState,
 )
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
 from sparsefed.operations.access.tokens import (
     compute_token_digest,
     decode_operator_token,
     get_issue_time,
 )
+from sparsefed.process.output_files import write_output
 from sparsefed.protocol.credentials import get_authority_generation
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.watches import watch_keys
@@ -78,9 +78,9 @@ async def _save_changes(node: Node, metadata: MetadataStore) -> None:
     saved_token, saved_secrets = config.load_operator_token(), config.load_secrets()
     token_entry, secrets_entry, membership_entry = await metadata.read(_KEYS)
     if (token := decode_operator_token(token_entry)) != saved_token:
-        await asyncio.to_thread(write_atomically, config.operator_token_path, [token.encode()])
+        await asyncio.to_thread(write_output, config.operator_token_path, [token.encode()], 0o600)
     if (secrets := decode_secrets(secrets_entry)) != saved_secrets:
-        await asyncio.to_thread(write_atomically, config.secret_path, [encode_secrets(secrets)])
+        await asyncio.to_thread(write_output, config.secret_path, [encode_secrets(secrets)], 0o600)
     if membership_entry:
         await asyncio.to_thread(_save_members, node, Membership.from_entry(membership_entry))
 

@@ -15,6 +15,7 @@ from sparsefed.operations.access.messages import (
     SecretRotation,
 )
 from sparsefed.operations.access.tokens import generate_next_token
+from sparsefed.process.output_files import write_output
 
 
 def rotate_operator_token(config: ClusterConfig) -> None:
@@ -37,7 +38,8 @@ def rotate_operator_token(config: ClusterConfig) -> None:
         except InputError:
             next_path.unlink()
             raise error from None
-    next_path.replace(config.operator_token_path)
+    write_output(config.operator_token_path, [token.encode()], mode=0o600)
+    next_path.unlink()
     sync_directory(config.directory)
 
 
@@ -49,5 +51,5 @@ def rotate_cluster_secret(
     with create_operator_client(config) as client:
         rotated = client.request("PUT", CLUSTER_SECRET_PATH, rotation, ClusterSecrets)
     if config.secret_path.exists():
-        write_atomically(config.secret_path, [encode_secrets(rotated)])
+        write_output(config.secret_path, [encode_secrets(rotated)], mode=0o600)
     return rotated.retired[-1].expiry_time

@@ -59,7 +59,7 @@ class _Read(NamedTuple):
     record: DeviceRecord
     revision: int
     secrets: ClusterSecrets
-    unix_time: float
+    view: ClusterView
 
 
 class DeviceCredentials:
@@ -125,7 +125,7 @@ class DeviceCredentials:
         if record.revoked:
             raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)
         secrets = decode_secrets(secrets_entry)
-        return _Read(number, record, entry.revision, secrets, view.convert_to_utc(view.time))
+        return _Read(number, record, entry.revision, secrets, view)
 
     async def _issue_secret(
         self, read: _Read, record: DeviceRecord, nonce: bytes
@@ -153,10 +153,13 @@ def _decode_signed_message(
 
 def _check_exchange(read: _Read, generation: int) -> None:
     """Raise AuthenticationError unless the device's secret of `generation` can be exchanged."""
+    unix_time = read.view.convert_to_utc(read.view.time)
     if generation < read.record.secret_generation:
         rejection = Rejection.REUSED_SECRET
-    elif any(item.expiry_time <= read.unix_time for item in read.secrets.retired[generation:]):
+    elif any(item.expiry_time <= unix_time for item in read.secrets.retired[generation:]):
         rejection = Rejection.EXPIRED_SECRET
+    elif not read.view.has_exact_time:  # After a restore, `unix_time` is first that of the backup.
+        raise MetadataUnavailableError("this node does not know whether the overlap has ended")
     else:
         return
     _logger.error("device_secret_rejected", device_id=read.record.device_id, reason=rejection)

@@ -23,6 +23,7 @@ from sparsefed.coordinator.state.records import (
     encode_value,
     get_segment_prefix,
 )
+from sparsefed.coordinator.state.transactions import read_record
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobData, BlobPointer, is_garbage
@@ -56,8 +57,8 @@ async def find_oldest_version(metadata: MetadataStore, head: Head) -> int:
     oldest_version = head.version + 1 - RETAINED_VERSION_COUNT
     if oldest_version < head.oldest_version + SNAPSHOT_INTERVAL:
         return head.oldest_version
-    [entry] = await metadata.read([MODEL_HEALTH_KEY])
-    good_version = decode_value(ModelHealth, entry.value).last_good_version if entry else 0
+    health = await read_record(metadata, MODEL_HEALTH_KEY, ModelHealth)
+    good_version = health.last_good_version if health else 0
     # Version 0 needs no stored data.
     if good_version >= max(1, head.oldest_version, head.version - _MAXIMUM_GOOD_VERSION_AGE):
         oldest_version = min(oldest_version, good_version)

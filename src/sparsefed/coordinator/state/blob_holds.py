@@ -8,6 +8,7 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     encode_value,
 )
+from sparsefed.errors import InputError
 from sparsefed.storage.metadata import MetadataStore, get_key_range, scan_prefix
 
 HOLD_VERSION_COUNT = 64
@@ -23,7 +24,9 @@ async def create_hold(metadata: MetadataStore, name: str, hold: BlobHold) -> Non
 
 async def renew_hold(metadata: MetadataStore, name: str, head_version: int) -> None:
     (entry,) = await metadata.read([BLOB_HOLD_PREFIX + name])
-    if entry and (hold := decode_value(BlobHold, entry.value)).version < head_version:
+    if entry is None:
+        raise InputError("the backup stalled, or the cluster was restored meanwhile; repeat it")
+    if (hold := decode_value(BlobHold, entry.value)).version < head_version:
         value = encode_value(replace(hold, version=head_version))
         await metadata.transact({entry.key: entry.revision}, {entry.key: value})
 

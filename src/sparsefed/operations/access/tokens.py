@@ -18,7 +18,7 @@ from sparsefed.coordinator.state.records import (
     Role,
     decode_value,
 )
-from sparsefed.coordinator.state.transactions import read_record, update_record
+from sparsefed.coordinator.state.transactions import read_record, update_record, update_value
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
@@ -63,15 +63,15 @@ def decode_operator_token(entry: Entry | None) -> str:
 
 
 async def replace_operator_token(metadata: MetadataStore, token: str) -> None:
-    (entry,) = await metadata.read([OPERATOR_TOKEN_KEY])
-    if get_issue_time(token) < get_issue_time(decode_operator_token(entry)):
-        raise InputError(
-            "the cluster's operator token was issued later than the new one; repeat the command "
-            "with the current operator.token and the nodes' release"
-        )
-    comparisons = {OPERATOR_TOKEN_KEY: entry.revision if entry else 0}
-    if not await metadata.transact(comparisons, {OPERATOR_TOKEN_KEY: token.encode()}):
-        await replace_operator_token(metadata, token)
+    def check_order(entry: Entry | None) -> bytes:
+        if get_issue_time(token) < get_issue_time(decode_operator_token(entry)):
+            raise InputError(
+                "the cluster's operator token was issued later than the new one; repeat the "
+                "command with the current operator.token and the nodes' release"
+            )
+        return token.encode()
+
+    await update_value(metadata, OPERATOR_TOKEN_KEY, check_order)
 
 
 async def read_callers(metadata: MetadataStore) -> dict[bytes, Caller]:

@@ -130,10 +130,11 @@ class Restorer:
             raise InputError("a node restarted or another restore began; repeat the restore")
 
     async def finish_restore(self, request: RestoreRequest) -> None:
-        entry, control = await self._metadata.read([RESTORE_KEY, CONTROL_KEY])
+        entry, control, secrets = await self._metadata.read([RESTORE_KEY, CONTROL_KEY, SECRETS_KEY])
         if control and _is_restore(entry, request.restore_id):
             return  # The response to an earlier attempt was lost.
         comparisons = await self._read_comparisons(request.restore_id)
+        comparisons[SECRETS_KEY] = secrets.revision if secrets else 0
         if not await self._metadata.transact(comparisons, await self._create_final_values(request)):
             await self.finish_restore(request)
 

@@ -1,0 +1,54 @@
+# Backups that overlap other operations
+
+## Problem
+
+0.2.0 had four lists of what the metadata holds: the backup's header keys, its excluded keys, its skipped
+ranges, and the live blobs. Sites and model replacement came later, and each missed a list. A backup during
+`configure --site` verified and then restored a dead cluster. One during `replace-model --initial-weights`
+lacked the weights.
+
+The operator token and the cluster secret entered the metadata only at their first rotation. Until then,
+and so again after every restore, each node trusted its own file.
+
+## References
+
+| Option | Result |
+|---|---|
+| Read everything at one etcd revision | Not built. SQLite has no old revisions, compaction would race with the scan, and the device records are read over many requests to different nodes |
+| A table with a pointer function for each key | Not built. The next pointer inside an existing record would be missed again, as the one inside the head was |
+| A table whose pointers follow from the records' annotations | Chosen. Only fields whose type can hold a pointer are visited, so a segment's updates are skipped |
+
+All single keys are read with the head, and records with a version never change. Device records remain
+older than the head. Listing what they can contradict found three more faults, each reproduced on 0.2.0:
+
+- A device that was replaced after its page was read came back unrevoked.
+- The factory index was read after the head. An entry for a later device would open whichever device got
+  that number after the restore.
+- A backup continued in a cluster that had been restored meanwhile, and mixed two histories.
+
+The first two are repaired at the restore, so that existing files gain too. Torn files of 0.2.0 are
+repaired and not refused, because such a file may be the only one.
+
+## Credentials
+
+| Source of an empty cluster's credentials | Why not, or why |
+|---|---|
+| The first node to start | That may be the one that missed the rotation |
+| Only the directory of `restore` | The command must authenticate first |
+| The value that most voters have | Wrong if one node missed the rotation and another has an old directory |
+| The newest value among a majority's files | Chosen. A vote only breaks ties |
+
+Secrets have a generation, but tokens had no order. A second file could be separated from
+`operator.token`, and a second line would break scripts that read it. So a rotated token starts with its
+issue time, and keeps 176 random bits. A counter would do, except for an operator who has only an old
+directory: with a time, one rotation overtakes whatever the backup knows.
+
+Storing the ended overlaps was not sufficient. Until the leader has read the clocks, a restored cluster's
+time is that of the backup, at which the overlap was still open. An exchange now waits for the exact time.
+
+A node that starts without a quorum has no tokens, so its dashboard and `/metrics` answer 503 with the reason.
+That is the cost of never trusting its files.
+
+A backup and a directory from before the same certificate rotation cannot know of it. Letting devices fall
+back to the authority in their image would undo the rotation. So `restore` says who is locked out, and
+`status` asks for a new copy after each rotation.
