@@ -1,7 +1,5 @@
 """`sparsefed replace-model` on three nodes with separate configuration directories."""
 
-import contextlib
-import dataclasses
 import json
 import shutil
 import threading
@@ -11,7 +9,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import safetensors.numpy
 from msgspec.structs import replace
 
 import sparsefed
@@ -19,15 +16,12 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
-from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.downloads.catch_up import find_route
 from sparsefed.coordinator.state.records import Head
-from sparsefed.device.enrollment.model_replacement import ModelReplaced, UnusableModelError
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from sparsefed.model.layout import flatten_slice
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.operations.changes.messages import MODEL_PATH, ModelRequest
 from sparsefed.operations.changes.requests import replace_model
@@ -43,91 +37,20 @@ from tests.support.devices.device_processes import (
     start_agent,
     start_process,
 )
-from tests.support.devices.recording_agent import PowerLoss, RecordingAgent
+from tests.support.devices.recording_agent import PowerLoss
+from tests.support.devices.replacing_agent import (
+    LARGER,
+    SAME_SIZE,
+    ReplacingAgent,
+    check_applied_once,
+    list_versions,
+    replace_manifest,
+)
 from tests.support.operated_cluster import MANIFEST
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 from tests.support.telemetry_files import write_telemetry_file
-
-LARGER = Manifest((TensorSpec("hidden", (96, 96), scaled_axes=(0, 1), initial_scale=0.1),))
-SAME_SIZE = dataclasses.replace(MANIFEST, seed=7)
-
-
-class AnyModelHost(sparsefed.Host):
-    def check_model(self, manifest):
-        pass
-
-
-class ReplacingAgent(RecordingAgent):
-    """Restarts with each new model, and checks that the old one's mass reconciles."""
-
-    retirement_count = 0
-
-    def __init__(self, cluster, name):
-        super().__init__(enroll_device(cluster, cluster.config.directory.with_name(name), 512))
-        self.earlier_sequences = set()
-
-    def run_until(self, stop_event):
-        self._stop_event, self._new_sequence = stop_event, None
-        self.contacts_without_training, self._is_assigned = 0, False
-        with contextlib.suppress(PowerLoss):
-            while True:
-                with (
-                    contextlib.suppress(ModelReplaced),
-                    sparsefed.open_agent(self.directory, self) as self._agent,
-                ):
-                    sparsefed.run_agent(self._agent, self, AnyModelHost())
-
-    def train_once(self):
-        self.run_until("saved")
-        self.check_mass()
-
-    def record_failure(self, message, error):
-        if isinstance(error, UnusableModelError):
-            raise PowerLoss
-
-    def record_retirement(self, residual, acknowledged_update):
-        if acknowledged_update:
-            payload = self._agent.updates.read_payload()
-            self.acknowledged_payloads[acknowledged_update.sequence] = payload
-        mass = residual.copy()
-        for payload in self.acknowledged_payloads.values():
-            add_payload(mass, payload)
-        for change in self._changes:
-            mass[: len(change)] -= change
-        if mass.any():
-            pytest.fail("produced mass is not retired plus acknowledged mass")
-        if not residual.any():
-            pytest.fail(f"the residual is empty after {len(self._changes)} local changes")
-        self.earlier_sequences |= self.acknowledged_payloads.keys()
-        self.acknowledged_payloads, self._changes = {}, []
-        self.retirement_count += 1
-
-    def check_export(self, cluster):
-        path = self.directory.with_suffix(".safetensors")
-        with sparsefed.open_agent(self.directory) as agent:
-            cluster.run_cli("export", "--version", agent.model.published_version, "--output", path)
-            weights = flatten_slice(agent.manifest, safetensors.numpy.load_file(path), 3)
-            assert np.array_equal(weights, agent.model.get_weights())
-
-
-def replace_manifest(cluster, manifest, *options):
-    path = cluster.config.directory.with_name("next_manifest.json")
-    path.write_text(manifest.to_json())
-    return cluster.run_cli("replace-model", "--manifest", path, *options)
-
-
-def list_versions(cluster):
-    with cluster.cluster.create_operator_client() as client:
-        wait_until(lambda: not client.list_staged_updates())
-        return client.list_versions()
-
-
-def check_applied_once(cluster, agents):
-    assert sum(record.update_counts[0] for record in list_versions(cluster)) == sum(
-        len(agent.earlier_sequences) + len(agent.acknowledged_payloads) for agent in agents
-    )
 
 
 def test_each_update_is_applied_once_or_retired(tmp_path):
@@ -301,6 +224,12 @@ def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
         wait_until(lambda: client.get_fleet().agent_versions.get(VERSION) == 2)
         assert cluster.run_cli("status").count(VERSION) == 4
         assert client.get_manifest().to_json() == expected.to_json()
+        cluster.run_cli("replace-model", "--undo", "--allow-below-quorum")
+        undo_version = client.get_status().version
+        with start_agent(tmp_path / "unanswered"):
+            wait_until(lambda: client.get_device("unanswered").last_verdict_version >= undo_version)
+        assert ForecasterConfig.from_manifest(client.get_manifest()) == released
+        assert client.get_status().plan.recipe.step_count == 3
     with sparsefed.open_agent(tmp_path / "unsent") as agent:
         assert agent.manifest.to_json() == expected.to_json()
 

@@ -86,6 +86,12 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     add("--initial-weights", type=Path, help="version 0: .safetensors, or a flat vector as .npy")
 
 
+def list_model_options(arguments: argparse.Namespace) -> list[str]:
+    """Return the names of the given options of `add_model_arguments`."""
+    names = (*_FORECASTER_OPTIONS, "seed", "manifest", "initial_weights")
+    return list(_select_options(arguments, *names))
+
+
 def derive_manifest(arguments: argparse.Namespace, current: Manifest, recipe: Recipe) -> Manifest:
     """Return the model of `add_model_arguments`. An omitted option has the value of `current`."""
     options = _select_forecaster_options(arguments, "manifest")

@@ -60,7 +60,7 @@ def create_operator_application(
             *OperatorHandlers(context, node, fleet).list_routes(),
             *AccessRoutes(context).list_routes(),
             *BackupRoutes(context, node).list_routes(),
-            *list_change_routes(context),
+            *list_change_routes(context, node),
         ]
     )
     application.cleanup_ctx.append(run_quality_recorder)

@@ -11,8 +11,10 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     LEASE_KEY,
     MODEL_HEALTH_KEY,
+    MODEL_KEY,
     Lease,
     ModelHealth,
+    StoredModel,
     decode_value,
 )
 from sparsefed.coordinator.state.segments import read_segments
@@ -52,6 +54,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A retained version. None until enough devices have compared one with their regression."""
     model_version: int = 0
     """The first version of the current model."""
+    previous_model_version: int | None = None
+    """The version whose model and weights `replace-model --undo` would publish."""
     sites: dict[str, SiteSettings] = {}
     """Those that have their own settings."""
     rollback_version: int | None = None
@@ -72,7 +76,9 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) -> ClusterStatus:
-    view, (lease, health_entry) = await read_view_with(context, [LEASE_KEY, MODEL_HEALTH_KEY])
+    keys = [LEASE_KEY, MODEL_HEALTH_KEY, MODEL_KEY]
+    view, (lease, health_entry, model_entry) = await read_view_with(context, keys)
+    previous_model = decode_value(StoredModel, model_entry.value).previous if model_entry else None
     health = decode_value(ModelHealth, health_entry.value) if health_entry else None
     head = view.head
     is_worse = health is not None and health.is_worse
@@ -106,6 +112,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         settings=view.control.settings,
         plan=view.control.plan,
         model_version=head.model_version,
+        previous_model_version=previous_model.version if previous_model else None,
         sites=dict(view.sites),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,

@@ -54,6 +54,8 @@ class DifferenceStore:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
+        # The moves of a model's first version are relative to version 0, not to its predecessor.
+        self._zero_version = max(context.model_version - 1, 0)
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
         self._records: LRUCache[int, VersionRecord] = LRUCache(_RECORD_CACHE_COUNT)
@@ -92,7 +94,7 @@ class DifferenceStore:
 
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key
-        from_version = from_version or self._context.model_version  # They have the same weights.
+        from_version = from_version or self._zero_version
         if to_version - from_version > 2 * SNAPSHOT_INTERVAL:
             lattice = await self._read_shell(shell, to_version)
             lattice -= await self._read_shell(shell, from_version)
@@ -112,7 +114,7 @@ class DifferenceStore:
         return _encode_sorted_sum(moves) if move_count else b""
 
     async def _read_shell(self, shell: int, version: int) -> Lattice:
-        lattice, start_version = self._create_shell(shell), self._context.model_version
+        lattice, start_version = self._create_shell(shell), self._zero_version
         snapshots = await read_snapshots(self._context.metadata)
         if earlier := [snapshot for snapshot in snapshots if snapshot.version <= version]:
             start_version = earlier[-1].version

@@ -17,7 +17,7 @@ from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
 from sparsefed.coordinator.state.surges import update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
-from sparsefed.protocol.manifest_transfer import compress_manifest
+from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compress_manifest
 from sparsefed.protocol.messages import (
     MAXIMUM_ERROR_PERCENT,
     Action,
@@ -105,7 +105,7 @@ def refuse_identity(
     if isinstance(message, UpdateHeader):
         return Decision(reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)
-    if context.view.head.model_version and not record.revoked:
+    if identity.epoch_id and not record.revoked:  # A restore can change the model too.
         reply = dataclasses.replace(reply, model_offer=_create_offer(context, record, message))
     record = replace(
         record, contact=contact, faults=message.faults, agent_version=message.agent_version
@@ -113,10 +113,14 @@ def refuse_identity(
     return Decision(reply, record)
 
 
-def _create_offer(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> ModelOffer:
+def _create_offer(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn
+) -> ModelOffer | None:
+    if len(manifest := compress_manifest(context.manifest)) > MAXIMUM_COMPRESSED_BYTES:
+        return None  # Only a cluster's first model can be this large.
     pending = check_in.pending
     verdict = pending and decide_query(context, record, pending).reply.verdict
-    return ModelOffer(compress_manifest(context.manifest), verdict is Verdict.ACKNOWLEDGED)
+    return ModelOffer(manifest, verdict is Verdict.ACKNOWLEDGED)
 
 
 def _create_contact(

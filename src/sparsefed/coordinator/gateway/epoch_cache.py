@@ -1,5 +1,6 @@
 """What a gateway remembers about one epoch, and whether a device is in that epoch."""
 
+import contextlib
 from typing import NamedTuple
 
 import structlog
@@ -57,6 +58,10 @@ class EpochCache:
 
     async def _find_checksum(self, head: Head, shell: int, version: int) -> int | None:
         if 0 < version < head.model_version:
+            # After an undo, a device that never left the model must keep its weights.
+            with contextlib.suppress(IndexError):  # The version's model had fewer shells.
+                if head.resumed_age:
+                    return await self.differences.read_checksum(shell, version)
             return None
         if version <= head.version:
             return await self.differences.read_checksum(shell, version)

@@ -76,8 +76,8 @@ class Publisher:
         if head.rollback and is_below_quorum and not head.rollback.allow_below_quorum:
             await write_head(self._context, view, head_transitions.cancel_rollback(head))
             return
-        if head.rollback and head.rollback.replacement and update_count == 0:
-            await publish_replacement(self._context, view, head.rollback.replacement)
+        if head.replacement and update_count == 0:
+            await publish_replacement(self._context, view, head.replacement, model)
             return
         merge = await self._merge.compute_sum(segments)
         # From here until the commit is known to have succeeded, the model is ahead of the cluster.

@@ -1,60 +1,90 @@
-"""Publishes the initial weights of another model as the next version, in a new epoch."""
+"""Publishes another model as the next version, in a new epoch, and keeps the replaced one."""
 
 import asyncio
 import dataclasses
 from typing import Any
 
 import structlog
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.progress import Progress
-from sparsefed.budget.settings import apply_changes
+from sparsefed.budget.settings import Settings, apply_changes
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
-from sparsefed.coordinator.leader.retention import CHECKPOINT_KIND, MOVES_KIND
+from sparsefed.coordinator.leader.retention import (
+    CHECKPOINT_KIND,
+    MOVES_KIND,
+    PREVIOUS_CHECKPOINT_KIND,
+)
 from sparsefed.coordinator.state import head_transitions, records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
+from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
-from sparsefed.protocol.manifest_transfer import decompress_manifest
+from sparsefed.protocol.manifest_transfer import compress_manifest, decompress_manifest
 
 _logger = structlog.get_logger()
 
 
 def plan_new_model(
-    manifest: Manifest, view: ClusterView, changes: dict[str, Any]
+    manifest: Manifest,
+    view: ClusterView,
+    changes: dict[str, Any],
+    resumed: records.PreviousModel | None,
 ) -> records.Control:
     """Return the control record with which `manifest` starts, or raise InputError."""
+    settings = view.control.settings
+    if resumed:
+        settings = _revert_settings(settings, resumed)
     view = dataclasses.replace(view, control=replace(view.control, progress=Progress(Pace.FAST)))
-    return apply_settings(manifest, view, apply_changes(view.control.settings, changes))
+    return apply_settings(manifest, view, apply_changes(settings, changes))
 
 
 async def publish_replacement(
-    context: CoordinatorContext, view: ClusterView, replacement: records.Replacement
+    context: CoordinatorContext,
+    view: ClusterView,
+    replacement: records.Replacement,
+    replaced_master: MasterModel,
 ) -> None:
     """Try it in one transaction. The sealed head of `view` must have no staged update."""
     manifest, version = decompress_manifest(replacement.model.manifest), view.head.version + 1
+    epoch = await read_epoch(context.metadata)
+    replaced = await read_stored_model(context.metadata) or records.StoredModel(
+        0, epoch.model_digest, compress_manifest(context.manifest), replacement.first_model_weights
+    )
+    if replaced.version != view.head.model_version:  # Another leader has published it.
+        return
+    resumed = replaced.previous if replacement.is_undo else None
     try:
-        control = plan_new_model(manifest, view, replacement.setting_changes)
+        control = plan_new_model(manifest, view, replacement.setting_changes, resumed)
     except InputError as error:  # The settings or the fleet have changed since the request.
         _logger.warning("model_replacement_cancelled", error=str(error))
         await write_head(context, view, head_transitions.cancel_rollback(view.head))
         return
+    previous, comparisons = await _retain_model(
+        context, view, replaced, replaced_master, control.settings, resumed is not None
+    )
     master, merge = await asyncio.to_thread(MasterModel, manifest), Merge(manifest)
+    payloads = [b""] * manifest.shell_count
+    if resumed:
+        data = await context.blobs.read(resumed.checkpoint)
+        await asyncio.to_thread(master.restore_checkpoint, version, data)
+        del data
+        payloads = await asyncio.to_thread(master.encode_snapshot)
     state = await asyncio.to_thread(master.encode_checkpoint)
     checkpoint = await context.blobs.write(CHECKPOINT_KIND, version, state)
-    moves = await write_payloads(context.blobs, MOVES_KIND, version, [b""] * manifest.shell_count)
-    earlier_digests = (await read_epoch(context.metadata)).list_model_digests()
+    moves = await write_payloads(context.blobs, MOVES_KIND, version, payloads)
+    head = head_transitions.publish_replacement(view.head, resumed.age if resumed else 0)
+    digest = replacement.model.digest
     values = {
-        records.HEAD_KEY: head_transitions.publish_replacement(view.head),
+        records.HEAD_KEY: head,
         records.CONTROL_KEY: control,
-        records.EPOCH_KEY: create_epoch(replacement.model.digest, version, earlier_digests),
-        records.MODEL_KEY: replace(replacement.model, version=version),
+        records.EPOCH_KEY: create_epoch(digest, version, epoch.list_model_digests()),
+        records.MODEL_KEY: replace(replacement.model, version=version, previous=previous),
         records.CHECKPOINT_KEY: records.Checkpoint(version, checkpoint),
         records.MODEL_HEALTH_KEY: records.ModelHealth(version, is_worse=False, last_good_version=0),
         records.get_version_key(version): records.VersionRecord(
@@ -66,13 +96,49 @@ async def publish_replacement(
             moves=moves,
             recipe=control.plan.recipe,
             quorum=0,
-            rollback_target=0,
+            rollback_target=resumed.version if resumed else 0,
         ),
     }
-    comparisons = view.get_comparisons(records.HEAD_KEY, records.CONTROL_KEY)
+    comparisons |= view.get_comparisons(records.HEAD_KEY, records.CONTROL_KEY)
     if await context.metadata.transact(
         comparisons | checkpoint.get_comparisons() | moves.blob.get_comparisons(),
         {key: records.encode_value(value) for key, value in values.items()},
         [(records.SNAPSHOT_PREFIX, records.get_snapshot_key(version))],
     ):
-        _logger.info("model_replaced", version=version, model_digest=replacement.model.digest.hex())
+        _logger.info("model_replaced", version=version, model_digest=digest.hex())
+
+
+async def _retain_model(
+    context: CoordinatorContext,
+    view: ClusterView,
+    model: records.StoredModel,
+    master: MasterModel,
+    successor_settings: Settings,
+    is_undo: bool,
+) -> tuple[records.PreviousModel, dict[str, int]]:
+    """Return the target of the next undo, and the comparisons that make its new blob durable."""
+    head, settings, previous = view.head, view.control.settings, model.previous
+    if previous and previous.age and not head.model_age and not is_undo:
+        # Correcting a model that no device could train must not discard the trained one.
+        settings = _revert_settings(settings, previous)
+        return replace(previous, settings=settings, successor_settings=successor_settings), {}
+    state = await asyncio.to_thread(master.encode_checkpoint)
+    checkpoint = await context.blobs.write(PREVIOUS_CHECKPOINT_KIND, head.version, state)
+    previous = records.PreviousModel(
+        version=head.version,
+        age=head.model_age,
+        digest=model.digest,
+        manifest=model.manifest,
+        initial_weights=model.initial_weights,
+        checkpoint=checkpoint,
+        settings=settings,
+        successor_settings=successor_settings,
+    )
+    return previous, checkpoint.get_comparisons()
+
+
+def _revert_settings(settings: Settings, previous: records.PreviousModel) -> Settings:
+    """Return the settings of `previous`, with what an operator has changed after its end."""
+    first_values = asdict(previous.successor_settings)
+    changes = {name: v for name, v in asdict(settings).items() if v != first_values[name]}
+    return replace(previous.settings, **changes)

@@ -14,11 +14,13 @@ from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     HEAD_KEY,
     MODEL_HEALTH_KEY,
+    MODEL_KEY,
     SEGMENT_PREFIX,
     Checkpoint,
     Head,
     ModelHealth,
     Snapshot,
+    StoredModel,
     decode_value,
     encode_value,
     get_segment_prefix,
@@ -32,6 +34,7 @@ from sparsefed.storage.metadata import MetadataStore, scan_prefix
 MOVES_KIND = "moves"
 SNAPSHOT_KIND = "snapshot"
 CHECKPOINT_KIND = "checkpoint"
+PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
 
 RETAINED_VERSION_COUNT = 1024
 """At least this many of the newest versions can be downloaded, exported and rolled back to."""
@@ -92,9 +95,11 @@ def compute_watermarks(values: Mapping[str, bytes]) -> dict[str, int]:
     head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
     checkpoint = values.get(CHECKPOINT_KEY)
     checkpoint_version = decode_value(Checkpoint, checkpoint).version if checkpoint else 0
+    model = decode_value(StoredModel, values[MODEL_KEY]) if MODEL_KEY in values else None
     return {
         SEGMENT_KIND: checkpoint_version,
         CHECKPOINT_KIND: checkpoint_version,
+        PREVIOUS_CHECKPOINT_KIND: model.previous.version if model and model.previous else 0,
         MOVES_KIND: min(head.oldest_version, checkpoint_version),
         SNAPSHOT_KIND: head.oldest_version,
     }

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import Head, Rollback
+from sparsefed.coordinator.state.records import Head, Replacement, Rollback
 
 
 class HeadState(Enum):
@@ -15,6 +15,8 @@ class HeadState(Enum):
     """The set of updates is final, and any leader merges it."""
     ROLLING_BACK = auto()
     """Sealed until the staged updates, and then the old weights, are published."""
+    REPLACING = auto()
+    """Sealed until the staged updates, and then another model, are published."""
 
 
 class HeadEvent(Enum):
@@ -25,6 +27,8 @@ class HeadEvent(Enum):
     REQUEST_ROLLBACK = auto()
     CANCEL_ROLLBACK = auto()
     PUBLISH_ROLLBACK = auto()
+    REQUEST_REPLACEMENT = auto()
+    PUBLISH_REPLACEMENT = auto()
 
 
 TRANSITIONS = {
@@ -36,12 +40,16 @@ TRANSITIONS = {
     (HeadState.ROLLING_BACK, HeadEvent.PUBLISH_MERGE): HeadState.ROLLING_BACK,
     (HeadState.ROLLING_BACK, HeadEvent.CANCEL_ROLLBACK): HeadState.OPEN,
     (HeadState.ROLLING_BACK, HeadEvent.PUBLISH_ROLLBACK): HeadState.OPEN,
+    (HeadState.OPEN, HeadEvent.REQUEST_REPLACEMENT): HeadState.REPLACING,
+    (HeadState.REPLACING, HeadEvent.PUBLISH_MERGE): HeadState.REPLACING,
+    (HeadState.REPLACING, HeadEvent.CANCEL_ROLLBACK): HeadState.OPEN,
+    (HeadState.REPLACING, HeadEvent.PUBLISH_REPLACEMENT): HeadState.OPEN,
 }
 
 
 def get_head_state(head: Head) -> HeadState:
     if head.rollback is not None:
-        return HeadState.ROLLING_BACK
+        return HeadState.REPLACING if head.replacement else HeadState.ROLLING_BACK
     return HeadState.SEALED if head.sealed else HeadState.OPEN
 
 
@@ -69,6 +77,7 @@ def request_rollback(head: Head, rollback: Rollback) -> Head:
 
 
 def cancel_rollback(head: Head) -> Head:
+    """Cancel a rollback or a replacement."""
     return _apply_event(head, HeadEvent.CANCEL_ROLLBACK)
 
 
@@ -76,9 +85,15 @@ def publish_rollback(head: Head, oldest_version: int) -> Head:
     return _publish_version(head, HeadEvent.PUBLISH_ROLLBACK, oldest_version)
 
 
-def publish_replacement(head: Head) -> Head:
+def request_replacement(head: Head, replacement: Replacement, allow_below_quorum: bool) -> Head:
+    rollback = Rollback(0, allow_below_quorum, replacement)  # The form that 0.2.0 stores and reads.
+    return _apply_event(head, HeadEvent.REQUEST_REPLACEMENT, rollback=rollback)
+
+
+def publish_replacement(head: Head, resumed_age: int) -> Head:
     """No version of the earlier model stays available."""
-    return replace(publish_rollback(head, head.version + 1), model_version=head.version + 1)
+    head = _publish_version(head, HeadEvent.PUBLISH_REPLACEMENT, head.version + 1)
+    return replace(head, model_version=head.version, resumed_age=resumed_age)
 
 
 def _publish_version(head: Head, event: HeadEvent, oldest_version: int) -> Head:
@@ -90,6 +105,6 @@ def _apply_event(head: Head, event: HeadEvent, **changes: Any) -> Head:
     state = get_head_state(head)
     if (next_state := TRANSITIONS.get((state, event))) is None:
         raise ValueError(f"{event.name} is invalid while version {head.version} is {state.name}")
-    if next_state is not HeadState.ROLLING_BACK:
+    if next_state is HeadState.OPEN:
         changes["rollback"] = None
     return replace(head, sealed=next_state is not HeadState.OPEN, **changes)

@@ -5,6 +5,7 @@ from typing import Annotated, Any
 import msgspec
 
 MODEL_PATH = "/v1/model"
+UNDO_PATH = "/v1/model/undo"
 SITES_PATH = "/v1/sites"
 
 
@@ -16,6 +17,13 @@ class ModelRequest(msgspec.Struct, frozen=True):
     allow_below_quorum: bool
     observed_model_version: int
     """Keeps a delayed attempt from undoing a later replacement."""
+
+
+class UndoRequest(msgspec.Struct, frozen=True):
+    previous_model_version: int
+    setting_changes: dict[str, Any]
+    allow_below_quorum: bool
+    observed_model_version: int
 
 
 class SiteRequest(msgspec.Struct, frozen=True):

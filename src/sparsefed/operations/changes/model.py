@@ -1,10 +1,10 @@
-"""Validates a new model, and has the leader publish it after the staged updates."""
+"""Validates a new model or an undo, and has the leader publish it after the staged updates."""
 
 import asyncio
 import io
+from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from sparsefed.budget.plan import Plan
@@ -12,23 +12,24 @@ from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.head_transitions import request_rollback
+from sparsefed.coordinator.state.epochs import read_epoch, read_stored_model
+from sparsefed.coordinator.state.head_transitions import request_replacement
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     HEAD_KEY,
     Replacement,
-    Rollback,
     StoredModel,
     encode_value,
 )
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
-from sparsefed.operations.changes.messages import ModelRequest
+from sparsefed.operations.changes.messages import ModelRequest, UndoRequest
 from sparsefed.operations.changes.sites import check_site_budget
 from sparsefed.protocol.manifest_transfer import (
     MAXIMUM_COMPRESSED_BYTES,
@@ -39,12 +40,15 @@ from sparsefed.protocol.manifest_transfer import (
 _FORMAT_KEY = "forecaster_format"
 _WEIGHTS_BLOB_KIND = "initial_weights"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
+_CONFLICT_MESSAGE = "another command has replaced the model meanwhile"
 
 
-async def request_replacement(context: CoordinatorContext, request: ModelRequest) -> bool:
+async def request_new_model(
+    context: CoordinatorContext, request: ModelRequest, first_weights_path: Path | None
+) -> bool:
     """Seal the head for the replacement. Return False if the cluster already has the model.
 
-    Nothing happens while the head is sealed, or has staged updates below a required quorum.
+    `first_weights_path` is the initial_weights.npy of this node's configuration directory.
     """
     compressed_manifest = compress_manifest(Manifest.from_json(request.manifest))
     manifest = decompress_manifest(compressed_manifest)  # Exactly what nodes and devices will get.
@@ -55,28 +59,69 @@ async def request_replacement(context: CoordinatorContext, request: ModelRequest
         return False
     view = await read_view(context)
     if view.head.model_version != request.observed_model_version:
-        raise InputError("another command has replaced the model meanwhile")
+        raise InputError(_CONFLICT_MESSAGE)
     changes = request.setting_changes
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
-    replacement = Replacement(StoredModel(0, digest, compressed_manifest), changes)
-    _check_budgets(view, manifest, plan_new_model(manifest, view, changes).plan)
-    staged_count = count_updates(await read_segments(context.metadata, view.head.version))
-    lacks_quorum = 0 < staged_count < view.control.plan.quorum and not request.allow_below_quorum
-    if view.head.sealed or lacks_quorum:
+    _check_budgets(view, manifest, plan_new_model(manifest, view, changes, None).plan)
+    if not await _can_seal(context, view, request.allow_below_quorum):
         return True
-    comparisons = {}
+    weights_blob = first_blob = None
     if weights is not None:
-        content = io.BytesIO()
-        np.save(content, weights)
-        blob = await context.blobs.write(_WEIGHTS_BLOB_KIND, 0, content.getbuffer())
-        replacement = replace(replacement, model=replace(replacement.model, initial_weights=blob))
-        comparisons, view = blob.get_comparisons(), await read_view(context)
-    if not view.head.sealed:
-        head = request_rollback(view.head, Rollback(0, request.allow_below_quorum, replacement))
-        comparisons |= view.get_comparisons(HEAD_KEY, CONTROL_KEY)
-        await context.metadata.transact(comparisons, {HEAD_KEY: encode_value(head)})
+        np.save(content := io.BytesIO(), weights)
+        weights_blob = await context.blobs.write(_WEIGHTS_BLOB_KIND, 0, content.getbuffer())
+    if first_weights_path and not view.head.model_version:
+        data = await asyncio.to_thread(first_weights_path.read_bytes)
+        first_blob = await context.blobs.write(_WEIGHTS_BLOB_KIND, 0, data)
+    model = StoredModel(0, digest, compressed_manifest, weights_blob)
+    replacement = Replacement(model, changes, first_model_weights=first_blob)
+    await _seal_head(context, replacement, request.allow_below_quorum)
     return True
+
+
+async def request_undo(context: CoordinatorContext, request: UndoRequest) -> bool:
+    """Seal the head for the previous model. Return False if an earlier attempt has published it."""
+    view, current = await read_view(context), await read_stored_model(context.metadata)
+    if current is None or current.previous is None:
+        raise InputError(_CONFLICT_MESSAGE)
+    if current.version != request.observed_model_version:
+        records = await read_versions(context.metadata, current.version, current.version)
+        if records and records[0].rollback_target == request.previous_model_version:
+            return False
+        raise InputError(_CONFLICT_MESSAGE)
+    if not await is_release_active(context.metadata, RELEASE_0_3):
+        raise InputError("--undo needs release 0.3.0 on every node; finish the upgrade first")
+    previous, changes = current.previous, request.setting_changes
+    manifest = decompress_manifest(previous.manifest)
+    _check_site_budgets(view, plan_new_model(manifest, view, changes, previous).plan)
+    if await _can_seal(context, view, request.allow_below_quorum):
+        await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
+        model = StoredModel(0, previous.digest, previous.manifest, previous.initial_weights)
+        replacement = Replacement(model, changes, is_undo=True)
+        await _seal_head(context, replacement, request.allow_below_quorum)
+    return True
+
+
+async def _can_seal(
+    context: CoordinatorContext, view: ClusterView, allow_below_quorum: bool
+) -> bool:
+    staged_count = count_updates(await read_segments(context.metadata, view.head.version))
+    lacks_quorum = 0 < staged_count < view.control.plan.quorum and not allow_below_quorum
+    return not view.head.sealed and not lacks_quorum
+
+
+async def _seal_head(
+    context: CoordinatorContext, replacement: Replacement, allow_below_quorum: bool
+) -> None:
+    """Try it once. The client repeats its request until the model is published."""
+    if (view := await read_view(context)).head.sealed:
+        return
+    comparisons = view.get_comparisons(HEAD_KEY, CONTROL_KEY)
+    for blob in (replacement.model.initial_weights, replacement.first_model_weights):
+        if blob and not replacement.is_undo:  # The blobs of an undo are already committed.
+            comparisons |= blob.get_comparisons()
+    head = request_replacement(view.head, replacement, allow_below_quorum)
+    await context.metadata.transact(comparisons, {HEAD_KEY: encode_value(head)})
 
 
 def _reset_recipe(settings: Settings) -> dict[str, object]:
@@ -94,11 +139,16 @@ def _decode_weights(data: bytes | None, manifest: Manifest) -> NDArray[np.float3
     return weights
 
 
+def _check_site_budgets(view: ClusterView, plan: Plan) -> None:
+    for name, site in view.sites.items():
+        if site.daily_bytes:
+            check_site_budget(name, site.daily_bytes, plan)
+
+
 def _check_budgets(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
-    site_budgets = {name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes}
-    for name, daily_bytes in site_budgets.items():
-        check_site_budget(name, daily_bytes, plan)
-    lowest_budget = min([plan.daily_bytes, *site_budgets.values()])
+    _check_site_budgets(view, plan)
+    site_budgets = [site.daily_bytes for site in view.sites.values() if site.daily_bytes]
+    lowest_budget = min([plan.daily_bytes, *site_budgets])
     limit = min(int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget), MAXIMUM_COMPRESSED_BYTES)
     if (size := len(compress_manifest(manifest))) > limit:
         raise InputError(

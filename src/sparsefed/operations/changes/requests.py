@@ -10,7 +10,14 @@ from numpy.typing import NDArray
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
-from sparsefed.operations.changes.messages import MODEL_PATH, SITES_PATH, ModelRequest, SiteRequest
+from sparsefed.operations.changes.messages import (
+    MODEL_PATH,
+    SITES_PATH,
+    UNDO_PATH,
+    ModelRequest,
+    SiteRequest,
+    UndoRequest,
+)
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.cluster_status import ClusterStatus
 
@@ -42,10 +49,36 @@ def replace_model(
         manifest.to_json(), weights, setting_changes, allow_below_quorum, first_status.model_version
     )
     while client.request_binary("PUT", MODEL_PATH, request, bool):
-        time.sleep(_POLL_SECONDS)
-        while _must_wait(client.get_status(), first_status, allow_below_quorum):
-            time.sleep(_POLL_SECONDS)
+        _wait_for_open_head(client, first_status, allow_below_quorum)
     return client.get_status().model_version != first_status.model_version
+
+
+def undo_replacement(
+    client: OperatorClient, setting_changes: dict[str, Any], allow_below_quorum: bool
+) -> int:
+    """Return once the cluster trains its previous model: the version whose weights it has."""
+    status = client.get_status()
+    if (version := status.previous_model_version) is None:
+        raise InputError(
+            "the cluster has no previous model: "
+            + (
+                "release 0.2.0 replaced it, and only a backup from before that has it"
+                if status.model_version
+                else "its model has never been replaced"
+            )
+        )
+    request = UndoRequest(version, setting_changes, allow_below_quorum, status.model_version)
+    while client.request("PUT", UNDO_PATH, request, bool):
+        _wait_for_open_head(client, status, allow_below_quorum)
+    return version
+
+
+def _wait_for_open_head(
+    client: OperatorClient, first_status: ClusterStatus, allow_below_quorum: bool
+) -> None:
+    time.sleep(_POLL_SECONDS)
+    while _must_wait(client.get_status(), first_status, allow_below_quorum):
+        time.sleep(_POLL_SECONDS)
 
 
 def _must_wait(
