@@ -70,9 +70,9 @@ def test_output_that_cannot_be_what_its_name_says_is_refused(cluster, tmp_path, 
 
 
 @pytest.mark.parametrize("name", ["operator.token", "cluster.secret"])
-def test_rotation_updates_the_target_of_a_link(cluster, tmp_path, name):
+def test_rotation_updates_the_target_of_a_link(cluster, name):
     link = cluster.config.directory / name
-    link.symlink_to(target := link.rename(tmp_path / name))
+    link.symlink_to(target := link.rename(link.with_suffix(".target")))
     old_content = target.read_text()
 
     cluster.read_output("rotate", name.replace(".", "-"))
