@@ -78,7 +78,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
         "--target-scale",
         type=float,
         help="the load, in the target's unit, below which differences hardly matter "
-        "(default, also with --target-column: each device's mean load)",
+        "(default, also with --target-column: from each device's own load)",
     )
     add("--seed", type=int, help="the seed of version 0 (default: 0)")
     add = parser.add_argument_group("your own model").add_argument

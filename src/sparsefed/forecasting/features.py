@@ -17,6 +17,7 @@ INPUT_LIMIT = 6.0  # In standard deviations.
 PEAK_FACTOR = 4.0
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
+_BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.2
 _LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
@@ -54,9 +55,14 @@ class Features:
 
 
 def compute_target_scale(target: NDArray[np.floating]) -> float:
-    """Return a device's default `target_scale`, which is proportional to the target's unit."""
-    magnitudes = np.abs(target[~np.isnan(target)])
-    return max(float(magnitudes.mean(dtype=np.float64)), 1e-30) if magnitudes.any() else 1.0
+    """Return a device's default `target_scale`: a share of its busy load.
+
+    It is proportional to the unit, and no row's size moves it. See journal/target-scale.md.
+    """
+    magnitudes = np.sort(np.abs(target[np.abs(target) > 0]))
+    if len(magnitudes) == 0:
+        return 1.0
+    return max(_BUSY_LOAD_SHARE * float(magnitudes[int(_BUSY_QUANTILE * len(magnitudes))]), 1e-30)
 
 
 def fit_scaling(telemetry: Telemetry, target_scale: float | None = None) -> Scaling:
