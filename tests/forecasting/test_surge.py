@@ -61,12 +61,12 @@ def train_surge_network(fleet, step_count):
         network.apply_gradient(
             fleet_examples[step % len(fleet)], 0.1 * (1 - step / step_count), step
         )
-    return weights, [network.compute_alarm_share(examples) for examples in fleet_examples]
+    return weights
 
 
 @pytest.fixture(scope="module")
 def trained_weights():
-    return train_surge_network([generate_telemetry(1, i, i, 10) for i in range(12)], 1_200)[0]
+    return train_surge_network([generate_telemetry(1, i, i, 10) for i in range(12)], 1_200)
 
 
 def test_onset_threshold_uses_the_last_three_observed_rows():
@@ -85,7 +85,7 @@ def test_steady_target_has_no_onset_and_no_flag(low, high, trained_weights):
         assert not surges.flags.any()
 
 
-@pytest.mark.parametrize("forecaster_format", [1, 2])
+@pytest.mark.parametrize("forecaster_format", [1, 2, 3])
 def test_local_classifier_learns_a_precursor(forecaster_format):
     manifest = create_manifest(replace(CONFIG, forecaster_format=forecaster_format))
     weights = create_weights(manifest)
@@ -139,13 +139,6 @@ def test_bad_shared_network_is_discarded(noise_scale):
     weights += noise_scale * np.random.default_rng(0).standard_normal(len(weights), np.float32)
     telemetry = generate_telemetry(2, 0, 0, 28)
     assert measure_log_loss(telemetry, 4_000, weights) < 1.2 * measure_log_loss(telemetry, 4_000)
-
-
-def test_alarm_shares_follow_the_onset_rates_and_have_a_mean_of_one():
-    _, shares = train_surge_network([create_bursts(rate) for rate in (0, 0.01, 0.03, 0.1)], 400)
-    assert shares == sorted(shares)
-    assert shares[0] < 0.1 < 2 < shares[-1]
-    assert np.mean(shares) == pytest.approx(1, abs=0.1)
 
 
 @pytest.mark.parametrize("history_row_count", [0, 1, 10])

@@ -115,10 +115,7 @@ def create_manifest(
     channel_count, context_count = len(series.channels), len(series.context)
     surge_tensors = []
     if config.design.has_surge_network:
-        examples = create_examples(series)
-        surge_tensors = create_surge_tensors(
-            len(examples.gather_inputs(examples.recent_rows)), factor
-        )
+        surge_tensors = create_surge_tensors(create_examples(series), factor)
     remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
     layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
     tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config.multipliers)

@@ -30,6 +30,8 @@ class Design:
     condition_groups: tuple[inputs.InputGroup, ...] = ()
     has_surge_network: bool = False
     """Without it, the surge classifier is only local."""
+    has_surge_anomalies: bool = False
+    """Whether the surge classifier reads a long window of anomalies, and the distances."""
     has_cold_start: bool = False
     """Whether the network also learns to forecast from a few hours of rows, for new devices."""
     target_scale: float | None = 1.0
@@ -70,4 +72,5 @@ DESIGNS = {
 DESIGNS[3] = replace(
     DESIGNS[2],
     target_scale=None,
+    has_surge_anomalies=True,
 )

@@ -93,7 +93,7 @@ class Forecaster:
             return False
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
-        steps, series = draw_steps(data, step_count, seed), data.series.drop_distances()
+        steps, series = draw_steps(data, step_count, seed), data.series
         del data
         if surge_network := self._create_surge_network((weights, shell_count)):
             surge_gradients = surge_network.compute_gradients(create_examples(series), seed)
@@ -126,7 +126,7 @@ class Forecaster:
         data = self._create_training_set()
         if data is None:
             return None
-        series = data.series.drop_distances()
+        series = data.series
         del data
         return fit_classifier(self._create_surge_network(model), create_examples(series, margin))
 
@@ -141,9 +141,7 @@ class Forecaster:
         """Return the probability of an onset `horizon_steps` after each origin, and the flag."""
         if classifier is None or (inputs := self._get_series(telemetry, origin_rows)) is None:
             return Surges.from_prior(len(origin_rows))
-        series, start = inputs[0].drop_distances(), inputs[1]
-        del inputs
-        self._release_shared_series()
+        series, start = inputs
         examples = create_examples(series, classifier.margin)
         network = self._create_surge_network(model)
         return flag_surges(classifier, network, examples, origin_rows - start, false_alarms_per_day)

@@ -55,6 +55,7 @@ class LocalStatistics:
 class Series:
     """Arrays whose last axis is the origin row, in the unit of the standardized target."""
 
+    design: Design
     channels: Floats
     context: Floats
     latest_values: Floats
@@ -72,10 +73,6 @@ class Series:
     rows_per_day: float
     cold_start: "Series | None" = None
     """What the forecasting network reads instead, while the device has a short history."""
-
-    def drop_distances(self) -> "Series":
-        """Return the series without the inputs that only the forecasting network reads."""
-        return replace(self, context=self.context[self.distance_count :].copy(), distance_count=0)
 
 
 @dataclass(frozen=True)
@@ -236,6 +233,7 @@ def _assemble_series(
 
     context = stack_inputs(chain(generate_distances(), generate_inputs(design.condition_groups)))
     return Series(
+        design=design,
         channels=stack_inputs(generate_inputs(design.channel_groups)),
         context=context,
         latest_values=target,

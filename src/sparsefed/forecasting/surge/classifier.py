@@ -34,7 +34,6 @@ class SurgeClassifier:
     """`[fold, input]`, each fitted without its fold. Past and new rows then have equally
     distributed logits, so that a threshold from the former holds for the latter."""
     has_onsets: bool
-    alarm_share: float
 
     def compute_logits(
         self, network: SurgeNetwork | None, examples: Examples, rows: Rows
@@ -86,16 +85,16 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     total = reduce(np.add, generate_derivatives())
     steps = np.array([solve_step(total - derivatives) for derivatives in generate_derivatives()])
     has_onsets = bool(examples.is_onset[rows].any())
-    alarm_share = network.compute_alarm_share(examples) if network else 1.0
-    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets, alarm_share)
+    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets)
 
 
 def _gather_design(
     network: SurgeNetwork | None, examples: Examples, rows: Rows
 ) -> tuple[Floats, Floats]:
     """Return the regression's inputs, of which the last is the intercept, and its offsets."""
-    inputs = examples.gather_inputs(rows)
-    outputs = network.compute_outputs(inputs) if network else np.zeros(len(rows), np.float32)
+    inputs, outputs = examples.gather_inputs(rows), np.zeros(len(rows), np.float32)
+    if network:  # One device has too few onsets to improve on the fleet's use of the other inputs.
+        inputs, outputs = inputs[: len(examples.onset_inputs)], network.compute_outputs(inputs)
     calibration_inputs = _CALIBRATION_GAIN * np.array([outputs, np.ones_like(outputs)])
     return np.vstack([inputs, calibration_inputs]), outputs + PRIOR_LOGIT
 

@@ -28,7 +28,12 @@ from sparsefed.telemetry.measurements import list_origin_rows
 from sparsefed.units import HOURS_PER_DAY
 
 EXAMPLE_ROW_COUNT = 4032  # Two weeks of 5-minute rows; bounds the memory and time of a fit.
-WINDOW_ROW_COUNT = 4
+_CHANGE_WINDOW_LAGS = np.arange(5)
+_ANOMALY_WINDOW_LAGS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 14])
+"""A window's inputs are the means of each channel from one of these lags to before the next."""
+_ANOMALY_BASELINE_ROW_COUNT = 16
+_ANOMALY_SCALE_ROW_COUNT = 2016
+_DISTANCE_GAIN = 0.4  # At their full scale, the distances overfit a small fleet.
 _LOAD_LIMIT = 1e4
 _DAY_COUNT = 14
 
@@ -40,6 +45,7 @@ class Examples:
     series: Series
     margin: float
     onset_inputs: Floats
+    window_channels: Floats
     is_onset: Mask
     labelled_rows: Rows
     """The origin rows whose outcome is known."""
@@ -49,16 +55,18 @@ class Examples:
         return self.labelled_rows[-EXAMPLE_ROW_COUNT:]
 
     def gather_inputs(self, rows: Rows) -> Floats:
-        """Return `inputs[input, sample]`: the onset inputs, the conditions and a short window."""
-        series = self.series
-        window_rows = rows - np.arange(WINDOW_ROW_COUNT)[:, None]
-        return np.vstack(
-            [
-                self.onset_inputs.take(rows, axis=1),
-                series.context[series.distance_count :].take(rows, axis=1),
-                *series.channels.take(window_rows, axis=1, mode="clip"),
-            ]
-        )
+        """Return `inputs[input, sample]`: the onset inputs, the forecast's context and a window."""
+        series, lags = self.series, _CHANGE_WINDOW_LAGS
+        context = series.context.take(rows, axis=1)
+        if series.design.has_surge_anomalies:
+            context[: series.distance_count] *= _DISTANCE_GAIN
+            lags = _ANOMALY_WINDOW_LAGS
+        else:
+            context = context[series.distance_count :]
+        window_rows = rows - np.arange(lags[-1])[:, None]
+        windows = self.window_channels.take(window_rows, axis=1, mode="clip")
+        pooling = np.repeat(np.diag(1 / np.diff(lags)), np.diff(lags), axis=1).astype(np.float32)
+        return np.vstack([self.onset_inputs.take(rows, axis=1), context, *(pooling @ windows)])
 
 
 def create_examples(series: Series, margin: float | None = None) -> Examples:
@@ -84,7 +92,23 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
     )
     inputs = stack_arrays(arrays, len(target))
     np.clip(inputs, -INPUT_LIMIT, INPUT_LIMIT, out=inputs)
-    return Examples(series, margin, inputs, is_onset, list_origin_rows(target, horizon))
+    channels = series.channels
+    if series.design.has_surge_anomalies:
+        channels = stack_arrays(_generate_anomalies(loads, series), len(target))
+    return Examples(series, margin, inputs, channels, is_onset, list_origin_rows(target, horizon))
+
+
+def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
+    """Yield each column's distance from its recent mean, in multiples of its usual distance.
+
+    The scale is linear. On a log scale, the noise of idle hours is larger than a precursor.
+    """
+    pairs = zip(series.telemetry.values.T[1:], series.scaling.units[1:], strict=True)
+    for values in chain([loads], (fill_forward(c).astype(np.float64) / u for c, u in pairs)):
+        limited = values.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
+        anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
+        scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
+        yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
 
 
 def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]:

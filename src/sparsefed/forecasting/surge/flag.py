@@ -64,7 +64,7 @@ def flag_surges(
         is_quiet[rows],
         start - int(rows[0]),
         examples,
-        false_alarms_per_day * classifier.alarm_share,
+        false_alarms_per_day,
         _MINIMUM_LOGIT if classifier.has_onsets else _MINIMUM_LOGIT_WITHOUT_ONSETS,
     )
     indices = origin_rows - rows[0]
