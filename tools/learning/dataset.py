@@ -72,7 +72,10 @@ class Dataset:
         fleet, horizon_steps = load_fleet(source, seed, device_count)
         columns = fleet[0].columns
         self.config = ForecasterConfig(
-            target_column=columns[0], feature_columns=columns, horizon_steps=horizon_steps
+            target_column=columns[0],
+            feature_columns=columns,
+            horizon_steps=horizon_steps,
+            target_scale=1.0,
         )
         start = min(telemetry.start_time for telemetry in fleet)
         duration = TRAINING_SHARE * (max(telemetry.end_time for telemetry in fleet) - start)

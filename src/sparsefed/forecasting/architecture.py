@@ -115,7 +115,9 @@ def create_manifest(
     channel_count, context_count = len(series.channels), len(series.context)
     surge_tensors = []
     if config.design.has_surge_network:
-        surge_tensors = create_surge_tensors(create_examples(series), factor)
+        surge_tensors = create_surge_tensors(
+            create_examples(series), config.parameter_count, factor
+        )
     remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
     layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
     tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config.multipliers)

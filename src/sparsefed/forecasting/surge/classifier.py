@@ -8,6 +8,7 @@ import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.surge.examples import Examples
+from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
 
 LOCAL_PENALTY = 25.0
@@ -17,10 +18,11 @@ CORRECTION_PENALTY = 250.0
 _FOLD_COUNT = 5
 _FOLD_BLOCK_ROW_COUNT = 36
 _CALIBRATION_GAIN = 3.0
-"""Weakens the penalty on the intercept and on the shared logit, so that a bad one is discarded."""
+"""Weakens the penalty on the intercept and on the shared logit."""
 _MAXIMUM_ITERATION_COUNT = 12
 _MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
 _LOGIT_TOLERANCE = 0.5
+_TOLERATED_LOG_LOSS = 30.0  # In total, so that a few surprising rows do not discard the network.
 _BATCH_SIZE = 512  # Bounds the memory of temporary arrays.
 
 
@@ -34,10 +36,12 @@ class SurgeClassifier:
     """`[fold, input]`, each fitted without its fold. Past and new rows then have equally
     distributed logits, so that a threshold from the former holds for the latter."""
     has_onsets: bool
+    uses_network: bool
 
     def compute_logits(
         self, network: SurgeNetwork | None, examples: Examples, rows: Rows
     ) -> Floats:
+        network = network if self.uses_network else None
         logits = np.empty(len(rows), np.float32)
         for start in range(0, len(rows), _BATCH_SIZE):
             batch = slice(start, start + _BATCH_SIZE)
@@ -55,6 +59,11 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     # One array for each fold keeps the temporary arrays small.
     fold_rows = [rows[folds == fold] for fold in range(_FOLD_COUNT)]
     designs = [_gather_design(network, examples, part) for part in fold_rows]
+    if network and _is_worse_than_prior(
+        np.hstack([offsets for _, offsets in designs]), examples.is_onset[np.hstack(fold_rows)]
+    ):
+        del designs
+        return fit_classifier(None, examples)
     means = np.sum([inputs.sum(axis=1, keepdims=True) for inputs, _ in designs], axis=0) / len(rows)
     means[-1] = 0
     for inputs, _ in designs:
@@ -85,7 +94,14 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     total = reduce(np.add, generate_derivatives())
     steps = np.array([solve_step(total - derivatives) for derivatives in generate_derivatives()])
     has_onsets = bool(examples.is_onset[rows].any())
-    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets)
+    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets, bool(network))
+
+
+def _is_worse_than_prior(logits: Floats, is_onset: Mask) -> bool:
+    """Compare the log loss of `logits` with that of the constant `PRIOR_LOGIT`."""
+    signs = np.where(is_onset, -1, 1)
+    excess_losses = np.logaddexp(0, signs * logits) - np.logaddexp(0, signs * PRIOR_LOGIT)
+    return bool(excess_losses.sum() > _TOLERATED_LOG_LOSS)
 
 
 def _gather_design(

@@ -5,7 +5,7 @@ It shares no weight with the forecast, and is the same in every slice and at eve
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -28,7 +28,9 @@ _LOGIT_LIMIT = 10.0
 _SAMPLE_COUNTS = (192, 64)  # Of rows without and with an onset.
 
 
-def create_surge_tensors(examples: Examples, lattice_factor: int) -> list[TensorSpec]:
+def create_surge_tensors(
+    examples: Examples, parameter_count: int, lattice_factor: int
+) -> list[TensorSpec]:
     input_count = len(examples.gather_inputs(examples.recent_rows))
     kernel = TensorSpec(
         _KERNEL_NAME,
@@ -37,7 +39,9 @@ def create_surge_tensors(examples: Examples, lattice_factor: int) -> list[Tensor
         lattice_step=SURGE_STEP / _WEIGHT_GAIN / lattice_factor,
     )
     if examples.series.design.has_surge_anomalies:
-        return [kernel]
+        # With many columns, fewer units leave the forecast at least half of `parameter_count`.
+        unit_count = min(SURGE_UNIT_COUNT, 2 * (parameter_count // (4 * input_count)))
+        return [replace(kernel, shape=(unit_count, input_count))]
     # Only agents of release 0.2.0 train and read this weight.
     return [kernel, TensorSpec("surge.onset_rate", (1,), lattice_step=0.004 / lattice_factor)]
 
