@@ -3,6 +3,7 @@ import pytest
 from sparsefed.budget.pace import FAST_PACE_SECONDS, Pace
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action
@@ -30,7 +31,9 @@ async def run_round(harness, error_percent, seconds):
     view = await harness.read_view()
     end_time = view.schedule.get_deadline(view.time + seconds)
     await harness.advance_time(end_time - view.time)
-    await update_pace(harness.context, await harness.read_view(), end_time)
+    await update_pace(
+        harness.context, FleetScanner(harness.context), await harness.read_view(), end_time
+    )
     return shell_counts, (await harness.read_view()).control.plan
 
 

@@ -2,6 +2,7 @@ import pytest
 
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -21,7 +22,7 @@ class ScheduledFleet:
 
     def __init__(self, harness):
         self.harness = harness
-        self._monitor = ParticipationMonitor(harness.context)
+        self._monitor = ParticipationMonitor(harness.context, FleetScanner(harness.context))
         self._check_in_times = {}
 
     async def run_rounds(self, running_count, round_count, uploading_count=DEVICE_COUNT):

@@ -116,7 +116,7 @@ class FleetScan:
     def __init__(self, view: ClusterView, secret_generation: int) -> None:
         self._secret_generation = secret_generation
         self._retired_secret_count = 0
-        self._view = view
+        self.view = view
         self._groups: defaultdict[tuple[str, int], GroupSummary] = defaultdict(GroupSummary)
         self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
         self._budget_counts = [0] * (len(BUDGET_BOUNDS) + 1)
@@ -124,6 +124,8 @@ class FleetScan:
         self._version_counts: Counter[int] = Counter()
         self._classifier = DeviceClassifier(view)
         self._maximum_budget_share = 0.0
+        self._contributor_counts: Counter[Activity] = Counter()
+        self._first_version = view.head.version - view.head.model_age
         self.index = DeviceIndex()
         self.active_reports: list[ErrorReport] = []
         """The latest report of each active device."""
@@ -132,7 +134,7 @@ class FleetScan:
         )
 
     def add_device(self, record: DeviceRecord) -> None:
-        view, classifier, contact = self._view, self._classifier, record.contact
+        view, classifier, contact = self.view, self._classifier, record.contact
         group = self._groups[record.site, record.tier]
         state, activity = classifier.get_state(record), classifier.get_activity(record)
         group.states[state] = group.states.get(state, 0) + 1
@@ -146,6 +148,9 @@ class FleetScan:
         if contact is None or record.revoked:
             return
         group.connected_count += state is DeviceState.ACTIVE or classifier.is_connected(record)
+        version = record.acknowledged_version
+        if version is not None and version >= self._first_version and record.quarantine is None:
+            self._contributor_counts[activity] += 1
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
         self._maximum_budget_share = max(self._maximum_budget_share, used_share)
@@ -179,8 +184,14 @@ class FleetScan:
                 for activity, count in self.summary.tiers[tier].activities.items()
                 if activity not in excluded
             )
-            for tier in self._view.control.device_counts
+            for tier in self.view.control.device_counts
         }
+
+    def count_contributors(self, requires_update: bool) -> tuple[int, int]:
+        """Count the devices that have trained the current model, and the participants in them."""
+        excluded = ABSENT | FAILED if requires_update else ABSENT
+        count = self._contributor_counts.total()
+        return count, count - sum(self._contributor_counts[activity] for activity in excluded)
 
     @cached_property
     def summary(self) -> FleetSummary:
@@ -191,7 +202,7 @@ class FleetScan:
             for summary in (total, tiers[tier], sites[site]):
                 summary.merge(group)
         return FleetSummary(
-            time=self._view.convert_to_utc(self._view.time),
+            time=self.view.convert_to_utc(self.view.time),
             total=total,
             tiers=tiers,
             sites=dict(sites),

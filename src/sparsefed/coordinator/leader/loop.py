@@ -40,7 +40,7 @@ class Leader:
         self.fleet = FleetScanner(context)
         self._context = context
         self._clock = clock
-        self._participation = ParticipationMonitor(context)
+        self._participation = ParticipationMonitor(context, self.fleet)
         self._lease = LeaderLease(context)
         self._last_handover_time = math.inf
         """From this monotonic time on, a successor would delay the next version."""
@@ -82,7 +82,7 @@ class Leader:
         time = self._clock.get_round_time(view)
         if time is not None and (
             await self._participation.update_plan(view, publisher, time.now)
-            or await update_pace(self._context, view, time.now)
+            or await update_pace(self._context, self.fleet, view, time.now)
             or await advance_round(self._context, publisher, view, *time)
         ):
             return

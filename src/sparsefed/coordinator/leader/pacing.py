@@ -7,25 +7,26 @@ from msgspec.structs import replace
 
 from sparsefed.budget.pace import FAST_PACE_SECONDS, NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
-    DEVICE_PREFIX,
-    DeviceRecord,
-    decode_value,
     encode_value,
 )
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.storage.metadata import scan_prefix
-from sparsefed.units import SECONDS_PER_DAY
+
+# On the real clock, the leader's background scan is always recent enough.
+_SCAN_REUSE_SECONDS = 600.0
 
 _logger = structlog.get_logger()
 
 
-async def update_pace(context: CoordinatorContext, view: ClusterView, now: float) -> bool:
+async def update_pace(
+    context: CoordinatorContext, fleet: FleetScanner, view: ClusterView, now: float
+) -> bool:
     """Return True if the control record in `view` is out of date, and must be read again."""
-    progress = await _measure_progress(context, view, now)
+    progress = await _measure_progress(fleet, view, now)
     if progress is None:
         return False
     control = replace(view.control, progress=progress)
@@ -46,9 +47,7 @@ async def update_pace(context: CoordinatorContext, view: ClusterView, now: float
     return True
 
 
-async def _measure_progress(
-    context: CoordinatorContext, view: ClusterView, now: float
-) -> Progress | None:
+async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
     """Return None if no sample is due."""
     control, version = view.control, view.head.version
     plan, progress = control.plan, control.progress
@@ -62,12 +61,10 @@ async def _measure_progress(
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None
-    percents = []
-    async for entry in scan_prefix(context.metadata, DEVICE_PREFIX):
-        record = decode_value(DeviceRecord, entry.value)
-        is_active = record.contact is not None and record.contact.time > now - SECONDS_PER_DAY
-        if record.error_report and is_active and not record.revoked:
-            percents.append(record.error_report.percent)
+    scan = fleet.latest
+    if scan is None or now - scan.view.time > _SCAN_REUSE_SECONDS:
+        scan = await fleet.scan(dataclasses.replace(view, time=now))
+    percents = [report.percent for report in scan.active_reports]
     contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     is_budget_limited = plan.pace == Pace.NORMAL and round(contact_count) < NORMAL_DAILY_CONTACTS
     return advance_progress(sampled, percents, is_budget_limited)

@@ -7,6 +7,7 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.budget.participation import update_peak
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -14,17 +15,12 @@ from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     Control,
-    DeviceRecord,
     Head,
-    decode_value,
     encode_value,
-    get_device_key,
 )
 from sparsefed.coordinator.state.segments import count_updates
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.protocol.messages import Reason
 
-_PAGE_SIZE = 4096
 # A scan takes about 10 microseconds per device, so scans take at most about 1% of the time.
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
 _REGULAR_INTERVAL_ROUND_COUNT = 16
@@ -37,15 +33,6 @@ _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
 _TOLERATED_SHARE = 0.4
 # With fewer absent devices than this, the plan is again that of all enrolled ones.
 _NORMAL_ABSENT_SHARE = 0.25
-# Bounded, so that longer rounds do not make silent devices count again.
-_MAXIMUM_OVERDUE_SECONDS = 240.0
-_OVERDUE_ROUND_COUNT = 2
-_ABSENCE_REASONS = (
-    Reason.CANNOT_TRAIN,
-    Reason.IDENTITY_MISMATCH,
-    Reason.SITE_PAUSED,
-    Reason.OUTSIDE_TRAINING_HOURS,
-)
 
 _logger = structlog.get_logger()
 
@@ -53,7 +40,8 @@ _logger = structlog.get_logger()
 class ParticipationMonitor:
     """Counts the participants regularly, and when a round has too few updates or too many."""
 
-    def __init__(self, context: CoordinatorContext) -> None:
+    def __init__(self, context: CoordinatorContext, fleet: FleetScanner) -> None:
+        self._fleet = fleet
         self._context = context
         self._scan_time = -math.inf
         self._scanned_deadline: float | None = None
@@ -103,21 +91,9 @@ class ParticipationMonitor:
         self, view: ClusterView, now: float, requires_update: bool
     ) -> Control:
         """With `requires_update`, leave out the devices whose last assignment has failed."""
-        contributor_count = present_count = 0
-        round_start = view.schedule.get_slot_start(view.schedule.get_slot(now))
-        counts = dict.fromkeys(view.control.device_counts, 0)
-        overdue_seconds = _OVERDUE_ROUND_COUNT * view.control.plan.round_seconds
-        earliest_check_in = now - min(overdue_seconds, _MAXIMUM_OVERDUE_SECONDS)
-        for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
-            keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
-            for entry in await self._context.metadata.read_range(*keys):
-                record = decode_value(DeviceRecord, entry.value)
-                has_failed = requires_update and _has_failed_assignment(record, round_start)
-                is_present = not has_failed and _is_participant(record, earliest_check_in)
-                counts[record.tier] += is_present
-                if _is_contributor(record, view.head):
-                    contributor_count += 1
-                    present_count += is_present
+        scan = await self._fleet.scan(dataclasses.replace(view, time=now))
+        counts = scan.count_participants(requires_update)
+        contributor_count, present_count = scan.count_contributors(requires_update)
         peak = update_peak(view.control.participation_peak, contributor_count, present_count, now)
         return replace(
             view.control,
@@ -165,23 +141,3 @@ def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[
 async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
     segments = await publisher.read_segments(view.head.version)
     return decide_round(view, segments, now).sealed
-
-
-def _is_participant(record: DeviceRecord, earliest_check_in: float) -> bool:
-    contact = record.contact
-    if contact is None or record.revoked or record.quarantine is not None:
-        return False
-    can_train = contact.reason not in _ABSENCE_REASONS
-    return can_train and contact.next_check_in >= earliest_check_in
-
-
-def _is_contributor(record: DeviceRecord, head: Head) -> bool:
-    if record.acknowledged_version is None or record.revoked or record.quarantine is not None:
-        return False
-    return record.acknowledged_version >= head.version - head.model_age
-
-
-def _has_failed_assignment(record: DeviceRecord, round_start: float) -> bool:
-    if record.selected_version is not None and record.contact is not None:
-        return record.contact.time < round_start
-    return record.receipt.reason in (Reason.INVALID_PAYLOAD, Reason.NORM_EXCEEDED)
