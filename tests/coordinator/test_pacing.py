@@ -22,6 +22,7 @@ async def harness(tmp_path):
 async def run_round(harness, error_percent, seconds):
     """Return the shell counts of the round's assignments, and the plan afterwards."""
     shell_counts = set()
+    await harness.advance_time(seconds)  # First, because only active devices' reports count.
     for device in harness.devices:
         reply = await device.check_in(error_percent=error_percent)
         assert {shell.version for shell in device.progress} == {reply.head_version}
@@ -29,7 +30,7 @@ async def run_round(harness, error_percent, seconds):
             shell_counts.add(reply.assignment.shell_count)
             await device.upload(*device.create_update(reply, magnitude=500))
     view = await harness.read_view()
-    end_time = view.schedule.get_deadline(view.time + seconds)
+    end_time = view.schedule.get_deadline(view.time)
     await harness.advance_time(end_time - view.time)
     await update_pace(
         harness.context, FleetScanner(harness.context), await harness.read_view(), end_time

@@ -77,27 +77,30 @@ class Authenticator:
 
     async def _identify_caller(self, request: web.Request) -> Caller:
         if token := _parse_token(request):
-            await self._refresh_callers(request)
-            caller = self._callers.get(compute_token_digest(token))
+            digest = compute_token_digest(token)
+            await self._refresh_callers(request, digest)
+            caller = self._callers.get(digest)
             if caller and (caller.role != "metrics" or request.path == METRICS_PATH):
                 return caller
             self.rejection_counts["invalid_token"] += 1
-        scheme = "Basic" if _is_dashboard(request) else "Bearer"
+        # A Basic challenge would keep the response from the page's script, behind a login dialog.
+        is_refresh = token and request.headers.get("Sec-Fetch-Dest") == "empty"
+        scheme = "Basic" if _is_dashboard(request) and not is_refresh else "Bearer"
         raise web.HTTPUnauthorized(
             text="the operator token is missing, revoked, rotated or of another cluster",
             headers={hdrs.WWW_AUTHENTICATE: f'{scheme} realm="sparsefed"'},
         )
 
-    async def _refresh_callers(self, request: web.Request) -> None:
+    async def _refresh_callers(self, request: web.Request, digest: bytes) -> None:
         """Monitoring must work without a quorum, so it may use the tokens that were read last."""
-        needs_read = request.path.startswith(_API_PREFIX) or not self._callers
+        needs_read = request.path.startswith(_API_PREFIX) or digest not in self._callers
         try:
             async with asyncio.timeout(None if needs_read else _MONITORING_TIMEOUT_SECONDS):
                 self._callers = await self._stored_callers.read()
         except (MetadataUnavailableError, TimeoutError) as error:
             if needs_read:
-                reason = self._get_unready_reason() or error
-                raise web.HTTPServiceUnavailable(text=f"no metadata quorum: {reason}") from error
+                text = f"no metadata quorum: {self._get_unready_reason() or error}"
+                raise web.HTTPServiceUnavailable(text=text, headers={"Refresh": "5"}) from error
 
 
 def _parse_token(request: web.Request) -> str | None:

@@ -67,9 +67,13 @@ def get_dated_bytes(ledger: Ledger) -> int:
 
 
 def has_outdated_reserve(previous: Ledger, metered: Ledger) -> bool:
-    """Return whether a meter that does not know its budget yet reserves too much of it."""
-    is_new_budget = metered.daily_bytes != previous.daily_bytes
-    return is_new_budget and metered.reserved_bytes > _MAXIMUM_RESERVE_SHARE * metered.daily_bytes
+    """Return whether only the reserve for another budget keeps the device from using its own."""
+    daily_bytes = metered.daily_bytes
+    return (
+        daily_bytes != previous.daily_bytes
+        and metered.reserved_bytes > _MAXIMUM_RESERVE_SHARE * daily_bytes
+        and get_dated_bytes(metered) + 2 * CONTACT_OVERHEAD_BYTES < daily_bytes / 2
+    )
 
 
 def _is_meter_lost(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> bool:
