@@ -2,9 +2,9 @@
 
 Run it from the repository's root with the Python of an installation of that release:
 
-    RELEASE/.venv/bin/python tools/write_release_fixtures.py tests/compatibility/fixtures/0.1.0
+    RELEASE/.venv/bin/python tools/write_release_fixtures.py tests/compatibility/fixtures/0.2.0
 
-The archives hold the throwaway credentials of their loopback clusters.
+It needs 0.2.0 or later. The archives hold the throwaway credentials of their loopback clusters.
 """
 
 import argparse
@@ -19,6 +19,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -26,10 +27,10 @@ import msgspec
 import safetensors.numpy
 
 import sparsefed
-from sparsefed.cluster.config import create_operator_client, load_config
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 
-# In the past, so that every run of the tests opens state that is years old.
-START_TIME = 1_700_000_000
+# The end of the example telemetry. Every run of the tests thus opens state that is long past.
+START_TIME = 1_768_141_200
 # Past the first snapshot and a checkpoint, with some versions to replay.
 VERSION_COUNT = 68
 TIMEOUT_SECONDS = 600
@@ -47,6 +48,12 @@ def get_shifted_time(get_time=time.time):
     return get_time() + {} * sys._getframe(1).f_globals["__name__"].startswith("sparsefed")
 time.time = get_shifted_time
 """
+# The first page of 1,024 versions is then archived at version 1,152 instead of 2,048.
+RETENTION_PATCH = """
+from sparsefed.coordinator.leader import retention
+retention.RETAINED_VERSION_COUNT = 128
+"""
+ARCHIVING_VERSION_COUNT = 1152
 SCENARIO = {
     "days": 0.25,
     "fleet": {"device_count": 12, "site_count": 2, "response_loss": 0.2, "reboots_per_day": 4.0},
@@ -76,8 +83,9 @@ def run_command(*arguments: object, setup_code: str = "") -> bytes:
 
 
 @contextmanager
-def start_command(*arguments: object) -> Iterator[None]:
-    with subprocess.Popen(create_command(*arguments), stdout=subprocess.DEVNULL) as process:
+def start_command(*arguments: object, setup_code: str = "") -> Iterator[None]:
+    command = create_command(*arguments, setup_code=setup_code)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
             yield
         finally:
@@ -92,37 +100,72 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def write_cluster(directory: Path, first_ports: list[int]) -> dict[str, Any]:
-    """Train a small fleet, and stop with one staged update and two pending ones."""
+@contextmanager
+def run_nodes(config: Path) -> Iterator[None]:
+    with ExitStack() as stack:
+        for node in load_config(config).nodes:
+            options = ["--config", config, "--name", node.name]
+            stack.enter_context(start_command("node", *options, setup_code=RETENTION_PATCH))
+        run_command("cluster", "wait", "--config", config)
+        yield
+
+
+def write_cluster(
+    first_ports: list[int], prepare: Callable[[Path], None] | None, directory: Path
+) -> dict[str, Any]:
+    """Train a small fleet, and stop with a backup, one staged update and two pending ones."""
     config = directory / "cluster"
     options = ["--parameter-count=15000", "--round-seconds=1", "--daily-bytes=1000000000"]
     nodes = [f"--node=node{index}=127.0.0.1:{port}" for index, port in enumerate(first_ports)]
     run_command("init", config, "--gateway-count=1", *options, *nodes)
-    with ExitStack() as stack, create_operator_client(load_config(config)) as client:
-        for index in range(len(nodes)):
-            stack.enter_context(start_command("node", "--config", config, f"--name=node{index}"))
-        run_command("cluster", "wait", "--config", config)
+    with run_nodes(config):
         for name, tier in TIERS.items():
             options = ["--device", name, "--site", "Zürich", f"--tier={tier}"]
             run_command(
                 "enroll", "--config", config, *options, "--output-directory", directory / name
             )
-        client.revoke_devices(["revoked"])
+        run_command("revoke", "--config", config, "--device=revoked")
+        options = ["--site=Lima", "--daily-bytes=500000000", "--training-hours=22:00-06:00"]
+        run_command("configure", "--config", config, *options, "--time-zone=America/Lima")
+    if prepare:
+        prepare(config)
+    with run_nodes(config), create_operator_client(load_config(config)) as client:
+        token = run_command("token", "create", "--config", config, "--name=vera", "--role=viewer")
         client.update_settings(cohort_size=3, quorum=1)
         train_devices(directory, client)
-        return describe_cluster(directory, client)
+        run_command("backup", "--config", config, "--output", directory / "backup")
+        return describe_cluster(directory, client) | {"token": token.decode().strip()}
+
+
+def archive_versions(config: Path) -> None:
+    with run_nodes(config), create_operator_client(load_config(config)) as client:
+        for _ in range(ARCHIVING_VERSION_COUNT):
+            client.rollback(0)
+
+
+def restore_rotate_and_replace_model(config: Path) -> None:
+    backup_path = config.with_name("backup")
+    with run_nodes(config):
+        run_command("backup", "--config", config, "--output", backup_path)
+    shutil.rmtree(config / "data")
+    with run_nodes(config):
+        run_command("restore", "--config", config, backup_path)
+        for credential in ("certificates", "operator-token", "cluster-secret"):
+            run_command("rotate", credential, "--config", config)
+        run_command("replace-model", "--config", config, "--seed=7")
 
 
 def train_devices(directory: Path, client: Any) -> None:
     commands = {
         name: ("device", directory / name, "--telemetry", TELEMETRY_PATH) for name in EXIT_METHODS
     }
+    first_version = client.get_status().version
     with ExitStack() as stack:
         for command in commands.values():
             stack.enter_context(start_command(*command))
-        wait_until(lambda: client.get_status().version >= VERSION_COUNT // 2)
-        client.rollback(10, force=True)
-        wait_until(lambda: client.get_status().version >= VERSION_COUNT)
+        wait_until(lambda: client.get_status().version >= first_version + VERSION_COUNT // 2)
+        client.rollback(first_version + 10, force=True)
+        wait_until(lambda: client.get_status().version >= first_version + VERSION_COUNT)
     wait_until(lambda: not client.list_staged_updates())
     client.update_settings(quorum=2, round_seconds=5)
     for name, command in commands.items():
@@ -131,9 +174,10 @@ def train_devices(directory: Path, client: Any) -> None:
 
 def describe_cluster(directory: Path, client: Any) -> dict[str, Any]:
     status = client.get_status()
-    versions = (0, 10, VERSION_COUNT - 1, status.version)
+    versions = (0, status.version - VERSION_COUNT + 10, status.version - 1, status.version)
     return {
         "settings": status.settings,
+        "sites": status.sites,
         "versions": [
             (record.version, record.update_counts, record.sum_digests, record.checksums)
             for record in client.list_versions()
@@ -196,9 +240,12 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     output_directory = parser.parse_args().output_directory
     output_directory.mkdir(parents=True, exist_ok=True)
-    writers = {
-        "one_node": lambda directory: write_cluster(directory, [32_100]),
-        "three_nodes": lambda directory: write_cluster(directory, [32_110, 32_120, 32_130]),
+    writers: dict[str, Callable[[Path], dict[str, Any]]] = {
+        "one_node": partial(write_cluster, [32_100], archive_versions),
+        "three_nodes": partial(write_cluster, [32_110, 32_120, 32_130], None),
+        "three_changed_nodes": partial(
+            write_cluster, [32_140, 32_150, 32_160], restore_rotate_and_replace_model
+        ),
         "simulation": write_simulation,
     }
     paths = [output_directory / f"{name}.tar.xz" for name in writers]

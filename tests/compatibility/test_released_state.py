@@ -1,7 +1,9 @@
-"""State that release 0.1.0 stored opens whole, and training continues from it."""
+"""State that an earlier release stored opens whole, and training continues from it."""
 
 import hashlib
 import json
+import shutil
+from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 
@@ -12,12 +14,21 @@ import safetensors.numpy
 import xxhash
 
 import sparsefed
-from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.access_point.history import TelemetryHistory
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.compression.codec import add_payload
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support.devices.device_processes import SPARSEFED, run_command, start_agent
+from sparsefed.telemetry.reader import read_telemetry
+from tests.support.devices.device_processes import (
+    EXAMPLE_TELEMETRY_PATH,
+    SPARSEFED,
+    run_command,
+    start_agent,
+)
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
+
+BACKED_UP_CLUSTERS = ["0.2.0/one_node", "0.2.0/three_nodes", "0.2.0/three_changed_nodes"]
 
 
 def compute_sha256(data):
@@ -46,7 +57,10 @@ def read_pending_payload(directory, expected):
 
 
 def check_stored_values(client, expected):
-    assert_contains(convert_to_json(client.get_status().settings), expected["settings"])
+    status = convert_to_json(client.get_status())
+    assert_contains(status["settings"], expected["settings"])
+    for site, settings in expected.get("sites", {}).items():
+        assert_contains(status["sites"][site], settings)
     versions = [
         (record.version, record.update_counts, record.sum_digests, record.checksums)
         for record in client.list_versions()
@@ -69,28 +83,16 @@ def check_exports(directory, expected):
         assert {name: compute_sha256(tensor) for name, tensor in tensors.items()} == digests
 
 
-@pytest.mark.parametrize("name", ["one_node", "three_nodes"])
-def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
-    expected = extract_fixture(name, tmp_path)
-    move_to_free_ports(tmp_path)
-    config = load_config(tmp_path / "cluster")
-    bounds = config.load_manifest().shell_bounds
+def check_training(directory, client, expected):
+    bounds = client.get_manifest().shell_bounds
     sums = np.zeros(bounds[-1], "<i8")
     for device_id, state in expected["devices"].items():
-        add_payload(sums, read_pending_payload(tmp_path / device_id, state))
+        add_payload(sums, read_pending_payload(directory / device_id, state))
 
-    with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
-        check_stored_values(client, expected)
-        check_exports(tmp_path, expected)
-        cluster.stop()  # What the first start has migrated must open too.
-        cluster.start()
-        cluster.wait_until_ready()
-        check_stored_values(client, expected)
-
-        next_version = len(expected["versions"]) + 1
-        with start_agent(tmp_path / "unsent"), start_agent(tmp_path / "unanswered"):
-            wait_until(lambda: len(client.list_versions(next_version)) >= 2)
-        first, second = client.list_versions(next_version)[:2]
+    next_version = len(expected["versions"]) + 1
+    with start_agent(directory / "unsent"), start_agent(directory / "unanswered"):
+        wait_until(lambda: len(client.list_versions(next_version)) >= 2)
+    first, second = client.list_versions(next_version)[:2]
 
     # Both pending updates are applied once. The quorum is 2, so both devices then trained again.
     digests = [xxhash.xxh3_128_digest(sums[start:stop].data) for start, stop in pairwise(bounds)]
@@ -98,8 +100,51 @@ def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
     assert first.update_counts[0] == second.update_counts[0] == 2
 
 
-def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path):
-    expected = extract_fixture("simulation", tmp_path)
+@pytest.mark.parametrize("name", ["0.1.0/one_node", "0.1.0/three_nodes", *BACKED_UP_CLUSTERS])
+def test_cluster_and_devices_open_whole_and_continue_training(tmp_path, name):
+    expected = extract_fixture(name, tmp_path)
+    move_to_free_ports(tmp_path)
+    config = load_config(tmp_path / "cluster")
+
+    with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
+        check_stored_values(client, expected)
+        check_exports(tmp_path, expected)
+        cluster.stop()  # What the first start has migrated must open too.
+        cluster.start()
+        cluster.wait_until_ready()
+        with create_operator_client(config, token=expected.get("token")) as named_client:
+            check_stored_values(named_client, expected)
+        check_training(tmp_path, client, expected)
+
+
+@pytest.mark.parametrize("name", BACKED_UP_CLUSTERS)
+def test_backup_restores_whole_and_training_continues(tmp_path, name):
+    expected = extract_fixture(name, tmp_path)
+    shutil.rmtree(tmp_path / "cluster" / "data")
+    move_to_free_ports(tmp_path)
+    config = load_config(tmp_path / "cluster")
+
+    with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
+        run_command(*SPARSEFED, "restore", tmp_path / "backup", "--config", config.directory)
+        check_stored_values(client, expected)
+        check_exports(tmp_path, expected)
+        check_training(tmp_path, client, expected)
+
+
+def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path):
+    extract_fixture("0.2.0/three_nodes", tmp_path)
+    telemetry = read_telemetry(EXAMPLE_TELEMETRY_PATH, ("downlink_mbps", "client_count"))
+    last_row = replace(telemetry, start_time=telemetry.timestamps[-1], values=telemetry.values[-1:])
+
+    with sparsefed.open_agent(tmp_path / "unsent") as agent:
+        rows = TelemetryHistory(agent.storage, telemetry.columns).add_stored_rows(last_row)
+
+    np.testing.assert_array_equal(rows.values, telemetry.values)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path, release):
+    expected = extract_fixture(f"{release}/simulation", tmp_path)
     output_directory = tmp_path / "output"
 
     audit = json.loads(run_command(*SPARSEFED, "audit", output_directory, "--json"))

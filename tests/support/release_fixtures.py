@@ -7,26 +7,41 @@ import json
 import re
 import shutil
 import struct
+from dataclasses import dataclass
 from pathlib import Path
 
 import google_crc32c
 import msgspec
 import xxhash
 
+from sparsefed.device.state.state_files import write_state
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.local_cluster.ports import BLOCK_SIZE, reserve_port_block
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "compatibility" / "fixtures" / "0.1.0"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "compatibility" / "fixtures"
 
 _PORT_PATTERN = re.compile(rb'(127\.0\.0\.1:|_port":|_port = )(\d{5})')
+# The only checksummed metadata value with ports: the magic, the checksum and the JSON.
+_MEMBERSHIP_PATTERN = re.compile(
+    rb'(\xc1\x96\x5a\x02).{8}(\{"format_version".*?\}\].*?\})', re.DOTALL
+)
 _FRAME_HEADER = struct.Struct("<Q")
 # etcd's protobuf Record: the type, the CRC of all data so far, and the optional data with its size.
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 _RECORD_PATTERN = re.compile(rb"(\x08.\x10)%b((?:\x1a%b)?)(.*)" % (_VARINT, _VARINT), re.DOTALL)
 
 
+@dataclass(frozen=True)
+class _OriginRecord:
+    anchor_change_nanoseconds: int
+
+
 def extract_fixture(name, directory):
     """Return the values that the release reported for the state that is now in `directory`."""
     shutil.unpack_archive(FIXTURE_DIRECTORY / f"{name}.tar.xz", directory)
+    # An upgrade does not copy the state, but the extraction does, which costs a device its meter.
+    for path in directory.glob("*/state/anchor"):
+        write_state(DirectoryStorage(path.parent), "origin", _OriginRecord(path.stat().st_ctime_ns))
     return json.loads((directory / "expected.json").read_bytes())
 
 
@@ -39,7 +54,8 @@ def move_to_free_ports(directory):
         ports |= {node["device_port"] + index: first_port + index for index in range(BLOCK_SIZE)}
 
     def replace_ports(data):
-        return _PORT_PATTERN.sub(lambda match: b"%b%d" % (match[1], ports[int(match[2])]), data)
+        data = _PORT_PATTERN.sub(lambda match: b"%b%d" % (match[1], ports[int(match[2])]), data)
+        return _MEMBERSHIP_PATTERN.sub(_update_membership_checksum, data)
 
     for path in [config_path, *directory.rglob("credential.json"), *directory.rglob("snap/db")]:
         path.write_bytes(replace_ports(path.read_bytes()))
@@ -47,6 +63,11 @@ def move_to_free_ports(directory):
         path.write_bytes(_update_json_checksum(replace_ports(path.read_bytes())))
     for path in directory.rglob("*.wal"):
         path.write_bytes(b"".join(_update_log_checksums(replace_ports(path.read_bytes()))))
+
+
+def _update_membership_checksum(match):
+    seed = xxhash.xxh3_64_intdigest(b"cluster/membership")
+    return match[1] + xxhash.xxh3_64_digest(match[2], seed) + match[2]
 
 
 def _update_json_checksum(data):
