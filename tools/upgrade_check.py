@@ -1,159 +1,157 @@
-"""Upgrades a running cluster and fleet by docs/upgrades.md, and checks that nothing is lost.
+"""Upgrades three nodes one at a time, under load and through crashes, and checks P1 to P5.
 
-python -m tools.upgrade_check PREVIOUS/.venv/bin/sparsefed
+python -m tools.upgrade_check PREVIOUS/.venv/bin/python
 """
 
 import argparse
-import json
-import re
 import shutil
-import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
-from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
-from sparsefed.local_cluster.ports import reserve_port_block
-from sparsefed.version import VERSION
+from sparsefed.campaign.operations.greedy_device import GreedyDevice
+from sparsefed.campaign.recording.checks import CHECKS, count_acknowledged
+from sparsefed.campaign.recording.deployment import SMALL_CLUSTER_OPTIONS, Deployment
+from sparsefed.campaign.recording.probes import wait_until_resolved
+from sparsefed.campaign.recording.record import read_records
+from sparsefed.cluster.node.membership import MembershipCache
+from sparsefed.local_cluster.faults import FaultInjector
+from sparsefed.local_cluster.local_node import LocalNode
+from sparsefed.version import VERSION_CODE
+from tools.promise_check.report import run_checks
 
-CURRENT = (sys.executable, "-m", "sparsefed")
-NODE_NAMES = ("node0", "node1", "node2")
-DEVICE_TIERS = {"small": 128, "medium": 256, "offline": 512}
-TELEMETRY_PATH = Path(__file__).parents[1] / "examples" / "telemetry.csv"
-TIMEOUT_SECONDS = 180
-
-
-class Deployment:
-    """`release` is the command of the software that is installed."""
-
-    def __init__(self, directory: Path, release: Sequence[str]) -> None:
-        self.directory = directory
-        self.release = release
-        self.processes: dict[str, subprocess.Popen[bytes]] = {}
-
-    def create_cluster(self) -> None:
-        nodes = [f"--node={name}=127.0.0.1:{reserve_port_block()}" for name in NODE_NAMES]
-        settings = ["--daily-bytes=1000000000", "--round-seconds=3", "--quorum=2"]
-        directory = self.directory / "operator"
-        subprocess.check_output([*self.release, "init", directory, *nodes, *settings])
-        for name in NODE_NAMES:
-            shutil.copytree(directory, self.directory / name)
-
-    def run_command(self, *arguments: object) -> bytes:
-        option = f"--config={self.directory / 'operator'}"
-        return subprocess.check_output([*self.release, *map(str, arguments), option])
-
-    def get_status(self, *options: str) -> Any:
-        return json.loads(self.run_command("status", "--json", *options))
-
-    def start_processes(self, *names: str) -> None:
-        for name in names:
-            directory = self.directory / name
-            arguments = ["device", str(directory), f"--telemetry={TELEMETRY_PATH}"]
-            if name in NODE_NAMES:
-                arguments = ["node", f"--config={directory}", f"--name={name}"]
-            with directory.with_suffix(".log").open("ab") as log:
-                self.processes[name] = subprocess.Popen(
-                    [*self.release, *arguments], stdout=log, stderr=log
-                )
-
-    def stop_processes(self, *names: str) -> None:
-        for name in names:
-            self.processes[name].terminate()
-        for name in names:
-            self.processes.pop(name).wait()
-
-    def read_log(self, name: str) -> str:
-        return (self.directory / f"{name}.log").read_text()
-
-    def list_acknowledged(self, name: str) -> set[str]:
-        return set(re.findall(r"update (\d+) is acknowledged", self.read_log(name)))
-
-    def wait_for_training(self, *names: str) -> None:
-        counts = {name: len(self.list_acknowledged(name)) + 2 for name in names}
-        wait_until(lambda: all(len(self.list_acknowledged(name)) > counts[name] for name in names))
-
-    def export_tensors(self, version: int) -> bytes:
-        path = self.directory / "export.safetensors"
-        self.run_command("export", "--version", version, "--output", path)
-        content = path.read_bytes()
-        return content[8 + int.from_bytes(content[:8], "little") :]
+# More than the interval of checkpoints, so that the next leader reads one from this leader.
+LEADERSHIP_VERSION_COUNT = 20
+FAILURE_EVENTS = ('"process_failed"', '"request_failed"', "Traceback")
 
 
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, f"no progress in {TIMEOUT_SECONDS} s"
-        time.sleep(0.5)
+class Upgrade:
+    def __init__(self, deployment: Deployment, agent_count: int) -> None:
+        self._deployment = deployment
+        self._previous_python = deployment.python
+        self._cluster = deployment.start_nodes(3, SMALL_CLUSTER_OPTIONS, is_partitionable=False)
+        self._nodes = deployment.generator.sample(list(self._cluster.nodes.values()), 3)
+        self._injector = FaultInjector(self._cluster, deployment.generator.randrange(10**9))
+        deployment.start_agents(agent_count)
+        self._greedy_device = GreedyDevice(deployment)
+        deployment.run_command("configure", "--cohort-size", agent_count + 1)
+        deployment.wait_for_training()
+        self._injector.take_snapshots(self._nodes)
+
+    def mix_releases(self) -> None:
+        first, second, last = self._nodes
+        with self._check_step("the first node is upgraded, and leads"):
+            self._install_release(first, sys.executable)
+            self._let_node_lead(first)
+        assert not list(self._greedy_device.spend_budget())
+        with self._check_step("it crashes, and the previous release continues alone"):
+            first.kill()
+        with self._check_step("it returns with the previous release"):
+            self._install_release(first, self._previous_python)
+        with self._check_step("two nodes are upgraded, and all three crash"):
+            for node in (first, second):
+                self._install_release(node, sys.executable)
+            self._inject_fault("kill_all", [])
+        with self._check_step("both releases' commands change the mixed cluster"):
+            self._run_commands()
+            self._deployment.python = sys.executable
+            self._run_commands()
+        with self._check_step("the last node loses its disk, rejoins and leads"):
+            self._inject_fault("wipe", [last])
+            self._let_node_lead(last)
+        assert not list(self._greedy_device.spend_budget())
+        assert self._greedy_device.refusal_count == 2
+        assert not any(map(has_active_release, self._nodes)), "the release is active too early"
+
+    def finish_upgrade(self) -> None:
+        first, _, last = self._nodes
+        with self._check_step("it crashes and is upgraded, which activates the release"):
+            last.kill()
+            self._install_release(last, sys.executable)
+            wait_until_resolved(lambda: [n.name for n in self._nodes if not has_active_release(n)])
+        with self._check_step("the previous release no longer starts"):
+            first.drain()
+            first.python = self._previous_python
+            first.start()
+            wait_until_resolved(lambda: first.is_running and "the previous release runs")
+            self._install_release(first, sys.executable)
+        with self._check_step("all crash, and one returns with its disk from before the upgrade"):
+            self._inject_fault("restore_old_disk_and_kill_all", [first])
+        with self._check_step("the agents are upgraded"):
+            for agent in self._deployment.agents:
+                agent.python = sys.executable
+                agent.restart()
+        with self._check_step("the model is replaced"):
+            self._deployment.run_command("replace-model", "--allow-below-quorum")
+        for node in self._nodes:
+            assert not any(map(node.log_path.read_text().count, FAILURE_EVENTS)), node.log_path
+
+    @contextmanager
+    def _check_step(self, description: str) -> Iterator[None]:
+        """Every agent must train after the step."""
+        start = time.monotonic()
+        yield
+        self._deployment.wait_for_training()
+        head = self._deployment.recorder.branches[-1].head
+        print(f"{time.monotonic() - start:3.0f} s, version {head}: {description}", flush=True)
+
+    def _install_release(self, node: LocalNode, python: str) -> None:
+        node.drain()
+        node.python = python
+        node.start()
+        self._cluster.wait_until_ready()
+
+    def _inject_fault(self, name: str, victims: list[LocalNode]) -> None:
+        self._injector.inject_fault(name, victims)
+        self._cluster.start()
+        self._cluster.wait_until_ready()
+
+    def _let_node_lead(self, node: LocalNode) -> None:
+        while (name := self._deployment.get_status()["leader"]) != node.name:
+            if leader := self._cluster.nodes.get(name):
+                self._install_release(leader, leader.python)
+        branch = self._deployment.recorder.branches[-1]
+        last_version = branch.head + LEADERSHIP_VERSION_COUNT
+        wait_until_resolved(lambda: branch.head < last_version and f"no version {last_version}")
+
+    def _run_commands(self) -> None:
+        run_command, path = self._deployment.run_command, self._deployment.directory / "backup"
+        run_command("cluster", "wait")
+        run_command("status")
+        run_command("configure", "--site=other", "--pause")
+        run_command("rollback", self._deployment.recorder.branches[-1].head, "--allow-below-quorum")
+        run_command("backup", "--output", path)
+        run_command("restore", path, "--verify-only")
 
 
-def run_upgrade(deployment: Deployment) -> None:
-    deployment.create_cluster()
-    deployment.start_processes(*NODE_NAMES)
-    deployment.run_command("cluster", "wait")
-    for name, tier in DEVICE_TIERS.items():
-        options = ["--site=site", "--tier", tier, "--output-directory", deployment.directory / name]
-        deployment.run_command("enroll", "--device", name, *options)
-    deployment.start_processes(*DEVICE_TIERS)
-    deployment.wait_for_training(*DEVICE_TIERS)
-    deployment.stop_processes("offline")
-    version = deployment.get_status()["version"]
-    tensors = deployment.export_tensors(version)
-
-    start_time = time.monotonic()
-    deployment.stop_processes(*NODE_NAMES)
-    deployment.release = CURRENT
-    deployment.start_processes(*NODE_NAMES)
-    deployment.run_command("cluster", "wait")
-    print(f"The nodes were stopped and ready again in {time.monotonic() - start_time:.1f} s.")
-    print("Agents:", deployment.get_status()["fleet"]["agent_versions"])
-    deployment.stop_processes("small", "medium")
-    deployment.start_processes("small", "medium")
-    deployment.wait_for_training("small", "medium")
-    assert deployment.export_tensors(version) == tensors
-
-    print(deployment.run_command("replace-model").decode(), end="")
-    deployment.start_processes("offline")
-    deployment.wait_for_training(*DEVICE_TIERS)
-    deployment.run_command("pause")
-    wait_until(lambda: all("paused" in deployment.read_log(name) for name in DEVICE_TIERS))
+def has_active_release(node: LocalNode) -> bool:
+    cache = MembershipCache(node.data_directory / "membership.json", ())
+    return cache.load().release == VERSION_CODE
 
 
-def check_results(deployment: Deployment) -> None:
-    wait_until(lambda: not deployment.get_status()["is_sealed"])
-    with create_operator_client(load_config(deployment.directory / "operator")) as client:
-        applied_count = sum(record.update_counts[0] for record in client.list_versions())
-        staged_count = len(client.list_staged_updates())
-    acknowledged_count = sum(len(deployment.list_acknowledged(name)) for name in DEVICE_TIERS)
-    print(f"{acknowledged_count} acknowledged, {applied_count} applied, {staged_count} staged.")
-    assert acknowledged_count == applied_count + staged_count
-    for name in DEVICE_TIERS:
-        log = deployment.read_log(name)
-        versions = [int(number) for number in re.findall(r'"model_version": (\d+)', log)]
-        assert versions == sorted(versions), name
-        assert "lost the state file" not in log, name
-        assert log.count("retired its residual") == 1, name
-        assert deployment.get_status("--device", name)["agent_version"] == VERSION, name
-    print("Nothing was lost.")
-
-
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("previous", help="the previous release's sparsefed executable")
-    release = [parser.parse_args().previous]
+    parser.add_argument("python", help="that of an installation of the previous release")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--agent-count", type=int, default=6)
+    arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="sparsefed-upgrade-"))
-    print(f"After a failure, the logs stay in {directory}.")
-    deployment = Deployment(directory, release)
-    try:
-        run_upgrade(deployment)
-        check_results(deployment)
-    finally:
-        deployment.stop_processes(*deployment.processes)
+    print(f"After a failure, the logs stay in {directory}.", flush=True)
+    with Deployment(directory, arguments.seed, arguments.python) as deployment:
+        upgrade = Upgrade(deployment, arguments.agent_count)
+        upgrade.mix_releases()
+        upgrade.finish_upgrade()
+        deployment.save_records()
+    branches, agents = read_records(directory)
+    print(f"{count_acknowledged(agents)} updates were acknowledged.")
+    if run_checks(CHECKS, branches, agents):
+        return 1
     shutil.rmtree(directory)
+    return 0
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -2,8 +2,8 @@ import json
 import re
 
 from sparsefed.audit.history import find_histories
+from sparsefed.campaign.simulations import create_schedule, find_problems
 from sparsefed.simulation.report.builder import write_report
-from sparsefed.simulation.run.campaign import create_schedule, find_problems
 from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
 from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.simulations import run_sparsefed, simulate_scenario, write_scenario

@@ -11,6 +11,9 @@ from pathlib import Path
 import msgspec
 
 from sparsefed.budget.settings import Settings
+from sparsefed.campaign.recording.checks import CHECKS as LIFECYCLE_CHECKS
+from sparsefed.campaign.recording.deployment import Deployment
+from sparsefed.campaign.recording.record import read_records
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -18,11 +21,10 @@ from sparsefed.process.parent_death import wrap_with_parent_death_signal
 
 from .clocks import set_source_directory
 from .defects import DEFECTS, copy_defective_product
-from .faults import FaultInjector
-from .lifecycle.checks import check_lifecycle
-from .lifecycle.steps import STEP_NAMES, Deployment
+from .faults import FaultCycle
+from .lifecycle import STEP_NAMES, StepSequence
 from .recorder import LINEAR_RECIPE, Load, record_history
-from .report import check_history
+from .report import check_history, run_checks
 
 
 def run_locally(arguments: argparse.Namespace) -> int:
@@ -50,7 +52,7 @@ def run_locally(arguments: argparse.Namespace) -> int:
     command += ["--dense"] * arguments.dense + ["--flash-errors"] * arguments.flash_errors
     with cluster:
         recorder = subprocess.Popen(wrap_with_parent_death_signal(command))
-        injector = FaultInjector(cluster, arguments.seed, arguments.faults)
+        injector = FaultCycle(cluster, arguments.seed, arguments.faults)
         counts = injector.inject_faults(arguments.seconds)
         if status := recorder.wait():
             return status
@@ -85,14 +87,18 @@ def check_record(arguments: argparse.Namespace) -> int:
 
 
 def run_lifecycle(arguments: argparse.Namespace) -> int:
-    """Take unmodified agents through an operator's steps, and check what they recorded."""
+    """Take real agents through an operator's steps, and check what they recorded."""
     directory = arguments.output_directory.absolute()
-    with Deployment(directory, arguments.config, arguments.seed, arguments.seconds) as deployment:
+    directory.mkdir(parents=True)
+    set_source_directory(None)
+    with Deployment(directory, arguments.seed, config_directory=arguments.config) as deployment:
+        nodes = None
         if arguments.config is None:
-            options = arguments.init_options.split()
-            deployment.start_cluster(arguments.node_count, options, arguments.upgrade_from)
-        deployment.run_steps(arguments.agent_count, arguments.steps)
-    return bool(check_lifecycle(directory))
+            nodes = deployment.start_nodes(arguments.node_count, arguments.init_options.split())
+        deployment.start_agents(arguments.agent_count)
+        StepSequence(deployment, nodes, arguments.seconds).run_steps(arguments.steps)
+        deployment.save_records()
+    return bool(run_checks(LIFECYCLE_CHECKS, *read_records(directory)))
 
 
 def _add_lifecycle_arguments(parser: argparse.ArgumentParser) -> None:
@@ -102,7 +108,6 @@ def _add_lifecycle_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--agent-count", type=int, default=9)
     parser.add_argument("--config", type=Path, help="of a new cluster that runs elsewhere")
     parser.add_argument("--node-count", type=int, default=3)
-    parser.add_argument("--upgrade-from", type=Path, help="an earlier release's src/")
     parser.add_argument(
         "--init-options",
         default="--gateway-count=2 --round-seconds=3 --daily-bytes=10000000000 --quorum=3",

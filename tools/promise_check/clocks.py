@@ -4,7 +4,7 @@ import os
 import struct
 from pathlib import Path
 
-from sparsefed.cluster.config.cluster_config import ClusterConfig
+from sparsefed.local_cluster.local_node import LocalNode
 
 
 def set_source_directory(source_directory: Path | None) -> None:
@@ -13,6 +13,6 @@ def set_source_directory(source_directory: Path | None) -> None:
     os.environ["PYTHONPATH"] = os.pathsep.join(map(str, paths))
 
 
-def set_clock_offset(config: ClusterConfig, node_name: str, seconds: float) -> None:
-    with (config.directory / f"{node_name}.clock").open("r+b") as file:
+def set_clock_offset(node: LocalNode, seconds: float) -> None:
+    with (node.config_directory / f"{node.name}.clock").open("r+b") as file:
         file.write(struct.pack("d", seconds))

@@ -1,9 +1,6 @@
-"""Injects faults into a cluster on this machine, never more at a time than it must tolerate."""
+"""Cycles through the campaign's node faults, and through those that need an undisturbed cluster."""
 
-import os
-import random
 import re
-import signal
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -12,39 +9,21 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sparsefed.cluster.etcd.administration import add_node, remove_node
+from sparsefed.local_cluster.faults import FaultInjector, Nodes
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
-from sparsefed.local_cluster.local_node import LocalNode
 
 from .clocks import set_clock_offset
 
 _RECOVERY_TIMEOUT_SECONDS = 180
-_ROLES = ("etcd", "member", "storage", "controller", "gateway")
-_CORRUPTED_PATTERNS = (
-    "**/*",
-    "*.json",
-    "identity.json",
-    "membership.json",
-    "etcd/member/wal/*",
-    "etcd/member/snap/*",
-)
-# etcd preallocates its log, and only the start of it holds records.
-_MAXIMUM_CORRUPTED_BYTES = 1 << 23
 _CLOCK_OFFSETS_SECONDS = (-1.7e9, -86_400, -3_600, 45, 8 * 3_600, 365 * 86_400)
 _FLIPPED_PATTERNS = ("etcd/member/snap/db", "etcd/member/wal/*.wal", "blobs/**/*", "**/*")
 _FLIP_COUNT = 20
 
-Nodes = list[LocalNode]
 
-
-class FaultInjector:
-    """Each fault hits f nodes. Every other time, the leader is among them."""
-
+class FaultCycle(FaultInjector):
     def __init__(self, cluster: LocalCluster, seed: int, name_pattern: str = "") -> None:
         """Only the faults whose names match the regular expression are injected."""
-        self._cluster = cluster
-        self._generator = random.Random(seed)
-        self._nodes = list(cluster.nodes.values())
-        self._voters = [cluster.nodes[node.name] for node in cluster.config.nodes if node.voter]
+        super().__init__(cluster, seed)
         self._faults: list[Callable[[Nodes], None]] = [self._kill_all, self._kill_process]
         self._faults += [self._kill, self._pause, self._jump_clocks, self._jump_all_clocks]
         if len(self._nodes) > 1:
@@ -72,15 +51,16 @@ class FaultInjector:
         """Cycle through the faults in random order. Return how often each was injected."""
         end_time = time.monotonic() + seconds
         counts: Counter[str] = Counter()
-        for node in self._nodes:
-            node.snapshot_disk()
+        self.take_snapshots(self._nodes)
         while self._faults:
             for fault in self._generator.sample(self._faults, len(self._faults)):
                 time.sleep(self._generator.uniform(2, 5))
                 if time.monotonic() > end_time:
                     return counts
-                self._generator.choice(self._nodes).snapshot_disk()
-                victims, name = self._choose_victims(), _get_name(fault)
+                self.take_snapshots([self._generator.choice(self._nodes)])
+                with self._cluster.create_operator_client() as client:
+                    victims = self.choose_victims(client.get_status().leader, len(self._voters))
+                name = _get_name(fault)
                 start = time.monotonic()
                 fault(victims)
                 self._cluster.start()
@@ -90,66 +70,17 @@ class FaultInjector:
                 print(f"{start:.1f} to {time.monotonic():.1f}: {name} ({names})", flush=True)
         return counts
 
-    def _choose_victims(self) -> Nodes:
-        nodes = self._generator.sample(self._nodes, len(self._nodes))
-        if self._generator.random() < 0.5:
-            with self._cluster.create_operator_client() as client:
-                leader_name = client.get_status().leader
-            nodes.sort(key=lambda node: node.name != leader_name)
-        return nodes[: max((len(self._voters) - 1) // 2, 1)]
-
-    def _hold(self) -> None:
-        time.sleep(self._generator.uniform(0.5, 7))
-
-    def _kill(self, victims: Nodes) -> None:
-        for node in victims:
-            node.pause()  # All stop at the same instant, although killing takes time.
-        for node in victims:
-            node.kill()
-        self._hold()
-
-    def _kill_all(self, _victims: Nodes) -> None:
-        self._kill(self._nodes)
-
-    def _kill_majority(self, victims: Nodes) -> None:
-        self._kill([*victims, *self._list_others(victims)[len(victims) :]])
-
-    def _kill_process(self, victims: Nodes) -> None:
-        for role in self._generator.sample(_ROLES, 3):
-            for node in victims:
-                if process_id := node.get_process_id(role):
-                    os.kill(process_id, signal.SIGKILL)
-            time.sleep(1.5)
-
-    def _kill_during_recovery(self, victims: Nodes) -> None:
-        self._kill(victims)
-        self._cluster.start()
-        time.sleep(self._generator.uniform(1, 4))
-        self._kill(self._nodes)
-
-    def _pause(self, victims: Nodes) -> None:
-        for node in victims:
-            node.pause()
-        self._hold()
-        for node in victims:
-            node.resume()
-
-    def _partition(self, victims: Nodes) -> None:
-        self._cluster.partition(*(node.name for node in victims))
-        self._hold()
-        self._cluster.heal()
-
     def _jump_clocks(self, victims: Nodes) -> None:
         """One node restarts while the clocks are wrong."""
         offset_seconds = self._generator.choice(_CLOCK_OFFSETS_SECONDS)
         for node in victims:
-            set_clock_offset(self._cluster.config, node.name, offset_seconds)
+            set_clock_offset(node, offset_seconds)
         self._kill([self._generator.choice(self._nodes)])
         self._cluster.start()
         self._cluster.wait_until_ready(_RECOVERY_TIMEOUT_SECONDS)
         self._hold()
         for node in victims:
-            set_clock_offset(self._cluster.config, node.name, 0)
+            set_clock_offset(node, 0)
 
     def _jump_all_clocks(self, _victims: Nodes) -> None:
         self._jump_clocks(self._nodes)
@@ -189,74 +120,15 @@ class FaultInjector:
         node.start()
         self._cluster.wait_until_ready(_RECOVERY_TIMEOUT_SECONDS, [node.name])
 
-    def _wipe(self, victims: Nodes) -> None:
-        for node in victims:
-            node.wipe_disk()
-
-    def _restore_old_disk(self, victims: Nodes) -> None:
-        for node in victims:
-            node.restore_disk()
-
     def _corrupt_blobs(self, victims: Nodes) -> None:
         self._kill(victims)
         for node in victims:
             for path in filter(Path.is_file, (node.data_directory / "blobs").rglob("*")):
                 path.write_bytes(path.read_bytes()[:-1])
 
-    def _corrupt_files(self, victims: Nodes) -> None:
-        self._kill(victims)
-        self._overwrite_files(victims)
-
     def _corrupt_files_and_kill_all(self, victims: Nodes) -> None:
         self._kill(self._nodes)
         self._overwrite_files(victims)
-
-    def _overwrite_files(self, victims: Nodes) -> None:
-        for node in victims:
-            pattern = self._generator.choice(_CORRUPTED_PATTERNS)
-            mode = self._generator.choice(["empty", "truncate", "zero", "randomize", "flip"])
-            print(f"{node.name}: {mode} {pattern}", flush=True)
-            for path in filter(Path.is_file, sorted(node.data_directory.glob(pattern))):
-                self._overwrite_file(path, mode)
-
-    def _overwrite_file(self, path: Path, mode: str) -> None:
-        with path.open("r+b") as file:
-            content = bytearray(file.read(_MAXIMUM_CORRUPTED_BYTES).rstrip(b"\0"))
-            offset = self._generator.randrange(len(content) or 1)
-            file.seek(0)
-            match mode:
-                case "empty" | "truncate":
-                    file.truncate(offset if mode == "truncate" else 0)
-                case "zero":
-                    file.write(bytes(len(content)))
-                case "randomize":
-                    file.write(self._generator.randbytes(len(content)))
-                case "flip" if content:
-                    content[offset] ^= 1 << self._generator.randrange(8)
-                    file.write(content)
-
-    def _wipe_and_kill_all(self, victims: Nodes) -> None:
-        self._kill(self._nodes)
-        self._wipe(victims)
-
-    def _restore_old_disk_and_kill_all(self, victims: Nodes) -> None:
-        self._kill(self._nodes)
-        self._restore_old_disk(victims)
-
-    def _restore_old_disk_beside_partition(self, victims: Nodes) -> None:
-        """The victims forget writes that the isolated nodes never saw, and then meet only those."""
-        others = self._list_others(victims)
-        isolated, witness = others[:-1], others[-1]
-        for node in victims:
-            node.snapshot_disk()
-        self._cluster.partition(*(node.name for node in isolated))
-        time.sleep(8)
-        witness.pause()
-        self._restore_old_disk(victims)
-        self._cluster.heal()
-        self._cluster.start()
-        time.sleep(8)
-        witness.resume()
 
     def _change_membership(self, victims: Nodes) -> None:
         """Add a node, restart the victims with an empty disk, and remove that node, dead or not."""
@@ -272,9 +144,6 @@ class FaultInjector:
             cluster.nodes[name].kill()
         config = remove_node(cluster.config, name, _RECOVERY_TIMEOUT_SECONDS, lambda _: None)
         cluster.apply_config(config)
-
-    def _list_others(self, victims: Nodes) -> Nodes:
-        return [node for node in self._voters if node not in victims]
 
 
 def _get_name(fault: Callable[[Nodes], None]) -> str:

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed import open_agent
+from sparsefed.campaign.recording.telemetry_file import write_telemetry
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.process.parent_death import wrap_with_parent_death_signal
@@ -24,7 +25,6 @@ from .gateways import NETWORK_ERRORS, Gateways, read_http_message
 from .history import AgentRequest, AgentResult, HistoryWriter
 from .network_namespace import NetworkNamespace
 from .scripted_device import fetch_verdict
-from .telemetry import write_telemetry
 
 _POLL_SECONDS = 0.1
 _MEAN_LIFETIME_SECONDS = 20.0

@@ -3,14 +3,19 @@
 import argparse
 import json
 import os
+import shutil
 import signal
+import sys
 from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from typing import get_args
 
+from sparsefed.campaign.results import ScheduleKind, ScheduleResult, summarize_campaign
+from sparsefed.campaign.seeds import get_schedule_directory, run_seed
+from sparsefed.campaign.simulations import MAXIMUM_RECOVERY_SECONDS
 from sparsefed.cli.options import format_option
 from sparsefed.errors import InputError
-from sparsefed.simulation.run import campaign
 
 _SUMMARY_FILE_NAME = "campaign.json"
 _CORES_PER_JOB = 2
@@ -27,10 +32,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help=f"schedules that run at once (default: one per {_CORES_PER_JOB} cores)",
     )
+    parser.add_argument(
+        "--kind",
+        choices=get_args(ScheduleKind),
+        help="only simulated fleets, or only operator actions (default: half of the seeds each)",
+    )
+    parser.add_argument(
+        "--python",
+        default=sys.executable,
+        metavar="PATH",
+        help="of the installation whose nodes, agents and commands run (default: this one)",
+    )
     parser.epilog = (
-        "A schedule fails if the audit finds a violation or is incomplete, or if no round commits "
-        f"within {campaign.MAXIMUM_RECOVERY_SECONDS:g} s of the end of a fault. Its scenario, "
-        "history and logs then stay in DIR/seed-SEED."
+        "A simulation fails if the audit finds a violation or is incomplete, or if no round "
+        f"commits within {MAXIMUM_RECOVERY_SECONDS:g} s of the end of a fault. A schedule of "
+        "operations fails if a promise is violated, training stops, a backup does not restore or a "
+        "retired credential works. Its files and logs then stay in DIR/seed-SEED."
     )
 
 
@@ -41,14 +58,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Clean up as after Ctrl-C.
     output_directory = arguments.output_directory
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedule_count)
-    run_schedule = partial(campaign.run_schedule, output_directory=output_directory)
+    if (python := shutil.which(arguments.python)) is None:
+        raise InputError(f"--python {arguments.python} is not an executable")
+    run_schedule = partial(run_seed, output_directory, arguments.kind, python)
     results = []
     # This pool's threads are daemons, so an interrupt ends the command, and with it the children.
     with ThreadPool(arguments.job_count) as pool:
         for result in pool.imap_unordered(run_schedule, seeds):
             results.append(result)
             print(f"[{len(results)}/{len(seeds)}] {_describe_result(result)}", flush=True)
-    summary = campaign.summarize_campaign(results)
+    summary = summarize_campaign(results)
     (output_directory / _SUMMARY_FILE_NAME).write_text(json.dumps(summary, indent=2), "utf-8")
     for kind, recovery in summary["recovery"].items():
         print(
@@ -56,12 +75,15 @@ def run_command(arguments: argparse.Namespace) -> int:
             f"{recovery['median_seconds']:.1f} s (median), "
             f"{recovery['maximum_seconds']:.1f} s (worst)"
         )
+    if counts := summary["event_counts"]:
+        print(", ".join(f"{count} {name}" for name, count in sorted(counts.items())))
     for seed in summary["failed_seeds"]:
-        print(f"Failed: {campaign.get_schedule_directory(output_directory, seed)}")
+        print(f"Failed: {get_schedule_directory(output_directory, seed)}")
     print(f"{len(results) - len(summary['failed_seeds'])} of {len(results)} schedules passed")
     return 1 if summary["failed_seeds"] else 0
 
 
-def _describe_result(result: campaign.ScheduleResult) -> str:
+def _describe_result(result: ScheduleResult) -> str:
     outcome = f"FAILED: {result.problems[0]}" if result.problems else "passed"
-    return f"seed {result.seed}, {result.node_count} nodes, {result.seconds:.0f} s: {outcome}"
+    schedule = f"seed {result.seed}, {result.kind}, {result.node_count} nodes"
+    return f"{schedule}, {result.seconds:.0f} s: {outcome}"

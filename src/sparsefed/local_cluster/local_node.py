@@ -30,7 +30,8 @@ class LocalNode:
         self.name = name
         self.data_directory = config.get_data_directory(name)
         self.log_path = config.directory / "logs" / f"{name}.log"
-        self._config_directory = config.directory
+        self.config_directory = config.directory
+        self.python = sys.executable  # That of another installation starts its release.
         self._snapshot_directory = config.directory / "snapshots" / name
         self._process: subprocess.Popen[bytes] | None = None
 
@@ -80,20 +81,20 @@ class LocalNode:
         with suppress(FileNotFoundError):
             shutil.rmtree(self.data_directory)
 
-    def snapshot_disk(self) -> None:
+    def snapshot_disk(self, label: str = "disk") -> None:
         """Copy the node's data for `restore_disk`. A running node is paused meanwhile."""
-        shutil.rmtree(self._snapshot_directory, ignore_errors=True)
+        shutil.rmtree(self._snapshot_directory / label, ignore_errors=True)
         self.pause()
         try:
             self.wait_until_paused()
-            _copy_directory(self.data_directory, self._snapshot_directory)
+            _copy_directory(self.data_directory, self._snapshot_directory / label)
         finally:
             self.resume()
 
-    def restore_disk(self) -> None:
-        """Kill the node and replace its data with the last snapshot."""
+    def restore_disk(self, label: str = "disk") -> None:
+        """Kill the node and replace its data with the snapshot `label`."""
         self.wipe_disk()
-        _copy_directory(self._snapshot_directory, self.data_directory)
+        _copy_directory(self._snapshot_directory / label, self.data_directory)
 
     def get_process_ids(self) -> list[int]:
         """Return the supervisor's process id and those of its descendants, etcd included."""
@@ -109,12 +110,10 @@ class LocalNode:
 
     def _spawn_process(self) -> "subprocess.Popen[bytes]":
         self.log_path.parent.mkdir(exist_ok=True)
-        options = [f"--config={self._config_directory}", f"--name={self.name}"]
+        options = [f"--config={self.config_directory}", f"--name={self.name}"]
         with self.log_path.open("ab") as log_file:
             return subprocess.Popen(
-                wrap_with_parent_death_signal(
-                    [sys.executable, "-m", "sparsefed", "node", *options]
-                ),
+                wrap_with_parent_death_signal([self.python, "-m", "sparsefed", "node", *options]),
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -148,5 +147,5 @@ class LocalNode:
 
 def _copy_directory(source: Path, target: Path) -> None:
     """etcd preallocates 128 MB of zeros, which `shutil` would write out."""
-    target.parent.mkdir(exist_ok=True)
+    target.parent.mkdir(parents=True, exist_ok=True)
     subprocess.run(["cp", "--archive", "--sparse=always", source, target], check=True)

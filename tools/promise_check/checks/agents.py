@@ -7,10 +7,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from sparsefed.campaign.recording.telemetry_file import MARKER
 from sparsefed.protocol.messages import CheckIn
 
 from ..history import AgentRequest, AgentResult
-from ..telemetry import MARKER
 from .timeline import Timeline, decode_request
 
 _HEAD_PATTERN = re.compile(rb"POST / HTTP/1\.1\r\nHost:s\r\nContent-Length:\d+\r\n\r\n")

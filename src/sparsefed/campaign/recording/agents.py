@@ -3,15 +3,13 @@
 import json
 import random
 import subprocess
-import sys
 import zlib
 from pathlib import Path
 from typing import Any
 
 from sparsefed import open_agent
+from sparsefed.campaign.recording.telemetry_file import append_row, write_telemetry
 from sparsefed.process.parent_death import wrap_with_parent_death_signal
-
-from ..telemetry import append_row, write_telemetry
 
 
 def read_json_lines(path: Path) -> list[dict[str, Any]]:
@@ -20,7 +18,8 @@ def read_json_lines(path: Path) -> list[dict[str, Any]]:
 
 
 class AgentProcess:
-    def __init__(self, enrollment_directory: Path, generator: random.Random) -> None:
+    def __init__(self, enrollment_directory: Path, python: str, generator: random.Random) -> None:
+        self.python = python
         self.name = enrollment_directory.name
         self._enrollment_directory = enrollment_directory
         self._directory = enrollment_directory.with_suffix(".record")
@@ -31,7 +30,7 @@ class AgentProcess:
 
     def restart(self) -> None:
         self.kill()
-        command = [sys.executable, str(Path(__file__).with_name("recorded_agent.py")), "device"]
+        command = [self.python, str(Path(__file__).with_name("recorded_agent.py")), "device"]
         command += [str(self._enrollment_directory), f"--telemetry={self._directory}/telemetry.csv"]
         with (
             (self._directory / "forecasts.jsonl").open("ab") as output,
@@ -61,6 +60,9 @@ class AgentProcess:
         events = read_json_lines(self._directory / "events.jsonl")
         created = {e["sequence"] for e in events if e["kind"] == "update" and e["time"] > start}
         return any(e.get("verdict") == "ACKNOWLEDGED" and e["sequence"] in created for e in events)
+
+    def read_last_log_line(self) -> str:
+        return (self._directory / "agent.log").read_text().rstrip().rpartition("\n")[2]
 
     def record_final_state(self) -> None:
         self.kill()

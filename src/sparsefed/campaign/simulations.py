@@ -2,19 +2,14 @@
 
 import json
 import random
-import shutil
-import statistics
 import subprocess
-import sys
 import tempfile
-import time
-from collections import Counter
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, get_args
 
 import msgspec
 
+from sparsefed.campaign.results import ScheduleResult
 from sparsefed.process.parent_death import wrap_with_parent_death_signal
 from sparsefed.simulation.report.builder import JSON_FILE_NAME
 from sparsefed.simulation.report.summary import describe_fault
@@ -30,17 +25,6 @@ _FAULT_COUNT = 3
 _TIMEOUT_SECONDS = 900
 _KINDS = get_args(FaultKind)
 _PHASES = (*get_args(RoundPhase), None)
-
-
-class ScheduleResult(msgspec.Struct, frozen=True):
-    seed: int
-    node_count: int
-    seconds: float
-    problems: list[str]
-    """Empty if the schedule passed."""
-    faults: list[dict[str, Any]]
-    acknowledged_count: int
-    early_seal_count: int
 
 
 def create_schedule(seed: int) -> dict[str, Any]:
@@ -97,29 +81,18 @@ def _draw_fault(generator: random.Random, day: float, node_count: int) -> dict[s
     return fault | {"phase": phase} if phase else fault
 
 
-def run_schedule(seed: int, output_directory: Path) -> ScheduleResult:
-    """Run one schedule in a child process. Only a schedule that fails keeps its directory."""
-    directory, schedule = get_schedule_directory(output_directory, seed), create_schedule(seed)
-    directory.mkdir(parents=True, exist_ok=True)
+def run_schedule(seed: int, directory: Path, python: str) -> ScheduleResult:
+    schedule = create_schedule(seed)
     (directory / SCENARIO_FILE_NAME).write_bytes(msgspec.toml.encode(schedule))
-    start = time.monotonic()
+    result = ScheduleResult(seed, "simulation", schedule["cluster"]["node_count"])
     try:
-        report = _run_scenario(directory)
-        problems = find_problems(report)
-        faults, acknowledged_count = report["faults"], report["updates"]["acknowledged"]
+        report = _run_scenario(directory, python)
+        result.problems, result.faults = find_problems(report), report["faults"]
+        result.acknowledged_count = report["updates"]["acknowledged"]
     except (ChildProcessError, subprocess.TimeoutExpired) as error:
-        problems, faults, acknowledged_count = [str(error)], [], 0
-    early_seal_count = _count_early_seals(directory)
-    if not problems:
-        shutil.rmtree(directory)
-    seconds, node_count = round(time.monotonic() - start, 1), schedule["cluster"]["node_count"]
-    return ScheduleResult(
-        seed, node_count, seconds, problems, faults, acknowledged_count, early_seal_count
-    )
-
-
-def get_schedule_directory(output_directory: Path, seed: int) -> Path:
-    return output_directory / f"seed-{seed}"
+        result.problems = [str(error)]
+    result.early_seal_count = _count_early_seals(directory)
+    return result
 
 
 def find_problems(report: dict[str, Any]) -> list[str]:
@@ -133,37 +106,14 @@ def find_problems(report: dict[str, Any]) -> list[str]:
     return problems
 
 
-def summarize_campaign(results: Sequence[ScheduleResult]) -> dict[str, Any]:
-    faults = [f for r in results for f in r.faults if f["recovery_seconds"] is not None]
-    kinds = {kind: [fault for fault in faults if fault["kind"] == kind] for kind in _KINDS}
-    return {
-        "schedule_count": len(results),
-        "failed_seeds": sorted(result.seed for result in results if result.problems),
-        "acknowledged_count": sum(result.acknowledged_count for result in results),
-        "early_seal_count": sum(result.early_seal_count for result in results),
-        "phases": Counter(fault["phase"] or "any" for fault in faults),
-        "recovery": {kind: _summarize_recovery(group) for kind, group in kinds.items() if group},
-        "schedules": msgspec.to_builtins(sorted(results, key=lambda result: result.seed)),
-    }
-
-
-def _summarize_recovery(faults: Sequence[dict[str, Any]]) -> dict[str, float]:
-    seconds = [fault["recovery_seconds"] for fault in faults]
-    return {
-        "fault_count": len(faults),
-        "median_seconds": statistics.median(seconds),
-        "maximum_seconds": max(seconds),
-    }
-
-
 def _count_early_seals(directory: Path) -> int:
     return sum(path.read_bytes().count(b'"is_early": true') for path in directory.glob("logs/*"))
 
 
-def _run_scenario(directory: Path) -> dict[str, Any]:
+def _run_scenario(directory: Path, python: str) -> dict[str, Any]:
     report_path = directory / JSON_FILE_NAME
     report_path.unlink(missing_ok=True)
-    command = [sys.executable, "-m", "sparsefed", "simulate", str(directory / SCENARIO_FILE_NAME)]
+    command = [python, "-m", "sparsefed", "simulate", str(directory / SCENARIO_FILE_NAME)]
     command += [f"--output-directory={directory}", "--process-count=2", "--quiet"]
     # This process removes the cluster's data, because the child may be killed.
     with tempfile.TemporaryDirectory(dir=directory, ignore_cleanup_errors=True) as data_directory:

@@ -9,36 +9,52 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from .agents import read_json_lines
+from sparsefed.campaign.recording.agents import read_json_lines
 
-RECORD_FILE_NAME = "cluster.json"
-_NEVER = 1e18
+RECORD_FILE_NAME = "branches.json"
 
 
-class Version(msgspec.Struct):
-    shell_bounds: tuple[int, ...]
+class Version(msgspec.Struct, array_like=True):
+    """The first fields of an item of `/v1/versions`, which every release has."""
+
+    version: int
+    time: float
     update_counts: list[int]
     sum_digests: list[bytes]
-    checksums: dict[int, int]
-    """The CRC-32 of each slice, by its size. Empty if the model was replaced before the read."""
+    checksums: list[int]
+    moves: object
+    recipe: object
+    quorum: int
+
+    def __post_init__(self) -> None:
+        self.moves = self.recipe = None  # A restore or an upgrade may rewrite these.
 
 
-class ClusterRecord(msgspec.Struct):
-    """A run has at most one restore, and after it at most one new model."""
+class Backup(msgspec.Struct, frozen=True):
+    path: str
+    branch_index: int
+    start_time: float
+    end_time: float
+    version: int
 
+
+class Branch(msgspec.Struct):
+    """The cluster's history from its creation or from a restore, until the next restore."""
+
+    start_time: float = 0.0
+    backup: Backup | None = None
     versions: dict[int, Version] = {}
-    lost_versions: dict[int, Version] = {}
-    """Those that were read before the restore."""
-    staged_digests: list[bytes] = []
-    backup_time: float = _NEVER
-    backup_version: int = 0
-    restore_time: float = _NEVER
-    model_version: int = 0
-    old_shell_bounds: tuple[int, ...] = ()
+    """Those of `backup` included."""
+    slice_crcs: dict[int, dict[int, int]] = {}
+    """By version and slice size. A version is absent if its weights could not be read."""
+    lost_versions: set[int] = set()
+    """Those that a later read found missing or different."""
+    staged_digests: list[bytes] | None = None
+    """Known only for the last branch."""
 
     @property
-    def is_restored(self) -> bool:
-        return self.restore_time < _NEVER
+    def head(self) -> int:
+        return len(self.versions)
 
 
 @dataclass
@@ -46,7 +62,9 @@ class Update:
     name: str
     time: float
     base_version: int
+    base_crc: int
     shell_count: int
+    shell_bounds: list[int]
     payload: bytes
     verdicts: list[tuple[float, str]] = field(default_factory=list)
 
@@ -66,7 +84,9 @@ class AgentRecord:
                     f"update {sequence} of {self.name}",
                     event["time"],
                     event["base_version"],
+                    event["base_crc"],
                     event["shell_count"],
+                    event["shell_bounds"],
                     (directory / f"payload-{sequence}").read_bytes(),
                 )
             elif event.get("verdict"):
@@ -74,3 +94,8 @@ class AgentRecord:
 
     def read_vector(self, name: str) -> NDArray[np.int32]:
         return np.frombuffer(zlib.decompress((self._directory / name).read_bytes()), "<i4")
+
+
+def read_records(directory: Path) -> tuple[list[Branch], list[AgentRecord]]:
+    branches = msgspec.json.decode((directory / RECORD_FILE_NAME).read_bytes(), type=list[Branch])
+    return branches, [AgentRecord(path) for path in sorted(directory.glob("*.record"))]

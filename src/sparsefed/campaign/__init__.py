@@ -1,0 +1,1 @@
+"""Seeded random schedules of faults and operator actions."""

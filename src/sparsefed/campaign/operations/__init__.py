@@ -1,0 +1,1 @@
+"""Seeded schedules of operator actions that overlap each other and node faults."""

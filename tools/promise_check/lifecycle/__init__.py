@@ -1,1 +1,0 @@
-"""Unmodified agents through an upgrade, rotations, a restore and a new model."""
