@@ -1,11 +1,12 @@
 """Patches for `inject_patch` that observe a node or shorten its waits."""
 
 import os
+import sys
 from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed.cluster.etcd import versions
+from sparsefed.cluster.etcd import report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
 
@@ -39,3 +40,17 @@ def report_etcd_version(text):
 
 def set_progress_timeout(seconds):
     tls_stream.PROGRESS_TIMEOUT_SECONDS = seconds
+
+
+def report_no_history(node_name):
+    """Make this node report as release 0.2.0 does, so that a new cluster reuses one token."""
+    publish_log = report_exchange.ReportExchange.publish_log
+
+    def publish_without_history(self, log, *_history):
+        publish_log(self, log)
+        self.report = report_exchange.Report(
+            membership=self.report.membership, report_id=self.report.report_id, log=log
+        )
+
+    if f"--name={node_name}" in sys.orig_argv:
+        report_exchange.ReportExchange.publish_log = publish_without_history

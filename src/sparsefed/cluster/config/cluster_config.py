@@ -208,6 +208,18 @@ def save_config(config: ClusterConfig) -> None:
     write_atomically(config.directory / CONFIG_FILE_NAME, [content], mode=0o644)
 
 
+def save_nodes(config: ClusterConfig, members: Sequence[NodeConfig]) -> ClusterConfig:
+    """List `members` in cluster.toml. An entry with a member's address keeps its local edits."""
+    entries = {(node.name, node.blob_address): node for node in config.nodes}
+    nodes = tuple(
+        replace(entries.get((node.name, node.blob_address), node), voter=node.voter)
+        for node in members
+    )
+    if nodes != config.nodes:
+        save_config(config := replace(config, nodes=nodes))
+    return config
+
+
 def create_operator_client(
     config: ClusterConfig, retry_seconds: float = 30, token: str | None = None
 ) -> OperatorClient:

@@ -4,8 +4,6 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 
-import msgspec
-
 from sparsefed.cluster.config.certificates import issue_node_certificates
 from sparsefed.cluster.config.cluster_config import (
     ClusterConfig,
@@ -13,9 +11,10 @@ from sparsefed.cluster.config.cluster_config import (
     PeerService,
     check_nodes,
     create_operator_client,
-    save_config,
+    save_nodes,
 )
-from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH, Report
+from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH
+from sparsefed.cluster.etcd.reports import Report
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
     REMOVE_NODE_PATH,
@@ -39,7 +38,7 @@ def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
         issue_node_certificates(config, node)
     with create_operator_client(config) as client:
         membership = client.request("POST", ADD_NODE_PATH, node, Membership)
-    return _save_nodes(config, membership)
+    return save_nodes(config, membership.nodes)
 
 
 def remove_node(
@@ -54,7 +53,7 @@ def remove_node(
         while True:
             status = client.request("POST", REMOVE_NODE_PATH, name, RemovalStatus)
             if not status.unrepaired_names:
-                return _save_nodes(config, status.membership)
+                return save_nodes(config, status.membership.nodes)
             message = f"waiting for {', '.join(status.unrepaired_names)} to hold their blobs"
             if time.monotonic() > deadline:
                 raise TimeoutError(f"still {message}; repeat the command to continue")
@@ -99,9 +98,3 @@ def _find_local_node_name(config: ClusterConfig) -> str:
 def _check_uses_etcd(config: ClusterConfig) -> None:
     if not config.uses_etcd:
         raise InputError("this command needs a cluster that was created with at least 3 nodes")
-
-
-def _save_nodes(config: ClusterConfig, membership: Membership) -> ClusterConfig:
-    config = msgspec.structs.replace(config, nodes=membership.nodes)
-    save_config(config)
-    return config

@@ -4,10 +4,12 @@ A record that a flipped offset has put out of order is never read or compacted b
 but it crashes the next start.
 """
 
+import mmap
 import os
 import re
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -35,10 +37,31 @@ class CorruptDatabaseError(Exception):
     """The file's trees are inconsistent."""
 
 
+def get_database_path(data_directory: Path) -> Path:
+    return data_directory / "member" / "snap" / "db"
+
+
+def search_file(path: Path, prefix: bytes, pattern: bytes) -> list[tuple[bytes, ...]]:
+    """Return the groups of each match of `pattern` after `prefix`, or none if there is no file.
+
+    The database is ordered by revision, so a walk of its tree would decode every record in Python.
+    A match in a free page is an earlier record of the same history.
+    """
+    matches, expression, offset = [], re.compile(pattern, re.DOTALL), -1
+    with (
+        suppress(FileNotFoundError, ValueError),  # An empty file cannot be mapped.
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data,
+    ):
+        while (offset := data.find(prefix, offset + 1)) >= 0:
+            if match := expression.match(data, offset + len(prefix)):
+                matches.append(match.groups())
+    return matches
+
+
 def check_database_file(data_directory: Path) -> None:
     """Raise CorruptDatabaseError for a damaged tree. Skip a file that changes during the read."""
-    path = data_directory / "member" / "snap" / "db"
-    with path.open("rb", buffering=0) as file:
+    with get_database_path(data_directory).open("rb", buffering=0) as file:
         meta_pages = file.read(2 * os.sysconf("SC_PAGE_SIZE"))
         if (size := os.fstat(file.fileno()).st_size) > _MAXIMUM_FILE_BYTES:
             return

@@ -41,6 +41,10 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     vote: tuple[int, int] = (0, 0)
     """The member's current term, and the member that it voted for in that term."""
 
+    @property
+    def has_had_leader(self) -> bool:
+        return self.position[0] > BOOTSTRAP_TERM
+
 
 @dataclass
 class _Log:
@@ -62,6 +66,13 @@ def summarize_log(data_directory: Path) -> LogSummary | None:
         return _summarize_files(data_directory, paths)
     except (KeyError, TypeError) as error:  # The checksums do not cover a record's type.
         raise CorruptLogError(f"{data_directory}: invalid record: {error!r}") from error
+
+
+def read_cluster_id(log_path: Path) -> int:
+    for record_type, data in _read_records(log_path, is_last=True):
+        if record_type == METADATA_RECORD:
+            return int(_decode_fields(data)[2])
+    raise CorruptLogError(f"{log_path} has no metadata record")
 
 
 def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
@@ -118,7 +129,7 @@ def _has_zero_sector(frame: bytes, offset: int) -> bool:
 
 
 def _apply_record(log: _Log, record_type: int, data: bytes) -> None:
-    # Metadata: 1 member. HardState: 1 term, 2 vote, 3 commit. Snapshot: 1 index, 2 term.
+    # Metadata: 1 member, 2 cluster. HardState: 1 term, 2 vote, 3 commit. Snapshot: 1 index, 2 term.
     # Entry: 1 type, 2 term, 3 index, 4 data. ConfChange: 2 type, 3 member.
     fields = _decode_fields(data)
     if record_type == METADATA_RECORD:

@@ -8,7 +8,9 @@ import time
 from typing import NoReturn
 
 from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
+from sparsefed.cluster.etcd.history import read_start_time
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.storage.etcd_verification import CorruptMemberError
 from sparsefed.storage.scrubbing import MINIMUM_INTERVAL_SECONDS
@@ -39,7 +41,8 @@ def _check_log(node: Node) -> tuple[str | None, float]:
         if log and log.position[1] < commit_index:  # A damaged length looks like the log's end.
             problem = f"the log ends at entry {log.position[1]}, before a committed one"
         check_database_file(node.etcd_directory)
-    except (CorruptLogError, CorruptDatabaseError) as error:
+        read_start_time(node.etcd_directory)
+    except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:
         problem = str(error)
     except OSError:
         pass  # etcd has just deleted an old file.

@@ -5,18 +5,25 @@ import time
 from contextlib import aclosing, suppress
 from enum import StrEnum
 
+import msgspec
 import structlog
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.history import read_history
+from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
 from sparsefed.cluster.etcd.quota import QuotaAlarm
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum
 from sparsefed.cluster.etcd.versions import has_peer_timeouts
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.coordinator.state.releases import RELEASE_0_3
 from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member, verify_learner
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -66,7 +73,7 @@ class MemberMonitor:
                 cause = await self._poll_member()
                 scrub.cancel()
                 log_scrub.cancel()
-        except* CorruptMemberError as errors:
+        except* (CorruptMemberError, CorruptLogError, CorruptFileError) as errors:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
             cause = StopCause.CORRUPTION
@@ -134,9 +141,24 @@ class MemberMonitor:
             self._node.set_etcd_unready_reason("the etcd member is catching up")
         return True
 
+    async def _adopt_history(self) -> None:
+        """Give a new cluster the membership that its voters have agreed on, and report both."""
+        metadata, node = EtcdStore(self._client), self._node
+        history = await asyncio.to_thread(read_history, node.etcd_directory)
+        if await metadata.read([MEMBERSHIP_KEY]) == [None]:
+            membership = self._exchange.membership
+            if history.start_time:  # No voter has an earlier release.
+                membership = membership.activate_release(RELEASE_0_3)
+            puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership)}
+            await metadata.transact({MEMBERSHIP_KEY: 0}, puts)
+        self._exchange.membership = await node.membership.refresh(metadata)
+        self._exchange.report.running_history = history
+
     async def _check_member(self) -> None:
         status = await etcd_members.fetch_member_status(self._local_client)
         self._node.state.etcd_commit_index = status.commit_index
+        if not self.has_voted:
+            await self._adopt_history()
         self.has_voted, self._revision = True, status.revision
         self._disconnected_names.clear()
         if status.has_errors and (member_ids := await self._alarm.list_member_ids()):

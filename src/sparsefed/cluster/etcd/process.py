@@ -7,7 +7,7 @@ import threading
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
-from typing import IO, Literal, NamedTuple
+from typing import IO, NamedTuple
 
 import structlog
 
@@ -67,7 +67,8 @@ class EtcdStart(NamedTuple):
     """The cluster that a member joins. etcd ignores this if the data directory has a log."""
 
     peer_urls: Mapping[str, str]
-    cluster_state: Literal["new", "existing"]
+    token: str | None = None
+    """Set to form a new cluster. etcd derives the IDs of the cluster and its members from it."""
 
 
 def get_quota_bytes(config: ClusterConfig) -> int:
@@ -87,7 +88,8 @@ async def run_etcd(
         **_get_node_options(config, node),
         "data-dir": data_directory,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in start.peer_urls.items()),
-        "initial-cluster-state": start.cluster_state,
+        "initial-cluster-state": "new" if start.token else "existing",
+        "initial-cluster-token": start.token or config.cluster_id,
     }
     command = [str(find_etcd()), *(f"--{name}={value}" for name, value in options.items())]
     ctypes.CDLL(None).prctl(
@@ -129,7 +131,6 @@ def _get_node_options(config: ClusterConfig, node: NodeConfig) -> dict[str, obje
     election_milliseconds = round(config.election_timeout_seconds * 1000)
     options: dict[str, object] = {
         "name": node.name,
-        "initial-cluster-token": config.cluster_id,
         "quota-backend-bytes": get_quota_bytes(config),
         "election-timeout": election_milliseconds,
         "heartbeat-interval": election_milliseconds // HEARTBEATS_PER_ELECTION_TIMEOUT,

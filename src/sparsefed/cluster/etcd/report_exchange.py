@@ -9,18 +9,26 @@ The same port moves stop records, with which a voter starts without such an agre
 
 import asyncio
 import secrets
-from collections.abc import Mapping
-from typing import Literal
+import time
 
 import aiohttp
-import msgspec
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.etcd.cold_start import Logs
+from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.reports import (
+    Report,
+    Reports,
+    list_unidentified_names,
+    select_logs,
+    select_membership,
+)
 from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
-from sparsefed.cluster.node.membership import Membership, MembershipCache
-from sparsefed.cluster.node.peers import Response, call_peer
+from sparsefed.cluster.etcd.versions import get_local_version
+from sparsefed.cluster.node.membership import MembershipCache
+from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, Response, call_peer
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
 REPORT_PATH = "/v1/report"
@@ -31,32 +39,22 @@ CLAIM_PATH = "/v1/stop-records/claim"
 HOLDER_TIMEOUT_SECONDS = 4.0
 
 
-class Report(msgspec.Struct, kw_only=True):
-    format_version: Literal[1] = 1
-    membership: Membership
-    report_id: str | None = None
-    """None while the node reads its log, and once it rejoins as a learner."""
-    log: LogSummary | None = None
-    seen_report_ids: frozenset[str] = frozenset()
-    is_etcd_running: bool = False
-    stop_record_names: frozenset[str] = frozenset()
-    """The nodes whose stop records this node holds."""
-    transfer_token: str | None = None
-
-
 class ReportExchange:
     def __init__(
         self, node_name: str, membership: MembershipCache, session: aiohttp.ClientSession
     ) -> None:
-        self.report = Report(membership=membership.load())
+        self.report = Report(membership=membership.load(), wall_time=time.time())
+        self.membership = membership.load()
+        """The best of the last poll. Unlike the node's cache, it may be of another history."""
         self.excluded_names: frozenset[str] = frozenset()
         """Missing voters that the operator has chosen to start without."""
         self.missing_names: list[str] = []
-        self.voter_reports: dict[str, Report] = {}
+        self.voter_reports: Reports = {}
         """The answers to the last poll, by node name."""
         self.stop_records = StopRecords()
         self._node_name = node_name
         self._membership = membership
+        self._reported_voters: set[NodeConfig] = set()
         self._session = session
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -67,22 +65,32 @@ class ReportExchange:
             web.put(CLAIM_PATH, self._handle_claim),
         ]
 
+    def list_possible_voters(self) -> list[NodeConfig]:
+        """Any list of voters may be old, so this includes those that other nodes have reported."""
+        return list(dict.fromkeys([*self._membership.list_known_voters(), *self._reported_voters]))
+
     @property
     def is_disk_current(self) -> bool:
         """Whether this node holds its own stop record, and the published log matches it."""
         record = self.stop_records.get_record(self._node_name)
         return record is not None and record == self.report.log
 
-    def publish_log(self, log: LogSummary | None) -> None:
+    def publish_log(self, log: LogSummary | None, history: History | None = None) -> None:
         """Publish a new report. The log must not change until this node acts or withdraws."""
-        report_id = secrets.token_hex(8)
-        self.report = Report(membership=self._membership.load(), report_id=report_id, log=log)
+        self.report = Report(
+            membership=self._membership.load(),
+            report_id=secrets.token_hex(8),
+            log=log,
+            wall_time=time.time(),
+            history=history,
+            etcd_version=str(get_local_version()),
+        )
 
     def withdraw_report(self) -> None:
-        self.report = Report(membership=self._membership.load())
+        self.report = Report(membership=self._membership.load(), wall_time=time.time())
 
-    async def poll_agreement(self) -> dict[str, LogSummary] | None:
-        """Return the voters' logs, by name, if all voters have seen the same reports.
+    async def poll_agreement(self) -> Logs | None:
+        """Return the result of `select_logs` if all voters have seen the same reports.
 
         Return None if `is_disk_current`, which a stop record from another voter can make true.
         """
@@ -91,13 +99,15 @@ class ReportExchange:
         report_ids = frozenset(report.report_id for report in reports.values() if report.report_id)
         if self.is_disk_current or self.missing_names or len(report_ids) < len(reports):
             return None
+        if list_unidentified_names(reports) and not self.excluded_names:
+            return None
         # Any member may start from now on. And one that the plan leaves out must not start from
         # its record, because it could elect a member with an old disk.
         self.stop_records.clear()
         self.report.seen_report_ids = report_ids
         if any(report.seen_report_ids != report_ids for report in reports.values()):
             return None
-        return {name: report.log for name, report in reports.items() if report.log}
+        return select_logs(reports, len(self.membership.voters))
 
     async def is_cold_start_requested(self) -> bool:
         """Return whether all voters are reachable and one waits with a report not yet acted on."""
@@ -125,7 +135,7 @@ class ReportExchange:
         """Return the first voter that offers a transfer token, and the token."""
 
         async def fetch_token(node: NodeConfig) -> tuple[NodeConfig, str] | None:
-            report = await self._call_holder(node, REPORT_PATH, Report)
+            report = await self.fetch_report(node, HOLDER_TIMEOUT_SECONDS)
             return (node, report.transfer_token) if report and report.transfer_token else None
 
         peers = [node for node in self._membership.load().voters if node.name != self._node_name]
@@ -139,7 +149,7 @@ class ReportExchange:
             for task in tasks:
                 task.cancel()
 
-    async def _claim_stop_record(self, reports: Mapping[str, Report]) -> None:
+    async def _claim_stop_record(self, reports: Reports) -> None:
         name = self._node_name
         holder_names = {key for key, report in reports.items() if name in report.stop_record_names}
         for node in self._membership.load().voters:
@@ -148,21 +158,29 @@ class ReportExchange:
             ):
                 self.stop_records.add_record(name, record)
 
-    async def collect_reports(self) -> dict[str, Report]:
-        voters = self._membership.load().voters
-        answers = await asyncio.gather(*map(self.fetch_report, voters))
-        reports = {node.name: item for node, item in zip(voters, answers, strict=True) if item}
-        for report in reports.values():
-            self._membership.update(report.membership)
-        voter_names = {node.name for node in self._membership.load().voters}
+    async def collect_reports(self) -> Reports:
+        nodes = self.list_possible_voters()
+        answers = await asyncio.gather(*map(self.fetch_report, nodes))
+        self.report.membership = self._membership.load()
+        reports = {self._node_name: self.report}
+        reports |= {node.name: item for node, item in zip(nodes, answers, strict=True) if item}
+        self._reported_voters = {
+            node for item in reports.values() for node in item.membership.voters
+        }
+        self.membership = select_membership(reports)
+        voter_names = {node.name for node in self.membership.voters}
         self.missing_names = sorted(voter_names - reports.keys() - self.excluded_names)
         self.voter_reports = {name: item for name, item in reports.items() if name in voter_names}
         return self.voter_reports
 
-    async def fetch_report(self, node: NodeConfig) -> Report | None:
+    async def fetch_report(
+        self, node: NodeConfig, timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> Report | None:
         if node.name == self._node_name:
             return self.report
-        return await call_peer(self._session, node, PeerService.COLD_START, REPORT_PATH, Report)
+        return await call_peer(
+            self._session, node, PeerService.COLD_START, REPORT_PATH, Report, None, timeout_seconds
+        )
 
     async def _call_holder(
         self, node: NodeConfig, path: str, response_type: type[Response], body: object = None

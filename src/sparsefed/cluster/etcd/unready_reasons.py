@@ -2,14 +2,30 @@
 
 from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.reports import HistoryConflictError, list_unidentified_names
+
+_LOST_DISKS_REMEDY = (
+    "An operator must bring back the other disks, or start all nodes with empty data directories "
+    "and run 'sparsefed restore'"
+)
 
 
 def describe_missing_quorum(exchange: ReportExchange) -> str:
     """Name the unreachable voters, and say whether only an operator can replace their logs."""
+    reports = exchange.voter_reports
     if not exchange.missing_names:
+        if unidentified_names := ", ".join(list_unidentified_names(reports)):
+            return (
+                f"etcd has no quorum: a disk may be from before a restore, which the release of "
+                f"{unidentified_names} cannot tell. An operator must upgrade {unidentified_names}"
+            )
         return "etcd has no quorum"
     names = ", ".join(exchange.missing_names)
-    reports = exchange.voter_reports
+    if not exchange.membership.revision and not any(item.history for item in reports.values()):
+        return (
+            f"etcd has no quorum: waiting for {names}. A new cluster needs every voter: start "
+            "them, or copy the current cluster.toml to every node if they were removed"
+        )
     stopped_names = [name for name, report in reports.items() if not report.is_etcd_running]
     if not stopped_names:
         return f"etcd has no quorum: waiting for {names}. Start these voters, or repair the network"
@@ -24,6 +40,10 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"
 
 
+def describe_history_conflict(error: HistoryConflictError) -> str:
+    return f"too many disks are lost, old or corrupt: {error}. {_LOST_DISKS_REMEDY}"
+
+
 def describe_unsafe_logs(logs: Logs) -> str:
     """Describe agreed `logs` of which no choice can start safely."""
     names = ", ".join(sorted(logs)) or "no node"
@@ -36,6 +56,5 @@ def describe_unsafe_logs(logs: Logs) -> str:
         )
     return (
         "too many disks are lost, old or corrupt to start etcd safely; there is a usable log on "
-        f"{names}. An operator must bring back the other disks, or start all nodes with empty "
-        "data directories and run 'sparsefed restore'"
+        f"{names}. {_LOST_DISKS_REMEDY}"
     )

@@ -9,6 +9,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
+from sparsefed.cluster.etcd.database_file import get_database_path, search_file
 from sparsefed.cluster.node.runtime import FatalNodeError
 from sparsefed.errors import InputError
 
@@ -76,17 +77,36 @@ def check_etcd_version() -> None:
         raise InputError(f"{executable} is version {version}; it must be {choices}")
 
 
+def get_local_version() -> EtcdVersion:
+    return read_version(find_etcd())
+
+
+def read_cluster_version(data_directory: Path) -> EtcdVersion:
+    """Return the series that a stopped member's cluster has reached, or else 0.0.0."""
+    matches = search_file(get_database_path(data_directory), b"clusterVersion", rb"(3\.\d\.0)")
+    return parse_version(max(matches)[0].decode() if matches else "")
+
+
 def check_cluster_version(cluster_version: EtcdVersion) -> None:
-    """Raise FatalNodeError if the local etcd is too old to join a cluster of `cluster_version`."""
-    executable = find_etcd()
-    if (version := read_version(executable)).series < cluster_version.series:
-        series_name = f"{cluster_version.major}.{cluster_version.minor}"
+    """Raise FatalNodeError unless the local etcd is of the cluster's series or of the next one.
+
+    A member that skips a series writes log entries on which the other members panic.
+    """
+    executable, version, (major, minor) = find_etcd(), get_local_version(), cluster_version.series
+    if cluster_version.series not in SUPPORTED_SERIES:  # The members have not decided it yet.
+        return
+    if version.series < cluster_version.series:
         raise FatalNodeError(
             f"{executable} is version {version}, which cannot join the other voters' etcd "
-            f"{series_name}; install {series_name} on this node"
+            f"{major}.{minor}; install {major}.{minor} on this node"
+        )
+    if version.series > (major, minor + 1):
+        raise FatalNodeError(
+            f"{executable} is version {version}, but the cluster runs etcd {major}.{minor}, and "
+            f"etcd upgrades one series at a time; run {major}.{minor + 1} on every voter first"
         )
 
 
 def has_peer_timeouts() -> bool:
-    version = read_version(find_etcd())
+    version = get_local_version()
     return version.patch >= SUPPORTED_SERIES[version.series].peer_timeout_patch

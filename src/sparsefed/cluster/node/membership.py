@@ -13,8 +13,7 @@ from sparsefed.cluster.node.checksummed_json import (
     write_checksummed_json,
 )
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
-from sparsefed.storage.metadata import Entry, MetadataStore
-from sparsefed.version import VERSION_CODE
+from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
 ADD_NODE_PATH = "/v1/membership/add"
 REMOVE_NODE_PATH = "/v1/membership/remove"
@@ -67,7 +66,7 @@ class MembershipCache:
 
     def __init__(self, path: Path, initial_nodes: tuple[NodeConfig, ...]) -> None:
         self.path = path
-        self._membership = Membership(nodes=initial_nodes)
+        self._membership = self._configured = Membership(nodes=initial_nodes)
         self._stored_revision = 0
         self._file_identity = (0, 0)
 
@@ -82,20 +81,30 @@ class MembershipCache:
             self._file_identity = file_identity
         return self._membership
 
+    def list_known_voters(self) -> list[NodeConfig]:
+        """Return those of the cache and of cluster.toml. Either may be from any earlier time."""
+        return list(dict.fromkeys([*self.load().voters, *self._configured.voters]))
+
+    def save(self, membership: Membership) -> None:
+        """Store `membership` whatever its revision, because the file may be of another history."""
+        write_checksummed_json(self.path, membership)
+
     def update(self, membership: Membership) -> None:
         """Store `membership` if it is newer than the file's, or if the file is corrupt."""
         self.load()
         if membership.revision > self._stored_revision:
-            write_checksummed_json(self.path, membership)
+            self.save(membership)
 
     async def refresh(self, metadata: MetadataStore) -> Membership:
-        """Return the current membership, creating its record in a new cluster."""
+        """Return the current membership, and store it."""
+        cached = self.load()
         (entry,) = await metadata.read([MEMBERSHIP_KEY])
         if entry is None:
-            puts = {MEMBERSHIP_KEY: msgspec.json.encode(self.load().activate_release(VERSION_CODE))}
-            await metadata.transact({MEMBERSHIP_KEY: 0}, puts)
-            return await self.refresh(metadata)
+            raise MetadataUnavailableError("the voters have not stored the membership yet")
         membership = Membership.from_entry(entry)
+        # The read is linearizable, so within one history it is at least as new as `cached`.
+        if membership != cached and membership.revision <= cached.revision:
+            self.save(membership)
         self.update(membership)
         return membership
 

@@ -3,7 +3,7 @@
 import ctypes
 import mmap
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
@@ -11,7 +11,7 @@ import grpc
 import structlog
 from aiohttp import web
 
-from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, PeerService
+from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
 from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.network.http_server import serve_http
@@ -26,6 +26,8 @@ _DEVICE_ACTIVITY_SECONDS = 5.0
 # A larger blob, such as a checkpoint, can fill the queues of a healthy link or disk.
 _BULK_WRITE_BYTES = 32 * 2**20
 _BULK_BYTES_PER_SECOND = 50_000_000
+
+VoterSource = Callable[[], Sequence[NodeConfig]]
 
 logger = structlog.get_logger()
 
@@ -129,12 +131,15 @@ class Node:
             self.state.etcd_unready_reason = encoded
             logger.info("etcd_state", state=reason or "voting")
 
-    def create_etcd_client(self, addresses: Sequence[str] | None = None) -> EtcdClient:
-        """Return a client of `addresses`, or by default of the current voters."""
+    def create_etcd_client(
+        self, addresses: Sequence[str] | None = None, list_voters: VoterSource | None = None
+    ) -> EtcdClient:
+        """Return a client of `addresses`, of `list_voters`, or by default of the current voters."""
         identity = self.cluster_config.get_identity_path(self.name, "peer").read_bytes()
         authority = self.cluster_config.get_authority_path("peer").read_bytes()
         credentials = grpc.ssl_channel_credentials(authority, identity, identity)
-        return EtcdClient(lambda: addresses or self._list_etcd_addresses(), credentials)
+        source = list_voters or self._list_voters
+        return EtcdClient(lambda: addresses or self._list_etcd_addresses(source()), credentials)
 
     def serve(
         self, application: web.Application, listener: Listener, port: int
@@ -150,10 +155,13 @@ class Node:
         port = self.config.get_peer_listen_port(PeerService.COLD_START)
         return self.serve(application, "peer", port)
 
-    def _list_etcd_addresses(self) -> list[str]:
+    def _list_voters(self) -> list[NodeConfig]:
+        """The cache is current once the node has registered."""
+        cache = self.membership
+        return cache.load().voters if self.state.incarnation else cache.list_known_voters()
+
+    def _list_etcd_addresses(self, voters: Sequence[NodeConfig]) -> list[str]:
         """Start with this node's own member, and spread the non-voting nodes over the voters."""
-        addresses = [
-            node.get_peer_address(PeerService.ETCD_CLIENT) for node in self.membership.load().voters
-        ]
+        addresses = [node.get_peer_address(PeerService.ETCD_CLIENT) for node in voters]
         first_index = self.cluster_config.nodes.index(self.config) % len(addresses)
         return addresses[first_index:] + addresses[:first_index]

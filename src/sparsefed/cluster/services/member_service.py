@@ -7,6 +7,7 @@ if the other members have a quorum; or in a cold start on which all voters have 
 
 import asyncio
 import shutil
+import statistics
 import time
 from collections.abc import Mapping
 from contextlib import AsyncExitStack, suppress
@@ -14,20 +15,31 @@ from contextlib import AsyncExitStack, suppress
 import aiohttp
 import structlog
 
-from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.history import History, read_history, save_start_time
 from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
 from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
-from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.etcd.report_exchange import HOLDER_TIMEOUT_SECONDS, ReportExchange
+from sparsefed.cluster.etcd.reports import HistoryConflictError
 from sparsefed.cluster.etcd.run_marker import (
     clear_run_marker,
     create_run_marker,
     is_log_of_last_run,
 )
-from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, describe_unsafe_logs
-from sparsefed.cluster.etcd.versions import check_cluster_version
+from sparsefed.cluster.etcd.unready_reasons import (
+    describe_history_conflict,
+    describe_missing_quorum,
+    describe_unsafe_logs,
+)
+from sparsefed.cluster.etcd.versions import (
+    check_cluster_version,
+    parse_version,
+    read_cluster_version,
+)
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
@@ -59,7 +71,7 @@ async def run_member_service(node: Node) -> None:
         exchange = ReportExchange(node.name, node.membership, session)
         routes = [*exchange.list_routes(), create_secret_route(node)]
         await stack.enter_async_context(node.serve_reports(routes))
-        client = node.create_etcd_client()
+        client = node.create_etcd_client(list_voters=exchange.list_possible_voters)
         stack.push_async_callback(client.aclose)
         await MemberService(node, client, session, exchange).run()
 
@@ -104,26 +116,28 @@ class MemberService:
     async def _publish_log(self) -> None:
         """Report the stopped member's log. Keep it as a stop record if etcd has just written it."""
         self._exchange.withdraw_report()
-        log = await asyncio.to_thread(self._summarize_log)
+        log, history = await asyncio.to_thread(self._read_disk)
         if log and is_log_of_last_run(self._node, log):
             self._exchange.stop_records.add_record(self._node.name, log)
         clear_run_marker(self._node)
-        self._exchange.publish_log(log)
+        self._exchange.publish_log(log, history)
 
     @property
     def _is_data_unusable(self) -> bool:
         return self._failed_start_count >= MAXIMUM_FAILED_START_COUNT
 
-    def _summarize_log(self) -> LogSummary | None:
-        """Return None, as for an empty disk, if etcd cannot start from the data directory."""
+    def _read_disk(self) -> tuple[LogSummary | None, History | None]:
+        """Return no log, as for an empty disk, if etcd cannot start from the data directory."""
         if self._is_data_unusable:
             logger.error("etcd_data_unusable", failed_start_count=self._failed_start_count)
-            return None
+            return None, None
+        directory = self._node.etcd_directory
         try:
-            return summarize_log(self._node.etcd_directory)
-        except (CorruptLogError, OSError) as error:
+            log = summarize_log(directory)
+            return log, read_history(directory) if log and log.has_had_leader else None
+        except (CorruptLogError, CorruptFileError, OSError) as error:
             logger.error("etcd_log_unreadable", error=str(error))
-            return None
+            return None, None
 
     async def _wait_for_start(self) -> EtcdStart | None:
         """Return as soon as one of the three ways to start is possible.
@@ -139,10 +153,14 @@ class MemberService:
                 if quorum.done():
                     return await self._prepare_rejoin(quorum.result())
             while True:
-                logs = await self._exchange.poll_agreement()
+                try:
+                    logs = await self._exchange.poll_agreement()
+                    reason = self._describe_wait(logs)
+                except HistoryConflictError as error:
+                    logs, reason = None, describe_history_conflict(error)
                 if self._exchange.is_disk_current:
                     logger.info("etcd_restart")
-                    return EtcdStart({self._node.name: self._peer_url}, "existing")
+                    return self._prepare_restart()
                 if logs is not None and (start := await self._prepare_cold_start(logs)):
                     positions = {name: log.position for name, log in logs.items()}
                     logger.info("etcd_cold_start", positions=positions)
@@ -157,13 +175,13 @@ class MemberService:
                 ):
                     self._failed_start_count = 0
                     return None
-                self._node.set_etcd_unready_reason(self._describe_wait(logs))
+                self._node.set_etcd_unready_reason(reason)
                 await asyncio.wait([quorum], timeout=POLL_SECONDS)
         finally:
             quorum.cancel()
 
     def _describe_wait(self, logs: Logs | None) -> str:
-        has_run = self._node.membership.load().revision > 0
+        has_run = self._exchange.membership.revision > 0
         if has_run and _is_start_impossible(logs):
             return describe_unsafe_logs(logs or {})
         return describe_missing_quorum(self._exchange)
@@ -177,29 +195,49 @@ class MemberService:
                     return membership
             await asyncio.sleep(POLL_SECONDS)
 
+    def _prepare_restart(self) -> EtcdStart:
+        check_cluster_version(read_cluster_version(self._node.etcd_directory))
+        return EtcdStart({self._node.name: self._peer_url})
+
     async def _prepare_cold_start(self, logs: Logs) -> EtcdStart | None:
         """Return None if the agreed `logs` do not let this node start."""
-        membership = self._node.membership.load()
-        initial_urls = {node.name: etcd_members.get_peer_url(node) for node in membership.voters}
         if is_new_cluster(logs):
-            # A node that has seen the cluster run must not create an empty one in its place.
-            if membership.revision > 0 or self._exchange.excluded_names:
-                return None
-            await self._delete_data()
-            return EtcdStart(initial_urls, "new")
+            return await self._prepare_new_cluster()
         plan = plan_cold_start(logs)
         if self._node.name in plan.starter_names:
-            return EtcdStart(initial_urls, "existing")
-        for node in membership.voters:
+            return self._prepare_restart()
+        for node in self._exchange.membership.voters:
             if plan.empty_log_ids and node.name in plan.starter_names:
                 peer_urls = await etcd_members.fetch_peer_urls(self._session, node)
                 if self._peer_url in map(peer_urls.get, plan.empty_log_ids):
-                    return await self._prepare_empty_start(peer_urls)
+                    report = self._exchange.voter_reports[node.name]
+                    check_cluster_version(
+                        await etcd_members.fetch_cluster_version(self._session, node)
+                    )
+                    start_time = report.history.start_time if report.history else 0.0
+                    return await self._prepare_empty_start(peer_urls, start_time)
         return None
+
+    async def _prepare_new_cluster(self) -> EtcdStart | None:
+        membership, reports = self._exchange.membership, self._exchange.voter_reports.values()
+        urls = {node.name: etcd_members.get_peer_url(node) for node in membership.voters}
+        # A node that has seen the cluster run must not create an empty one in its place.
+        if membership.revision > 0 or self._exchange.excluded_names or self._node.name not in urls:
+            return None
+        check_cluster_version(min(parse_version(report.etcd_version) for report in reports))
+        # A voter of a release before 0.3.0 uses this token.
+        token, start_time = self._node.cluster_config.cluster_id, 0.0
+        if all(wall_times := [report.wall_time for report in reports]):
+            token = "".join(sorted(self._exchange.report.seen_report_ids))
+            start_time = statistics.median(wall_times)
+        await self._replace_data(start_time)
+        return EtcdStart(urls, token)
 
     async def _prepare_rejoin(self, membership: Membership) -> EtcdStart:
         self._exchange.withdraw_report()
-        await self._check_cluster_version(membership)
+        source = await self._find_quorum_member(membership)
+        check_cluster_version(await etcd_members.fetch_cluster_version(self._session, source))
+        start_time = await self._fetch_start_time(source)
         self._node.set_etcd_unready_reason("rejoining etcd as a learner")
         await self._wait_for_other_learner(membership)
         if self._failed_rejoin_count >= MAXIMUM_FAILED_REJOIN_COUNT:
@@ -212,21 +250,31 @@ class MemberService:
         logger.info("etcd_rejoin")
         self._failed_rejoin_count += 1
         # Only now is every entry that this disk may have acknowledged on a quorum of the others.
-        return await self._prepare_empty_start(peer_urls)
+        return await self._prepare_empty_start(peer_urls, start_time)
 
-    async def _check_cluster_version(self, membership: Membership) -> None:
+    async def _find_quorum_member(self, membership: Membership) -> NodeConfig:
         address = (await self._client.probe_quorum()).address
         for node in membership.voters:
             if node.get_peer_address(PeerService.ETCD_CLIENT) == address:
-                check_cluster_version(await etcd_members.fetch_cluster_version(self._session, node))
+                return node
+        raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
 
-    async def _prepare_empty_start(self, peer_urls: Mapping[int, str]) -> EtcdStart:
-        await self._delete_data()
+    async def _fetch_start_time(self, source: NodeConfig) -> float:
+        """Return that of the history in which `source` votes."""
+        report = await self._exchange.fetch_report(source, HOLDER_TIMEOUT_SECONDS)
+        if report is None or (report.wall_time and report.running_history is None):
+            raise MetadataUnavailableError(f"{source.name} has not reported its history")
+        return report.running_history.start_time if report.running_history else 0.0
+
+    async def _prepare_empty_start(
+        self, peer_urls: Mapping[int, str], start_time: float
+    ) -> EtcdStart:
+        await self._replace_data(start_time)
         urls_by_name = {
             self._node.name if url == self._peer_url else f"{member_id:x}": url
             for member_id, url in peer_urls.items()
         }
-        return EtcdStart(urls_by_name, "existing")
+        return EtcdStart(urls_by_name)
 
     async def _wait_for_other_learner(self, membership: Membership) -> None:
         """Wait until no other node is a learner. Remove a learner whose node is not running it."""
@@ -246,7 +294,7 @@ class MemberService:
 
     async def _run_etcd(self, start: EtcdStart) -> None:
         node = self._node
-        has_own_data = node.etcd_directory.exists()
+        has_own_data = (node.etcd_directory / "member").exists()
         self._exchange.stop_records.pop_record(node.name)
         self._exchange.report.is_etcd_running = True
         create_run_marker(node)
@@ -277,7 +325,8 @@ class MemberService:
         earlier_count = 0 if monitor.has_voted else self._failed_start_count
         self._failed_start_count = earlier_count + 1 if has_failed else 0
 
-    async def _delete_data(self) -> None:
+    async def _replace_data(self, start_time: float) -> None:
+        """Delete the member's data, to join the history that began at `start_time`."""
         self._failed_start_count = 0
         # The rename is atomic, so a crash never leaves a part of a log to be reported.
         directory = self._node.etcd_directory
@@ -286,6 +335,7 @@ class MemberService:
         with suppress(FileNotFoundError):
             directory.rename(discarded_directory)
             await asyncio.to_thread(shutil.rmtree, discarded_directory)
+        save_start_time(directory, start_time)
 
 
 def _is_start_impossible(logs: Logs | None) -> bool:

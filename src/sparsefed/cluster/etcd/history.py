@@ -1,0 +1,96 @@
+"""The identity of a Raft history, which starts whenever a cluster forms on empty disks.
+
+Terms, indices and revisions start again in each history, so they are comparable only within one.
+A history forms with a random token, from which etcd derives the cluster ID in each member's log.
+Releases before 0.3.0 reused one token, so records in the database identify their histories.
+"""
+
+import re
+from collections.abc import Mapping
+from itertools import combinations
+from pathlib import Path
+
+import msgspec
+
+from sparsefed.cluster.etcd.database_file import get_database_path, search_file
+from sparsefed.cluster.etcd.log import read_cluster_id
+from sparsefed.cluster.node.checksummed_json import read_checksummed_json, write_checksummed_json
+from sparsefed.coordinator.state.records import EPOCH_KEY, MEMBERSHIP_KEY, RESTORE_KEY
+from sparsefed.storage.checksummed_store import MAGIC
+
+_FILE_NAME = "history.json"
+_VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
+_VALUE_PREFIX = _VARINT + re.escape(MAGIC)
+# etcd's KeyValue after the key: the creation revision, the revision, the write count, the value.
+_RECORD_PATTERN = rb"\x10(%b)\x18(%b)\x20(%b)\x2a%b(.{8})" % (*[_VARINT] * 3, _VALUE_PREFIX)
+# etcd's PutRequest after the key.
+_PUT_PATTERN = rb"\x12" + _VALUE_PREFIX
+
+
+class History(msgspec.Struct, frozen=True, kw_only=True):
+    start_time: float = 0.0
+    """The median of the voters' wall clocks, or 0 for a history without a random token."""
+    is_restored: bool = False
+    """Known only without a `start_time`."""
+    identifiers: dict[str, str] = {}
+    """Values that are equal on all disks of one history that have them."""
+
+    @property
+    def order(self) -> tuple[float, bool]:
+        """Higher for a later history. Two that 0.2.0 has restored have no known order."""
+        return self.start_time, self.is_restored
+
+    def conflicts_with(self, other: "History") -> bool:
+        return any(
+            other.identifiers.get(key, item) != item for key, item in self.identifiers.items()
+        )
+
+
+def save_start_time(data_directory: Path, start_time: float) -> None:
+    """Create the directory of a member that is about to get its first log."""
+    data_directory.mkdir(mode=0o700)
+    write_checksummed_json(data_directory / _FILE_NAME, History(start_time=start_time))
+
+
+def read_start_time(data_directory: Path) -> float:
+    stored = read_checksummed_json(data_directory / _FILE_NAME, History)
+    return stored.start_time if stored else 0.0
+
+
+def read_history(data_directory: Path) -> History:
+    """Return the history of a stopped member that has a log."""
+    log_path = max(data_directory.glob("member/wal/*.wal"))
+    identifiers = {"cluster_id": f"{read_cluster_id(log_path):x}"}
+    if start_time := read_start_time(data_directory):
+        return History(start_time=start_time, identifiers=identifiers)
+    for key in (RESTORE_KEY, EPOCH_KEY, MEMBERSHIP_KEY):
+        records = search_file(get_database_path(data_directory), _encode_key(key), _RECORD_PATTERN)
+        for creation_revision, revision, write_count, checksum in records:
+            identifiers[key] = creation_revision.hex()
+            identifiers[f"{key}@{write_count.hex()}"] = (revision + checksum).hex()
+    # The database file lags the log by up to one batch interval.
+    is_restored = RESTORE_KEY in identifiers or bool(
+        search_file(log_path, _encode_key(RESTORE_KEY), _PUT_PATTERN)
+    )
+    identifiers["is_restored"] = str(is_restored)
+    return History(is_restored=is_restored, identifiers=identifiers)
+
+
+def select_history_holders(histories: Mapping[str, History]) -> frozenset[str]:
+    """Return the names of the largest set of disks with one history, and of the later in a tie."""
+    for count in range(len(histories), 0, -1):
+        if groups := [
+            frozenset(names)
+            for names in combinations(sorted(histories), count)
+            if not any(
+                histories[first].conflicts_with(histories[second])
+                for first, second in combinations(names, 2)
+            )
+        ]:
+            return max(groups, key=lambda names: max(histories[name].order for name in names))
+    return frozenset()
+
+
+def _encode_key(key: str) -> bytes:
+    """Return the first field of the protobuf messages that hold `key`."""
+    return b"\x0a%c%b" % (len(key), key.encode())

@@ -1,0 +1,98 @@
+"""What a voter tells the others about its disk, and what follows from all voters' reports."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+import msgspec
+
+from sparsefed.cluster.etcd.cold_start import Logs, is_highest_log_confirmed, is_new_cluster
+from sparsefed.cluster.etcd.history import History, select_history_holders
+from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.node.membership import Membership
+
+
+class Report(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    membership: Membership
+    report_id: str | None = None
+    """None while the node reads its log, and once it rejoins as a learner."""
+    log: LogSummary | None = None
+    seen_report_ids: frozenset[str] = frozenset()
+    is_etcd_running: bool = False
+    stop_record_names: frozenset[str] = frozenset()
+    """The nodes whose stop records this node holds."""
+    transfer_token: str | None = None
+    wall_time: float = 0.0
+    """0 from a release before 0.3.0, which reports no `history` either."""
+    history: History | None = None
+    """That of `log`, or None if it has never had a leader."""
+    running_history: History | None = None
+    """That of the running member, from its first vote on."""
+    etcd_version: str = ""
+
+
+Reports = Mapping[str, Report]
+"""By node name."""
+
+
+class HistoryConflictError(Exception):
+    """The voters' disks are of different histories, and none of these may start."""
+
+
+def select_membership(reports: Reports) -> Membership:
+    """Return the newest membership of the most common history.
+
+    Before a cluster has run, that is the most common list in cluster.toml, or the first in a tie.
+    """
+    histories = {name: item.running_history or item.history for name, item in reports.items()}
+    foreign_names = _list_foreign_names(histories)
+    memberships = [
+        report.membership
+        for name, report in reports.items()
+        # A node without a log may have copied the membership of any history.
+        if name not in foreign_names and (histories[name] or not foreign_names)
+    ]
+    return max(memberships, key=lambda item: (item.revision, memberships.count(item)))
+
+
+def select_logs(reports: Reports, voter_count: int) -> Logs:
+    """Return the logs of the one history that may start. The other disks count as empty."""
+    foreign_names = _list_foreign_names({name: item.history for name, item in reports.items()})
+    logs = {name: log for name, log in _get_logs(reports).items() if name not in foreign_names}
+    if not foreign_names:
+        return logs
+    orders = {name: report.history.order for name, report in reports.items() if report.history}
+    own_order = max(order for name, order in orders.items() if name not in foreign_names)
+    if later_names := [name for name in foreign_names if orders[name] > own_order]:
+        raise HistoryConflictError(
+            f"the disk of {', '.join(sorted(logs))} is from before a restore, and only "
+            f"{', '.join(later_names)} has the later data"
+        )
+    if 2 * len(logs) <= voter_count:
+        raise HistoryConflictError(
+            f"a restore lies between the disk of {', '.join(foreign_names)} and that of "
+            f"{', '.join(sorted(logs))}, and neither has a majority"
+        )
+    return logs
+
+
+def list_unidentified_names(reports: Reports) -> list[str]:
+    """Return the nodes of an earlier release, if the highest log may be of another history.
+
+    Such a node reports no history, and starts with the highest log as soon as the voters agree.
+    """
+    names = sorted(name for name, report in reports.items() if report.log and not report.wall_time)
+    foreign_names = _list_foreign_names({name: item.history for name, item in reports.items()})
+    logs = _get_logs(reports)
+    is_one_history = is_new_cluster(logs) or (is_highest_log_confirmed(logs) and not foreign_names)
+    return [] if is_one_history else names
+
+
+def _get_logs(reports: Reports) -> Logs:
+    return {name: report.log for name, report in reports.items() if report.log}
+
+
+def _list_foreign_names(histories: Mapping[str, History | None]) -> list[str]:
+    """Return the nodes that have another history than the most common one."""
+    known_histories = {name: history for name, history in histories.items() if history}
+    return sorted(known_histories.keys() - select_history_holders(known_histories))
