@@ -25,6 +25,7 @@ from tests.support.etcd import (
 from tests.support.injection import inject_patch
 from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.patches.node_patches import report_etcd_version
+from tests.support.polling import wait_until
 
 
 @pytest.fixture
@@ -66,6 +67,30 @@ def test_node_with_an_older_etcd_series_exits_and_keeps_its_data(tmp_path, monke
 
         assert "3.3.0, which cannot join the other voters' etcd 3." in read_exit_error(node)
         assert any(node.data_directory.glob("etcd/member/wal/*.wal"))
+
+
+def test_etcd_that_skips_a_series_is_refused_in_every_kind_of_start(tmp_path, monkeypatch):
+    major, minor = versions.read_version(versions.find_etcd()).series
+    expected = f"run {major}.{minor + 1} on every voter first"
+    with create_local_cluster(tmp_path) as cluster:
+        node = cluster.nodes["node0"]
+        database_path = node.data_directory / "etcd/member/snap/db"
+        wait_until(lambda: b"clusterVersion%d.%d" % (major, minor) in database_path.read_bytes())
+        node.drain()
+        inject_patch(monkeypatch, tmp_path, report_etcd_version, f"{major}.{minor + 2}.18")
+        assert expected in read_exit_error(node)
+
+        node.snapshot_disk()
+        node.wipe_disk()
+        assert expected in read_exit_error(node)
+
+        node.restore_disk()
+        cluster.stop()
+        node.start()
+        monkeypatch.undo()
+        cluster.start()
+        wait_until(lambda: not node.is_running)
+        assert expected in node.log_path.read_text().splitlines()[-1]
 
 
 async def test_joining_node_removes_a_dead_member_whose_name_does_not_resolve(tmp_path):

@@ -21,7 +21,11 @@ from sparsefed.cli.cluster_options import (
     parse_node,
 )
 from sparsefed.cli.error_messages import describe_error
-from sparsefed.cli.operations.rotate import add_overlap_argument, rotate_node_credentials
+from sparsefed.cli.operations.rotate import (
+    add_overlap_argument,
+    print_progress,
+    rotate_node_credentials,
+)
 from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
@@ -29,7 +33,12 @@ from sparsefed.cluster.config.cluster_config import (
     create_operator_client,
     load_config,
 )
-from sparsefed.cluster.etcd.administration import add_node, remove_node, start_without_voters
+from sparsefed.cluster.etcd.administration import (
+    add_node,
+    lock_current_config,
+    remove_node,
+    start_without_voters,
+)
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 
@@ -37,7 +46,6 @@ _DEFAULT_NODE_COUNT = 3
 _MAXIMUM_NODE_COUNT = 64
 _MAXIMUM_GATEWAY_COUNT = 4
 _POLL_SECONDS = 0.2
-_ROTATION_COMMANDS = "'sparsefed rotate' with certificates, operator-token and cluster-secret"
 _RECOVERY_RISK = (
     "Without the missing voters' logs, the others cannot prove that their own disks are current. "
     "If one of them has an old or replaced disk, acknowledged updates and published versions may "
@@ -175,11 +183,13 @@ def _get_unready_reason(config_path: Path) -> str | None:
 
 def _add_node(arguments: argparse.Namespace) -> None:
     """Add a node to a running cluster."""
-    config = load_config(arguments.config)
-    names = (f"node{index}" for index in itertools.count())
-    name = next(name for name in names if all(node.name != name for node in config.nodes))
-    node = create_local_node(name) if arguments.node is None else parse_node(arguments.node, name)
-    add_node(config, msgspec.structs.replace(node, voter=not arguments.non_voting))
+    with lock_current_config(arguments.config, print_progress) as config:
+        names = (f"node{index}" for index in itertools.count())
+        name = next(name for name in names if all(node.name != name for node in config.nodes))
+        node = (
+            create_local_node(name) if arguments.node is None else parse_node(arguments.node, name)
+        )
+        add_node(config, msgspec.structs.replace(node, voter=not arguments.non_voting))
     command = ["sparsefed", "node", "--config", str(arguments.config), "--name", node.name]
     print(f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to")
     print(f"{node.host}, without authority_keys/ and the other nodes' keys, and run:")
@@ -188,17 +198,28 @@ def _add_node(arguments: argparse.Namespace) -> None:
 
 def _remove_node(arguments: argparse.Namespace) -> None:
     """Remove a node once the others hold its data, and invalidate its credentials."""
-    config = load_config(arguments.config)
-    config = remove_node(config, arguments.name, arguments.timeout_seconds, print)
-    print(f"Removed {arguments.name}. If it is running, it stops. Its data is no longer needed.")
-    is_rotated = False
-    try:
-        if not arguments.keep_credentials:
-            rotate_node_credentials(config, arguments.overlap_days)
-            is_rotated = True
-    finally:
-        if not is_rotated:
-            print(f"The files of {arguments.name} stay valid until you run {_ROTATION_COMMANDS}.")
+    name = arguments.name
+    with lock_current_config(arguments.config, print_progress) as config:
+        # The node's certificates are deleted last, so a repeated command knows what is left to do.
+        identity_directory = config.get_identity_path(name, "peer").parent
+        if all(node.name != name for node in config.nodes):
+            if identity_directory not in config.directory.glob("nodes/*"):
+                config.get_node(name)
+            if not any(identity_directory.glob("*.pem")):
+                print(f"{name} is already removed, and its files are invalid.")
+                return
+        config = remove_node(config, name, arguments.timeout_seconds, print_progress)
+        print_progress(f"Removed {name}. If it is running, it stops. Its data is no longer needed.")
+        is_rotated = False
+        try:
+            if not arguments.keep_credentials:
+                rotate_node_credentials(config, arguments.overlap_days)
+                is_rotated = True
+                for path in identity_directory.glob("*.pem"):
+                    path.unlink()
+        finally:
+            if not is_rotated:
+                print(f"The files of {name} stay valid until 'remove-node {name}' rotates them.")
 
 
 def _recover_cluster(arguments: argparse.Namespace) -> None:

@@ -5,9 +5,10 @@ from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.node.life_cycle import Phase
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.services.preflight import prepare_node
-from sparsefed.cluster.services.supervisor import should_exit, supervise_node
+from sparsefed.cluster.services.supervisor import supervise_node
 from sparsefed.errors import InputError
 from sparsefed.process.logs import configure_logging
 
@@ -33,5 +34,5 @@ def run_command(arguments: argparse.Namespace) -> int:
         node = Node(config, name, data_directory.absolute())
         with prepare_node(node):
             supervise_node(node)
-        if should_exit(node):
+        if node.life_cycle.phase is not Phase.RESTARTING:
             return 0

@@ -23,6 +23,10 @@ class ClusterUnavailableError(ConnectionError):
     """No node completed the request in time. A change may or may not have been applied."""
 
 
+class UnknownRouteError(InputError):
+    """The node that answered has an earlier release, without the requested route."""
+
+
 class FailoverConnection:
     """A persistent connection to the node that answered last. Not thread-safe.
 
@@ -122,6 +126,8 @@ class FailoverConnection:
             return content
         if response.status == HTTPStatus.UNAUTHORIZED and self._reload_token():
             return self._exchange(connection, method, path, body, timeout_seconds)
+        if response.status == HTTPStatus.NOT_FOUND:
+            raise UnknownRouteError(content.decode())
         if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:
             raise InputError(content.decode())
         raise ConnectionError(content.decode())

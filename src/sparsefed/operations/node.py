@@ -8,6 +8,8 @@ import msgspec
 
 from sparsefed.coordinator.state.records import ConfigurationState
 
+SLOW_REASON_PREFIX = "the node is slow: "
+
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     """One member of the cluster, as the answering node sees it."""
@@ -25,6 +27,11 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_ready(self) -> bool:
         return self.is_reachable and self.unready_reason is None
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether only its latency keeps the node from serving devices."""
+        return (self.unready_reason or "").startswith(SLOW_REASON_PREFIX)
 
 
 @dataclass(frozen=True)

@@ -5,12 +5,19 @@ store, with all integrity checks, after every wakeup, and wakes up after a timeo
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from typing import NoReturn
 
-from sparsefed.storage.metadata import MetadataStore, get_key_range, get_prefix_end
+from sparsefed.storage.metadata import (
+    MetadataStore,
+    MetadataUnavailableError,
+    get_key_range,
+    get_prefix_end,
+)
 
 FALLBACK_POLL_SECONDS = 30.0
+_RETRY_SECONDS = 0.1
 
 
 class Watch:
@@ -44,3 +51,19 @@ async def watch_keys(
         yield watch
     finally:
         task.cancel()
+
+
+async def repeat_on_change(
+    store: MetadataStore,
+    keys: Sequence[str],
+    action: Callable[[], Awaitable[object]],
+    timeout_seconds: float = FALLBACK_POLL_SECONDS,
+) -> NoReturn:
+    """Run `action` now and after each change of `keys`, and retry it while there is no quorum."""
+    async with watch_keys(store, keys) as watch:
+        while True:
+            try:
+                await action()
+                await watch.wait_for_change(timeout_seconds)
+            except MetadataUnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)

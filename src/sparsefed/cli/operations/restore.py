@@ -1,13 +1,16 @@
 """`sparsefed restore`."""
 
 import argparse
+from contextlib import suppress
 from pathlib import Path
 
 from sparsefed.cli.operations.backup import describe_backup
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
+from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
+from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
@@ -62,6 +65,9 @@ def run_command(arguments: argparse.Namespace) -> int:
             view, was_complete = restore_backup(
                 client, path, revoked_ids, changes, directory=directory
             )
+    # A node whose directory is from the middle of a rotation now drops the revoked authority.
+    with suppress(InputError):  # A directory that is older than the nodes' knows of none.
+        register_authorities(load_config(arguments.config))
     if was_complete:
         print(f"The cluster has already restored {describe_backup(view)}. Nothing was changed.")
     else:

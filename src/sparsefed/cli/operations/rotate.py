@@ -7,6 +7,7 @@ from functools import partial
 
 from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
+from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret, rotate_operator_token
 from sparsefed.operations.access.messages import MAXIMUM_OVERLAP_DAYS
@@ -14,7 +15,7 @@ from sparsefed.units import SECONDS_PER_DAY
 
 _DEFAULT_OVERLAP_DAYS = 30
 
-_print_progress = partial(print, flush=True)
+print_progress = partial(print, flush=True)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -57,7 +58,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 def rotate_node_credentials(config: ClusterConfig, overlap_days: float) -> None:
     """Invalidate the files of a removed node. Its operator certificate opens nothing."""
     # First, because a peer certificate can read the new secrets from etcd.
-    rotate_certificates(config, _print_progress, ["peer"])
+    rotate_certificates(config, print_progress, ["peer"])
     arguments = argparse.Namespace(overlap_days=overlap_days, overlap_only=False)
     _rotate_operator_token(config, arguments)
     _rotate_cluster_secret(config, arguments)
@@ -88,8 +89,9 @@ def _rotate_cluster_secret(config: ClusterConfig, arguments: argparse.Namespace)
 
 def _rotate_certificates(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     """Replace all authorities and certificates. The nodes restart, one at a time."""
-    rotate_certificates(config, _print_progress, is_preparation=arguments.prepare)
+    with lock_current_config(arguments.config, print_progress) as locked_config:
+        rotate_certificates(locked_config, print_progress, is_preparation=arguments.prepare)
     path = config.get_authority_path("operator")
-    print(f"Copy {path} to the load balancer, Prometheus and the other operators.")
+    print(f"Copy {path} to Prometheus and the other operators.")
     if arguments.prepare:
         print("Then repeat the command without --prepare.")

@@ -1,30 +1,63 @@
 """The operator's side of membership changes and of a start without a lost voter."""
 
 import asyncio
+import fcntl
+import os
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
-from sparsefed.cluster.config.certificates import issue_node_certificates
 from sparsefed.cluster.config.cluster_config import (
     ClusterConfig,
     NodeConfig,
     PeerService,
     check_nodes,
     create_operator_client,
+    load_config,
     save_nodes,
 )
 from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH
 from sparsefed.cluster.etcd.reports import Report
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
+    MEMBERSHIP_PATH,
     REMOVE_NODE_PATH,
     Membership,
     RemovalStatus,
 )
 from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.cluster.rotation.certificates import issue_current_certificates, register_authorities
 from sparsefed.errors import InputError
+from sparsefed.operations.connection import UnknownRouteError
 
 POLL_SECONDS = 0.2
+
+
+@contextmanager
+def lock_current_config(
+    path: Path, report_progress: Callable[[str], None]
+) -> Iterator[ClusterConfig]:
+    """Yield the configuration with the cluster's nodes, to one command at a time.
+
+    Raise InputError if the directory's certificates are not the cluster's.
+    """
+    descriptor = os.open(load_config(path).directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            report_progress("Waiting for another command that changes nodes or certificates.")
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        register_authorities(config := load_config(path))
+        # A single node has no such route.
+        with create_operator_client(config) as client, suppress(UnknownRouteError):
+            config = save_nodes(
+                config, client.request("GET", MEMBERSHIP_PATH, None, Membership).nodes
+            )
+        yield config
+    finally:
+        os.close(descriptor)
 
 
 def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
@@ -35,7 +68,7 @@ def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
         raise InputError(f"the other nodes cannot reach {node.host}; name the new node's host")
     if node not in config.nodes:
         check_nodes([*config.nodes, node])
-        issue_node_certificates(config, node)
+        issue_current_certificates(config, node)
     with create_operator_client(config) as client:
         membership = client.request("POST", ADD_NODE_PATH, node, Membership)
     return save_nodes(config, membership.nodes)
@@ -46,7 +79,6 @@ def remove_node(
 ) -> ClusterConfig:
     """Remove a running or dead node once the others hold its blobs."""
     _check_uses_etcd(config)
-    config.get_node(name)
     deadline = time.monotonic() + timeout_seconds
     reported_names: list[str] = []
     with create_operator_client(config) as client:

@@ -170,7 +170,7 @@ class ReportExchange:
         self.membership = select_membership(reports)
         voter_names = {node.name for node in self.membership.voters}
         self.missing_names = sorted(voter_names - reports.keys() - self.excluded_names)
-        self.voter_reports = {name: item for name, item in reports.items() if name in voter_names}
+        self.voter_reports = {name: reports[name] for name in sorted(voter_names & reports.keys())}
         return self.voter_reports
 
     async def fetch_report(

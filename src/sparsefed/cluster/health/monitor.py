@@ -17,6 +17,7 @@ from sparsefed.cluster.health.comparison import (
     SampleWindow,
 )
 from sparsefed.cluster.health.probes import DiskProbe, PeerProbe, read_segment_counts
+from sparsefed.cluster.node.life_cycle import Event, Phase
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.storage.blobs import BlobData
@@ -80,7 +81,8 @@ class HealthMonitor:
             skipped_count = len(node.membership.load().nodes) // _FULL_RATE_NODE_COUNT
             await asyncio.sleep(skipped_count * SAMPLE_SECONDS)
         deadline = time.monotonic() + _IDLE_SAMPLE_SECONDS
-        while not node.state.is_serving or not (self._is_active() or time.monotonic() > deadline):
+        await node.life_cycle.wait_for_phase(Phase.SERVING, Phase.SLOW)
+        while not (self._is_active() or time.monotonic() > deadline):
             await asyncio.sleep(IDLE_POLL_SECONDS)
 
     def _is_active(self) -> bool:
@@ -137,13 +139,14 @@ class HealthMonitor:
         if node.is_slow():
             is_needed = len(self._collect_reports(_OLDEST_REPORT_SECONDS)) < quorum
             if is_needed or now > self._anomaly_time + self._hold_seconds:
-                node.state.slow_reason, self._recovery_time = b"", now
+                self._recovery_time = now
+                node.life_cycle.apply_event(Event.LATENCY_NORMAL)
                 logger.info("slow_node_serves_again", has_recovered=not is_needed)
         elif anomaly and anomaly.affects_devices:
             doubled_seconds = min(2 * self._hold_seconds, _MAXIMUM_HOLD_SECONDS)
             is_recurrence = now < self._recovery_time + _RECURRENCE_SECONDS
             self._hold_seconds = doubled_seconds if is_recurrence else _FIRST_HOLD_SECONDS
-            node.state.slow_reason = f"the node is slow: {anomaly.description}".encode("ascii")
+            node.life_cycle.apply_event(Event.LATENCY_HIGH, anomaly.description)
             logger.warning("node_is_slow", cause=anomaly.description)
 
     async def _transfer_leadership(self, target: NodeConfig, anomaly: Anomaly) -> None:

@@ -7,9 +7,11 @@ because each read of the head compares its model with theirs.
 
 import asyncio
 import contextlib
+from functools import partial
 
 import structlog
 
+from sparsefed.cluster.node.life_cycle import Event
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import EPOCH_KEY, MODEL_KEY, StoredModel, decode_value
@@ -17,12 +19,10 @@ from sparsefed.coordinator.state.view import ModelChangedError, read_view
 from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.manifest_transfer import decompress_manifest
-from sparsefed.storage.metadata import MetadataUnavailableError
-from sparsefed.storage.watches import watch_keys
+from sparsefed.storage.watches import repeat_on_change
 
 _FILE_NAME = "model"
 _POLL_SECONDS = 10.0
-_RETRY_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
@@ -45,15 +45,10 @@ async def reload_if_replaced(node: Node, context: CoordinatorContext) -> None:
         (entry,) = await context.metadata.read([MODEL_KEY])
         write_atomically(node.cache_directory / _FILE_NAME, [entry.value] if entry else [])
         _logger.info("model_reload_requested")
-        node.state.is_reload_requested = True
+        node.life_cycle.apply_event(Event.MODEL_REPLACED)
         await asyncio.Future()
 
 
 async def watch_model(node: Node, context: CoordinatorContext) -> None:
-    async with watch_keys(context.metadata, [EPOCH_KEY]) as watch:
-        while True:
-            try:
-                await reload_if_replaced(node, context)
-                await watch.wait_for_change(_POLL_SECONDS)
-            except MetadataUnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
+    reload_model = partial(reload_if_replaced, node, context)
+    await repeat_on_change(context.metadata, [EPOCH_KEY], reload_model, _POLL_SECONDS)

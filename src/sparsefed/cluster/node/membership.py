@@ -15,6 +15,7 @@ from sparsefed.cluster.node.checksummed_json import (
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
+MEMBERSHIP_PATH = "/v1/membership"
 ADD_NODE_PATH = "/v1/membership/add"
 REMOVE_NODE_PATH = "/v1/membership/remove"
 # Below the revision of every record, because etcd's first write has revision 2.

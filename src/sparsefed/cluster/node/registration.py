@@ -1,45 +1,40 @@
 """Keeps a node's membership cache current and its incarnation and release registered."""
 
 import asyncio
+from functools import partial
 
 import msgspec
 import structlog
 
+from sparsefed.cluster.node.life_cycle import Event
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
-from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
-from sparsefed.storage.watches import watch_keys
+from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.watches import repeat_on_change
 from sparsefed.version import VERSION_CODE
-
-_RETRY_SECONDS = 0.05
 
 _logger = structlog.get_logger()
 
 
-async def watch_membership(node: Node, metadata: MetadataStore) -> None:
-    """Return once the node is no longer a member."""
-    async with watch_keys(metadata, [MEMBERSHIP_KEY, get_incarnation_key(node.name)]) as watch:
-        while not node.state.is_removed:
-            try:
-                await _apply_membership(node, metadata)
-            except MetadataUnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
-            else:
-                await watch.wait_for_change()
+async def watch_membership(node: Node, metadata: MetadataStore, registered: asyncio.Event) -> None:
+    keys = [MEMBERSHIP_KEY, get_incarnation_key(node.name)]
+    await repeat_on_change(metadata, keys, partial(_apply_membership, node, metadata, registered))
 
 
-async def _apply_membership(node: Node, metadata: MetadataStore) -> None:
+async def _apply_membership(node: Node, metadata: MetadataStore, registered: asyncio.Event) -> None:
     membership = await node.membership.refresh(metadata)
     if node.name in membership.leaving_names:
         node.state.incarnation = 0
     elif any(member.name == node.name for member in membership.nodes):
         await _register_incarnation(node, metadata)
+        if node.state.incarnation:
+            registered.set()
         await _activate_common_release(membership, metadata)
     else:
         _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
-        node.state.is_removed = True
+        node.life_cycle.apply_event(Event.STOP_REQUESTED)
 
 
 async def _register_incarnation(node: Node, metadata: MetadataStore) -> None:

@@ -13,19 +13,27 @@ from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
+from sparsefed.cluster.node.life_cycle import Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
+from sparsefed.operations.node import SLOW_REASON_PREFIX
 from sparsefed.storage.etcd_client import EtcdClient
 
 REASON_BYTES = 500
-FATAL_ERROR_BYTES = 2000
 
 _DEVICE_ACTIVITY_SECONDS = 5.0
 # A larger blob, such as a checkpoint, can fill the queues of a healthy link or disk.
 _BULK_WRITE_BYTES = 32 * 2**20
 _BULK_BYTES_PER_SECOND = 50_000_000
+
+_UNREADY_REASONS = {
+    Phase.STARTING: "waiting for a metadata quorum",
+    Phase.CHECKING_BLOBS: "checking and repairing blobs",
+    Phase.STARTING_GATEWAYS: "the gateways are starting",
+    Phase.RELOADING: "loading the new model",
+}
 
 VoterSource = Callable[[], Sequence[NodeConfig]]
 
@@ -37,28 +45,20 @@ class FatalNodeError(Exception):
 
 
 class NodeState(ctypes.Structure):
-    """Shared memory. Each field is written by one kind of process."""
+    """Measurements in shared memory. Each field is written by one kind of process."""
 
     _fields_ = (
         ("incarnation", ctypes.c_int64),
         # The membership revision for which this node last held all the blobs that it should.
         ("repaired_revision", ctypes.c_int64),
         ("missing_blob_count", ctypes.c_int64),
-        ("is_initialized", ctypes.c_bool),
-        ("has_checked_blobs", ctypes.c_bool),
-        ("is_serving", ctypes.c_bool),
-        ("is_draining", ctypes.c_bool),
-        ("is_removed", ctypes.c_bool),
-        ("is_restart_requested", ctypes.c_bool),
-        ("is_reload_requested", ctypes.c_bool),  # The supervisor clears this one.
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
-        ("slow_reason", ctypes.c_char * REASON_BYTES),
+        ("certificate_reason", ctypes.c_char * REASON_BYTES),
         ("device_activity_time", ctypes.c_double),
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
-        ("fatal_error", ctypes.c_char * FATAL_ERROR_BYTES),  # Any process may write this one.
     )
 
 
@@ -76,6 +76,7 @@ class Node:
         self.etcd_directory = data_directory / "etcd"
         self.sqlite_path = data_directory / "metadata.sqlite"
         self.membership = MembershipCache(data_directory / "membership.json", cluster_config.nodes)
+        self.life_cycle = LifeCycle()
         self.state = NodeState.from_buffer(mmap.mmap(-1, ctypes.sizeof(NodeState)))
         if self.runs_etcd:
             self.state.etcd_unready_reason = b"etcd is starting"
@@ -84,34 +85,31 @@ class Node:
     def runs_etcd(self) -> bool:
         return self.cluster_config.uses_etcd and self.config.voter
 
-    @property
-    def fatal_error(self) -> str:
-        """The message of `stop_with_error`, or an empty string."""
-        return str(self.state.fatal_error, errors="replace")
-
     def stop_with_error(self, message: str) -> None:
         """Make the supervisor stop all processes and raise InputError with the first `message`."""
-        if not self.fatal_error:
-            self.state.fatal_error = message.encode(errors="replace")[:FATAL_ERROR_BYTES]
+        self.life_cycle.apply_event(Event.FATAL_ERROR, message)
 
     def get_unready_reason(self) -> str | None:
-        """Return None if the node has recovered and is not draining."""
-        if self.fatal_error:
-            return self.fatal_error
-        if self.state.is_draining:
+        """Return None if the node has recovered, and is neither slow nor draining."""
+        phase = self.life_cycle.phase
+        if phase is Phase.FAILED:
+            return self.life_cycle.detail
+        if phase in (Phase.RESTARTING, Phase.STOPPING):
             return "the node is draining"
-        if reason := self.state.slow_reason or self.state.etcd_unready_reason:
+        reason = self.state.certificate_reason or self.state.etcd_unready_reason
+        if reason and self.is_waiting_for_quorum():
             return str(reason, "ascii")
-        if not self.state.is_initialized:
-            return "waiting for a metadata quorum"
-        if not self.state.has_checked_blobs:
-            return "checking and repairing blobs"
         if self.state.missing_blob_count:
             return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
-        return None if self.state.is_serving else "the gateways are starting"
+        if phase is Phase.SLOW:
+            return SLOW_REASON_PREFIX + self.life_cycle.detail
+        return _UNREADY_REASONS.get(phase)
+
+    def is_waiting_for_quorum(self) -> bool:
+        return self.life_cycle.phase is Phase.STARTING or bool(self.state.etcd_unready_reason)
 
     def is_slow(self) -> bool:
-        return bool(self.state.slow_reason)
+        return self.life_cycle.phase is Phase.SLOW
 
     def record_device_activity(self) -> None:
         self.state.device_activity_time = time.monotonic()

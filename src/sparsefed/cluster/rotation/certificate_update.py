@@ -1,6 +1,7 @@
 """The certificates that one step of a rotation puts into a configuration directory."""
 
 import contextlib
+from itertools import dropwhile
 from pathlib import Path
 
 import msgspec
@@ -9,6 +10,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
+from sparsefed.cluster.rotation.progress import RotationProgress
 from sparsefed.errors import InputError
 from sparsefed.files import sync_directory, write_atomically
 from sparsefed.protocol.credentials import get_authority_generation
@@ -23,6 +25,7 @@ class CertificateUpdate(msgspec.Struct, frozen=True):
     identities: dict[Listener, str] = {}
     gateway_identities: dict[str, str] = {}
     """By device authority."""
+    progress: RotationProgress | None = None
 
 
 def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate) -> None:
@@ -40,11 +43,32 @@ def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate
         _check_identity(listener, identity, authority)
         files[identity_path] = identity, 0o600
         files[config.get_authority_path(listener)] = authority, 0o644
-    for path, (text, mode) in files.items():
-        if not path.exists() or path.read_bytes() != text.encode():
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            sync_directory(config.directory)
-            write_atomically(path, [text.encode()], mode)
+    try:
+        for path, (text, mode) in files.items():
+            if not path.exists() or path.read_bytes() != text.encode():
+                path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                sync_directory(config.directory)
+                write_atomically(path, [text.encode()], mode)
+    except OSError as error:
+        raise InputError(
+            f"{node_name} must be able to write to {config.directory}: {error}"
+        ) from error
+
+
+def load_peer_authorities(config: ClusterConfig) -> list[x509.Certificate]:
+    """Return the trusted ones, the oldest first."""
+    return x509.load_pem_x509_certificates(config.load_authority("peer").encode())
+
+
+def create_peer_narrowing(config: ClusterConfig, node_name: str) -> CertificateUpdate | None:
+    """Return the update that drops the peer authorities from before the node's own, if any."""
+    identity = config.get_identity_path(node_name, "peer").read_bytes()
+    certificate, issuers = x509.load_pem_x509_certificate(identity), load_peer_authorities(config)
+    kept_issuers = list(dropwhile(lambda issuer: not _is_issued_by(certificate, issuer), issuers))
+    if kept_issuers == issuers:
+        return None
+    content = b"".join(issuer.public_bytes(serialization.Encoding.PEM) for issuer in kept_issuers)
+    return CertificateUpdate({"peer": content.decode()})
 
 
 def _check_identity(listener: Listener, identity: str, authorities: str) -> None:

@@ -1,11 +1,11 @@
 """Keeps a node's configuration directory current: a cluster on empty disks starts from it."""
 
 import asyncio
+from functools import partial
 
 import structlog
-from msgspec.structs import replace
 
-from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config, save_config
+from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config, save_nodes
 from sparsefed.cluster.config.credential_files import encode_secrets
 from sparsefed.cluster.node.membership import Membership
 from sparsefed.cluster.node.runtime import Node
@@ -24,11 +24,10 @@ from sparsefed.operations.access.tokens import (
 )
 from sparsefed.process.output_files import write_output
 from sparsefed.protocol.credentials import get_authority_generation
-from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
-from sparsefed.storage.watches import watch_keys
+from sparsefed.storage.metadata import MetadataStore
+from sparsefed.storage.watches import repeat_on_change
 
 _KEYS = [OPERATOR_TOKEN_KEY, SECRETS_KEY, MEMBERSHIP_KEY]
-_READ_RETRY_SECONDS = 0.5
 _WRITE_RETRY_SECONDS = 60.0
 
 _logger = structlog.get_logger()
@@ -59,36 +58,24 @@ async def read_configuration_state(
 
 async def maintain_configuration(node: Node, metadata: MetadataStore) -> None:
     """Save each rotation and membership change, also one that the node has missed."""
-    async with watch_keys(metadata, _KEYS) as watch:
-        while True:
-            try:
-                await _save_changes(node, metadata)
-                await watch.wait_for_change()
-            except MetadataUnavailableError:
-                await asyncio.sleep(_READ_RETRY_SECONDS)
-            except (OSError, InputError) as error:
-                remedy = f"let the node read and write {node.cluster_config.directory}"
-                _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
-                await asyncio.sleep(_WRITE_RETRY_SECONDS)
+    while True:
+        try:
+            await repeat_on_change(metadata, _KEYS, partial(_save_changes, node, metadata))
+        except (OSError, InputError) as error:
+            remedy = f"let the node read and write {node.cluster_config.directory}"
+            _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
+            await asyncio.sleep(_WRITE_RETRY_SECONDS)
 
 
 async def _save_changes(node: Node, metadata: MetadataStore) -> None:
     # The files are read first, because another node may share them and have seen a later change.
-    config = node.cluster_config
+    config = load_config(node.cluster_config.directory)
     saved_token, saved_secrets = config.load_operator_token(), config.load_secrets()
     token_entry, secrets_entry, membership_entry = await metadata.read(_KEYS)
     if (token := decode_operator_token(token_entry)) != saved_token:
         await asyncio.to_thread(write_output, config.operator_token_path, [token.encode()], 0o600)
     if (secrets := decode_secrets(secrets_entry)) != saved_secrets:
         await asyncio.to_thread(write_output, config.secret_path, [encode_secrets(secrets)], 0o600)
-    if membership_entry:
-        await asyncio.to_thread(_save_members, node, Membership.from_entry(membership_entry))
-
-
-def _save_members(node: Node, membership: Membership) -> None:
-    """A node that stays keeps its entry, which may have this machine's `listen_host`."""
-    config = load_config(node.cluster_config.directory)
-    saved = {(item.name, item.operator_address, item.voter): item for item in config.nodes}
-    members = {(item.name, item.operator_address, item.voter): item for item in membership.nodes}
-    if members.keys() != saved.keys() and any(name == node.name for name, _, _ in members):
-        save_config(replace(config, nodes=tuple(saved.get(*item) for item in members.items())))
+    members = Membership.from_entry(membership_entry).nodes if membership_entry else ()
+    if any(member.name == node.name for member in members):
+        await asyncio.to_thread(save_nodes, config, members)

@@ -6,12 +6,12 @@ from functools import partial
 
 import structlog
 
+from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.coordinator.state.records import CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY
-from sparsefed.process.processes import wait_until
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -34,7 +34,7 @@ _logger = structlog.get_logger()
 async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
     """A single node has no replica to repair from, so it stops if a blob in use is damaged."""
     directory = BlobDirectory(node.blob_directory)
-    await wait_until(lambda: node.state.is_initialized)
+    await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
     scrub_time = time.monotonic()
     while True:
         try:
@@ -42,7 +42,7 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
             if time.monotonic() >= scrub_time:
                 # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
                 await asyncio.to_thread(_verify_blobs, directory, pointers)
-                node.state.has_checked_blobs = True
+                node.life_cycle.apply_event(Event.BLOBS_CHECKED)
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
             directory.delete_garbage(watermarks)
         except CorruptBlobError as error:
@@ -66,10 +66,11 @@ def _verify_blobs(directory: BlobDirectory, pointers: list[BlobPointer]) -> None
         directory.verify_blob(pointer.key)
 
 
-async def maintain_blobs(node: Node, stores: ReplicatedStores) -> None:
+async def maintain_blobs(node: Node, stores: ReplicatedStores, registered: asyncio.Event) -> None:
     # After the registration, every pointer that counts on this node's old disk is committed and
     # is listed below, or can never commit.
-    await wait_until(lambda: node.state.incarnation and node.state.is_initialized)
+    await registered.wait()
+    await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
     async with watch_keys(stores.metadata, [CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY]) as watch:
         await _repeat_repair(node, stores, watch)
 
@@ -92,7 +93,7 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
             await asyncio.sleep(_RETRY_SECONDS)
             continue
         node.state.missing_blob_count = missing_count
-        node.state.has_checked_blobs = True
+        node.life_cycle.apply_event(Event.BLOBS_CHECKED)
         if missing_count == 0:
             node.state.repaired_revision = membership_revision
             if is_scrub:

@@ -10,17 +10,17 @@ from aiohttp.typedefs import Handler, Middleware
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.tls import create_gateway_context
-from sparsefed.cluster.health.monitor import IDLE_POLL_SECONDS, SAMPLE_SECONDS
 from sparsefed.cluster.node.current_model import (
     load_current_model,
     reload_if_replaced,
     watch_model,
 )
+from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, RECOVERED_PHASES, Event, Phase
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.node.status import list_nodes, read_node_clocks
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
-from sparsefed.cluster.rotation.certificate_route import create_certificate_route
+from sparsefed.cluster.rotation.certificate_route import NodeCertificates
 from sparsefed.cluster.rotation.configuration_state import (
     maintain_configuration,
     read_certificate_stage,
@@ -46,7 +46,6 @@ from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
-from sparsefed.process.processes import wait_until
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _RETRY_SECONDS = 0.05
@@ -58,23 +57,18 @@ async def run_gateway(node: Node) -> None:
         context = _create_context(node, stores)
         gateway = Gateway(context, node.cluster_config.load_authority("device"))
         tls_context = create_gateway_context(node.cluster_config, node.name)
-        await wait_until(lambda: node.state.is_initialized and node.state.has_checked_blobs)
+        await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
         await wait_for_cluster_time(context)
         host, port = node.config.get_listen_host(), node.config.device_port
         while True:
-            await _wait_for_slow_state(node, is_slow=False)
+            await node.life_cycle.wait_for_phase(Phase.STARTING_GATEWAYS, Phase.SERVING)
             server_socket = create_server_socket(host, port, is_shared=True)
             async with serve_devices(
                 gateway, server_socket, tls_context, node.record_device_activity
             ) as listener:
-                node.state.is_serving = True
-                await _wait_for_slow_state(node, is_slow=True)
+                node.life_cycle.apply_event(Event.GATEWAY_STARTED)
+                await node.life_cycle.wait_for_phase(Phase.SLOW)
                 listener.reset_connections()
-
-
-async def _wait_for_slow_state(node: Node, is_slow: bool) -> None:
-    while node.is_slow() != is_slow:
-        await asyncio.sleep(SAMPLE_SECONDS / 2 if node.has_active_devices() else IDLE_POLL_SECONDS)
 
 
 async def run_controller(node: Node) -> None:
@@ -85,21 +79,27 @@ async def run_controller(node: Node) -> None:
         leader = Leader(context, clock)
         interface = _create_interface(node, stores, context)
         application = create_operator_application(context, leader, interface)
-        application.middlewares.append(_create_startup_middleware(node))
-        application.add_routes([*clock_routes, create_certificate_route(node)])
+        certificates, initialized = NodeCertificates(node, stores.metadata), asyncio.Event()
+        application.middlewares.append(_create_startup_middleware(node, initialized))
+        application.add_routes([*clock_routes, *certificates.list_routes()])
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
         async with node.serve(application, "operator", node.config.operator_port):
-            await _initialize_cluster(node, context, interface)
-            await wait_until(lambda: node.state.has_checked_blobs)
+            await _initialize_cluster(node, context, interface, certificates)
+            initialized.set()
+            await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
                 tasks.create_task(watch_model(node, context))
+                tasks.create_task(certificates.watch_rotation())
                 await leader.run()
 
 
 async def _initialize_cluster(
-    node: Node, context: CoordinatorContext, interface: NodeInterface
+    node: Node,
+    context: CoordinatorContext,
+    interface: NodeInterface,
+    certificates: NodeCertificates,
 ) -> None:
     config = node.cluster_config
 
@@ -109,27 +109,29 @@ async def _initialize_cluster(
         weights = read_initial_weights(path, manifest) if path else None
         return compute_model_digest(manifest, weights)
 
-    while not node.state.is_initialized:
+    while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
+            await certificates.drop_revoked_authorities()
             await check_secret(node, context.metadata)
             await record_first_configuration(context.metadata, interface)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):
                 await reload_if_replaced(node, context)
-            node.state.is_initialized = True
+            node.life_cycle.apply_event(Event.CONFIGURATION_CHECKED)
+            return
         except MetadataUnavailableError:
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error
 
 
-def _create_startup_middleware(node: Node) -> Middleware:
+def _create_startup_middleware(node: Node, initialized: asyncio.Event) -> Middleware:
     """Until its files are checked, a node could enroll a device with a wrong secret or model."""
 
     @web.middleware
     async def check_initialization(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path.startswith("/v1/") and not node.state.is_initialized:
+        if request.path.startswith("/v1/") and not initialized.is_set():
             raise web.HTTPServiceUnavailable(text=node.get_unready_reason())
         return await handler(request)
 

@@ -11,6 +11,7 @@ from sparsefed.cluster.config.cluster_config import VOTER_COUNTS, NodeConfig, ch
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
+    MEMBERSHIP_PATH,
     REMOVE_NODE_PATH,
     Membership,
     RemovalStatus,
@@ -35,9 +36,13 @@ class MembershipChanges:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
+            web.get(MEMBERSHIP_PATH, self._handle_query),
             web.post(ADD_NODE_PATH, self._handle_addition),
             web.post(REMOVE_NODE_PATH, self._handle_removal),
         ]
+
+    async def _handle_query(self, _request: web.Request) -> web.Response:
+        return create_json_response(await self._read_membership())
 
     async def _handle_addition(self, request: web.Request) -> web.Response:
         """Record the node, which joins etcd and fetches its blobs when it starts."""
@@ -48,6 +53,8 @@ class MembershipChanges:
             if new_node.voter:
                 await self._check_write_quorum(replace(membership, nodes=nodes))
             await self._write_membership(replace(membership, nodes=nodes))
+        if new_node.name in membership.leaving_names:
+            raise InputError(f"{new_node.name} is being removed; repeat 'remove-node' first")
         return create_json_response(membership)
 
     async def _handle_removal(self, request: web.Request) -> web.Response:

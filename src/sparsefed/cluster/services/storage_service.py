@@ -15,6 +15,7 @@ from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
+from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
@@ -58,6 +59,8 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
     address = (node.config.get_listen_host(), node.config.get_peer_listen_port(PeerService.BLOBS))
     tls_context = create_blob_context(node.cluster_config, node.name)
     async with serve_requests(handle_request, address, tls_context), asyncio.TaskGroup() as tasks:
-        tasks.create_task(watch_membership(node, stores.metadata))
-        tasks.create_task(maintain_blobs(node, stores))
+        registered = asyncio.Event()
+        tasks.create_task(watch_membership(node, stores.metadata, registered))
+        tasks.create_task(maintain_blobs(node, stores, registered))
+        tasks.create_task(report_outdated_certificates(node))
         tasks.create_task(health.run())

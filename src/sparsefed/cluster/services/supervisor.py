@@ -23,6 +23,7 @@ import structlog
 import uvloop
 
 from sparsefed.aggregation.validation_kernel import compile_validation
+from sparsefed.cluster.node.life_cycle import RUNNING_PHASES, Event, Phase
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
@@ -64,29 +65,30 @@ def supervise_node(node: Node) -> None:
     configure_allocator()
     compile_validation(node.cluster_config.load_manifest().parameter_count)
     gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
-    stages = _list_stages(node)
+    stages, life_cycle = _list_stages(node), node.life_cycle
     logger.info("node_started", device_address=node.config.device_address)
     try:
-        while not (should_exit(node) or node.state.is_restart_requested):
-            if node.state.is_reload_requested:
+        while life_cycle.phase in RUNNING_PHASES:
+            if life_cycle.phase is Phase.RELOADING:
                 _stop_model_services(stages, node)
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
             time.sleep(POLL_SECONDS)
-        logger.info("node_draining", is_member=not node.state.is_removed)
-        node.state.is_draining = True
+            _apply_stop_signal(node)
         time.sleep(node.cluster_config.drain_seconds)  # Load balancers see /readyz fail meanwhile.
     finally:
         for stage in reversed(stages):
             _stop_processes([service.process for service in stage if service.process])
     logger.info("node_stopped")
-    if node.fatal_error:
-        raise InputError(node.fatal_error)
+    _apply_stop_signal(node)
+    if life_cycle.phase is Phase.FAILED:
+        raise InputError(life_cycle.detail)
 
 
-def should_exit(node: Node) -> bool:
-    return bool(node.state.is_removed or node.fatal_error or signal.sigpending() & STOP_SIGNALS)
+def _apply_stop_signal(node: Node) -> None:
+    if signal.sigpending() & STOP_SIGNALS:
+        node.life_cycle.apply_event(Event.STOP_REQUESTED)
 
 
 def _list_stages(node: Node) -> list[list[Service]]:
@@ -109,6 +111,7 @@ def _ensure_running(service: Service, node: Node) -> None:
         delay_index = min(service.crash_count, len(RESTART_DELAYS_SECONDS) - 1)
         service.start_time = time.monotonic() + RESTART_DELAYS_SECONDS[delay_index]
         service.crash_count += 1
+        node.life_cycle.wake_waiters()
         service.process = None
     if service.process is None and time.monotonic() >= service.start_time:
         service.process = multiprocessing.get_context("fork").Process(
@@ -125,8 +128,7 @@ def _stop_model_services(stages: list[list[Service]], node: Node) -> None:
         _stop_processes([service.process for service in services if service.process])
         for service in services:
             service.process = None
-        node.state.is_serving = False
-    node.state.is_reload_requested = False
+    node.life_cycle.apply_event(Event.MODEL_PROCESSES_STOPPED)
 
 
 def _stop_processes(processes: list[BaseProcess]) -> None:

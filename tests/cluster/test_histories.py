@@ -1,0 +1,109 @@
+"""A disk or a cluster.toml from before a restore never wins against the current ones."""
+
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.cluster.config.cluster_config import load_config, save_config
+from sparsefed.local_cluster.ports import reserve_port_block
+from tests.support.etcd import wait_for_reason
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import report_no_history
+from tests.support.polling import wait_until
+from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
+
+
+def publish_version(cluster):
+    with cluster.cluster.create_operator_client() as client:
+        return client.rollback(0, force=True)
+
+
+def restart_nodes(cluster, old_disk_names=()):
+    cluster.cluster.stop()
+    for name in old_disk_names:
+        cluster.cluster.nodes[name].restore_disk()
+    cluster.cluster.start()
+
+
+def check_version(cluster, expected_version):
+    cluster.cluster.wait_until_ready()
+    with cluster.cluster.create_operator_client() as client:
+        assert client.get_status().version == expected_version
+
+
+def snapshot_disks(cluster):
+    """Each cold start raises the term, so that the snapshots outrank a young history."""
+    restart_nodes(cluster)
+    cluster.cluster.wait_until_ready()
+    for node in cluster.cluster.nodes.values():
+        node.snapshot_disk()
+
+
+def restore_new_backup(cluster, path):
+    cluster.read_output("backup", "--output", path)
+    cluster.restore_to_empty_disks(path)
+
+
+@pytest.mark.parametrize("voter_count", [3, 5])
+def test_old_disks_rejoin_as_a_minority_and_stop_the_cluster_as_a_majority(tmp_path, voter_count):
+    with run_separate_nodes(create_config(tmp_path, node_count=voter_count)) as cluster:
+        names, tolerated_count = list(cluster.cluster.nodes), voter_count // 2
+        snapshot_disks(cluster)
+        restore_new_backup(cluster, tmp_path / "backup")
+        version = publish_version(cluster)
+
+        restart_nodes(cluster, names[:tolerated_count])
+        check_version(cluster, version)
+
+        # The only current disks are now among those that have rejoined.
+        restart_nodes(cluster, names[tolerated_count:])
+        for name in names:
+            wait_for_reason(cluster.cluster, name, "is from before a restore, and only node0")
+
+
+def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, report_no_history, "node0")
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        cluster.read_output("backup", "--output", tmp_path / "backup")
+        for is_mixed in (False, True):  # The second old disk is from a restore of the same backup.
+            snapshot_disks(cluster)
+            if is_mixed:
+                inject_patch(monkeypatch, tmp_path / "node0", report_no_history, "node0")
+            cluster.restore_to_empty_disks(tmp_path / "backup")
+            version = publish_version(cluster)
+            cluster.cluster.drain()  # etcd then writes its last batch to the database file.
+            if is_mixed:
+                restart_nodes(cluster, ["node0"])
+                wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
+
+            monkeypatch.undo()
+            restart_nodes(cluster, ["node0"])
+
+            check_version(cluster, version)
+
+
+def test_restore_after_a_node_replacement_ignores_old_lists_of_nodes(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=4)) as cluster:
+        nodes, old_config = cluster.cluster.nodes, cluster.config
+        cluster.read_output("cluster", "add-node", f"spare=127.0.0.1:{reserve_port_block()}")
+        nodes["spare"] = deploy_node(load_config(old_config.directory), "spare")
+        cluster.cluster.start()
+        cluster.read_output("cluster", "wait")
+        for name in ("node0", "node3"):  # Their revision of the membership exceeds the later one.
+            nodes[name].snapshot_disk()
+        cluster.read_output("cluster", "remove-node", "node2", "--keep-credentials")
+        nodes.pop("node2").kill()
+        cluster.config = cluster.cluster.config = load_config(old_config.directory)
+        wait_until(
+            lambda: {load_config(tmp_path / name).nodes for name in nodes} == {cluster.config.nodes}
+        )
+
+        cluster.read_output("backup", "--output", tmp_path / "backup")
+        cluster.cluster.stop()
+        save_config(replace(old_config, directory=tmp_path / "node1"))
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+        version = publish_version(cluster)
+        restart_nodes(cluster, ["node0", "node3"])
+
+        check_version(cluster, version)
+        for node in nodes.values():
+            assert "node2" not in (node.data_directory / "membership.json").read_text()

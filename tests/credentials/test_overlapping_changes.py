@@ -1,0 +1,114 @@
+"""Rotations and membership changes that overlap, are interrupted or use an old directory."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from sparsefed.cli.operations import rotate
+from sparsefed.cluster.config.cluster_config import PeerService, load_config
+from sparsefed.cluster.rotation.certificates import rotate_certificates
+from sparsefed.local_cluster.ports import reserve_port_block
+from tests.support.etcd import create_local_cluster, wait_for_reason
+from tests.support.peer_requests import is_answered
+from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
+from tests.support.simulations import run_sparsefed
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=4)) as running_cluster:
+        yield running_cluster
+
+
+def copy_configuration(source, target):
+    ignore = shutil.ignore_patterns("data", "logs")
+    return load_config(shutil.copytree(source, target, ignore=ignore, dirs_exist_ok=True))
+
+
+def run_until_progress(cluster, last_line, *arguments):
+    def report_progress(line):
+        if line == last_line:
+            raise TimeoutError("interrupted")
+
+    def rotate_until_line(config, _report_progress, *options, **keywords):
+        rotate_certificates(config, report_progress, *options, **keywords)
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(rotate, "rotate_certificates", rotate_until_line)
+        assert "interrupted" in cluster.read_error(*arguments)
+
+
+def read_gateway_keys(config):
+    paths = map(config.get_gateway_identity_path, config.list_device_generations())
+    return [path.read_bytes() for path in paths]
+
+
+def test_interrupted_removal_after_a_preparation_revokes_all_files_of_the_node(cluster, tmp_path):
+    original = copy_configuration(cluster.config.directory, tmp_path / "original")
+    cluster.read_output("rotate", "certificates", "--prepare")
+    prepared_authorities = cluster.config.load_authority("operator")
+    removed, node = load_config(tmp_path / "node3"), cluster.cluster.nodes["node0"]
+    removal = "cluster", "remove-node", "node3"
+    run_until_progress(cluster, "node0 uses its new certificates.", *removal)
+    unfinished = copy_configuration(tmp_path / "node0", tmp_path / "unfinished")
+
+    cluster.read_output(*removal)
+
+    cluster.config = load_config(cluster.config.directory)
+    assert "already removed" in cluster.read_output(*removal)
+    assert "has no node" in cluster.read_error("cluster", "remove-node", "node33")
+    assert read_gateway_keys(load_config(tmp_path / "node0"))[-1] not in read_gateway_keys(removed)
+    assert cluster.list_statuses(removed.load_operator_token()) == [401] * 3
+    assert cluster.config.load_authority("operator") == prepared_authorities
+
+    shutil.copy(cluster.config.operator_token_path, original.operator_token_path)
+    for command in (["rotate", "certificates"], ["cluster", "add-node"]):
+        _, _, errors = run_sparsefed(*command, "--config", original.directory)
+        assert "lacks the certificates of generation 1" in errors
+
+    node.kill()
+    copy_configuration(original.directory, tmp_path / "node0")
+    node.start()
+    wait_for_reason(cluster.cluster, "node0", "certificates of node0 are from before a rotation")
+
+    node.kill()
+    copy_configuration(unfinished.directory, tmp_path / "node0")
+    node.start()
+    cluster.cluster.wait_until_ready(names=["node0"])
+    for service in PeerService:
+        assert not is_answered(cluster.config, service, removed.get_identity_path("node3", "peer"))
+
+
+def test_node_that_is_added_during_a_rotation_joins(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        last_line = "node0 trusts only the new authorities."
+        run_until_progress(cluster, last_line, "rotate", "certificates")
+
+        cluster.read_output("cluster", "add-node", f"spare=127.0.0.1:{reserve_port_block()}")
+        cluster.cluster.config = load_config(cluster.config.directory)
+        cluster.cluster.nodes["spare"] = deploy_node(cluster.cluster.config, "spare")
+        cluster.cluster.start()
+        cluster.cluster.wait_until_ready()
+
+        output = cluster.read_output("rotate", "certificates")
+        assert "spare trusts only the new authorities" in output
+        assert "the old and the new" not in output
+
+
+def test_certificates_rotate_beside_a_distant_node(tmp_path):
+    with create_local_cluster(tmp_path, partitionable=True) as cluster:
+        cluster.set_delays({("node2", other): 0.3 for other in ("node0", "node1")})
+        wait_for_reason(cluster, "node2", "the node is slow")
+        lines = []
+
+        rotate_certificates(cluster.config, lines.append, is_preparation=True)
+
+        assert lines[-1] == "node2 trusts the old and the new authorities."
+
+
+def test_health_check_of_the_shipped_load_balancer_needs_no_authority():
+    text = (Path(__file__).parents[2] / "deploy" / "haproxy.cfg").read_text()
+
+    assert "check-ssl verify none" in text
+    assert "ca-file" not in text
