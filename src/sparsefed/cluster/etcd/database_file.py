@@ -59,6 +59,12 @@ def search_file(path: Path, prefix: bytes, pattern: bytes) -> list[tuple[bytes, 
     return matches
 
 
+def read_applied_index(data_directory: Path) -> int:
+    """Return the index up to which etcd skips its log, or 0 if the file has none."""
+    matches = search_file(get_database_path(data_directory), b"consistent_index", rb"(.{8})")
+    return max((int.from_bytes(value, "big") for (value,) in matches), default=0)
+
+
 def check_database_file(data_directory: Path) -> None:
     """Raise CorruptDatabaseError for a damaged tree. Skip a file that changes during the read."""
     with get_database_path(data_directory).open("rb", buffering=0) as file:

@@ -7,7 +7,11 @@ import asyncio
 import time
 from typing import NoReturn
 
-from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
+from sparsefed.cluster.etcd.database_file import (
+    CorruptDatabaseError,
+    check_database_file,
+    read_applied_index,
+)
 from sparsefed.cluster.etcd.history import read_start_time
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
@@ -37,9 +41,13 @@ def _check_log(node: Node) -> tuple[str | None, float]:
     start_time, commit_index = time.thread_time(), node.state.etcd_commit_index
     problem = None
     try:
+        applied_index = read_applied_index(node.etcd_directory) if not commit_index else 0
         log = summarize_log(node.etcd_directory)
         if log and log.position[1] < commit_index:  # A damaged length looks like the log's end.
             problem = f"the log ends at entry {log.position[1]}, before a committed one"
+        # etcd 3.6 then never answers, so no comparison with the other members can find this.
+        if log and log.position[1] < applied_index:
+            problem = f"the database claims entry {applied_index}, after the log's end"
         check_database_file(node.etcd_directory)
         read_start_time(node.etcd_directory)
     except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:
