@@ -1,5 +1,6 @@
 """`sparsefed configure --site`, and busy devices."""
 
+import re
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -92,6 +93,7 @@ def test_site_has_its_own_pause_hours_and_budget(tmp_path):
             ({"daily_bytes": 100}, "pays for one contact"),
             ({"training_hours": "9-17"}, "HH:MM-HH:MM"),
             ({"time_zone": "Asia"}, "IANA"),
+            ({"time_zone": "__init__/x"}, "IANA"),
             ({"time_zone": None}, "needs the site's time_zone"),
             ({"quorum": 1}, "unknown field"),
         ]:
@@ -99,6 +101,16 @@ def test_site_has_its_own_pause_hours_and_budget(tmp_path):
                 update_site(cluster.client, "Nepál", **changes)
         configure_site("--daily-bytes=auto", "--training-hours=auto", "--time-zone=auto")
         assert cluster.client.get_status().sites == {}
+
+
+def test_site_name_and_budget_must_stay_usable(tmp_path):
+    manifest, settings = create_manifest(ForecasterConfig(162_500)), Settings(daily_bytes=100_000)
+    with run_separate_nodes(create_config(tmp_path, manifest, settings, 1)) as cluster:
+        error = cluster.read_error("configure", "--site=small", "--daily-bytes=5000")
+        minimum_bytes = int(re.search(r"between ([\d,]+), ", error)[1].replace(",", ""))
+        update_site(cluster.client, "small", daily_bytes=minimum_bytes)
+        assert "'small'" in cluster.read_error("configure", "--daily-bytes=10000000")
+        assert "printable" in cluster.read_error("configure", "--site=a\nb", "--pause")
 
 
 def test_busy_device_gets_a_rollback_without_training(tmp_path):

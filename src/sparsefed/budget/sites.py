@@ -1,14 +1,22 @@
 """A site's own budget, training hours and pause."""
 
+import math
 import re
+from collections.abc import Mapping
 from datetime import datetime, time, timedelta
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import msgspec
 
+from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
+from sparsefed.telemetry.read_options import load_time_zone
 
 _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|24:00)", re.ASCII)
+# The wire meter holds back up to a tenth of a budget.
+_SPENDABLE_SHARE = 0.9
 
 
 class SiteSettings(
@@ -25,13 +33,7 @@ class SiteSettings(
     def check_hours(self) -> None:
         """Raise InputError unless `find_training_window` can use the values."""
         if self.time_zone is not None:
-            try:
-                ZoneInfo(self.time_zone)
-            except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-                raise InputError(
-                    f"time_zone {self.time_zone!r} is not an IANA time zone that is installed on "
-                    "the node, such as Europe/Prague"
-                ) from error
+            load_time_zone(self.time_zone)
         if self.training_hours is None:
             return
         if not _HOURS_PATTERN.fullmatch(self.training_hours):
@@ -45,7 +47,7 @@ class SiteSettings(
         """Return the Unix start and end of the first training hours that end after `unix_time`."""
         if self.training_hours is None or self.time_zone is None:
             return float("-inf"), float("inf")
-        zone = ZoneInfo(self.time_zone)
+        zone = load_time_zone(self.time_zone)
         start, end = map(time.fromisoformat, self.training_hours.replace("24:", "00:").split("-"))
         date = datetime.fromtimestamp(unix_time, zone).date() - timedelta(days=1)
         while True:
@@ -61,3 +63,20 @@ class SiteSettings(
 
 
 DEFAULT_SITE_SETTINGS = SiteSettings()
+
+
+def check_site_budgets(sites: Mapping[str, SiteSettings], manifest: Manifest, plan: Plan) -> None:
+    """Raise InputError unless the devices of each site can train the narrowest slice daily."""
+    shell = plan.shells[0]
+    download_bytes = estimate_download_bytes(
+        manifest, plan.recipe.downlink, 0, shell.move_limit, plan.rounds_per_day
+    )
+    contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
+    minimum_bytes = min(math.ceil(contact_bytes / _SPENDABLE_SHARE), plan.daily_bytes)
+    for name, site in sites.items():
+        size = site.daily_bytes
+        if size is not None and not minimum_bytes <= size <= MAXIMUM_DAILY_BYTES:
+            raise InputError(
+                f"daily_bytes of the site {name!r} must be between {minimum_bytes:,}, which pays "
+                f"for one contact with a day's versions, and {MAXIMUM_DAILY_BYTES:,}, not {size:,}"
+            )

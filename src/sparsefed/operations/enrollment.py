@@ -86,14 +86,18 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     """Of the sites that have their own budget."""
 
 
+def check_name(column: str, text: str) -> None:
+    if not text.isprintable() or not 1 <= len(text.encode()) <= MAXIMUM_NAME_BYTES:
+        raise InputError(
+            f"{column} {text[: 2 * MAXIMUM_NAME_BYTES]!r} must be printable text of 1 to "
+            f"{MAXIMUM_NAME_BYTES} bytes"
+        )
+
+
 def check_inventory_row(row: InventoryRow) -> None:
     """Raise InputError unless `row` can be enrolled."""
-    for column, text in (("device_id", row.device_id), ("site", row.site)):
-        if not text.isprintable() or not 1 <= len(text.encode()) <= MAXIMUM_NAME_BYTES:
-            raise InputError(
-                f"{column} {text[: 2 * MAXIMUM_NAME_BYTES]!r} must be printable text of 1 to "
-                f"{MAXIMUM_NAME_BYTES} bytes"
-            )
+    check_name("device_id", row.device_id)
+    check_name("site", row.site)
     if row.tier not in TIERS:
         raise InputError(f"device {row.device_id!r}: tier {row.tier} is not one of {TIERS}")
 

@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.budget.sites import check_site_budgets
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.leader.retention import (
@@ -41,7 +42,9 @@ def plan_new_model(
     if resumed:
         settings = _revert_settings(settings, resumed)
     view = dataclasses.replace(view, control=replace(view.control, progress=Progress(Pace.FAST)))
-    return apply_settings(manifest, view, apply_changes(settings, changes))
+    control = apply_settings(manifest, view, apply_changes(settings, changes))
+    check_site_budgets(view.sites, manifest, control.plan)
+    return control
 
 
 async def publish_replacement(

@@ -10,6 +10,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import check_site_budgets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.head_transitions import request_rollback
 from sparsefed.coordinator.state.records import (
@@ -78,6 +79,7 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
+        check_site_budgets(view.sites, manifest, control.plan)
     return control
 
 

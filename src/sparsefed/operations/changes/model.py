@@ -30,7 +30,6 @@ from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.changes.messages import ModelRequest, UndoRequest
-from sparsefed.operations.changes.sites import check_site_budget
 from sparsefed.protocol.manifest_transfer import (
     MAXIMUM_COMPRESSED_BYTES,
     compress_manifest,
@@ -63,7 +62,7 @@ async def request_new_model(
     changes = request.setting_changes
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
-    _check_budgets(view, manifest, plan_new_model(manifest, view, changes, None).plan)
+    _check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
     if not await _can_seal(context, view, request.allow_below_quorum):
         return True
     weights_blob = first_blob = None
@@ -93,7 +92,7 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         raise InputError("--undo needs release 0.3.0 on every node; finish the upgrade first")
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
-    _check_site_budgets(view, plan_new_model(manifest, view, changes, previous).plan)
+    plan_new_model(manifest, view, changes, previous)
     if await _can_seal(context, view, request.allow_below_quorum):
         await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
         model = StoredModel(0, previous.digest, previous.manifest, previous.initial_weights)
@@ -139,14 +138,7 @@ def _decode_weights(data: bytes | None, manifest: Manifest) -> NDArray[np.float3
     return weights
 
 
-def _check_site_budgets(view: ClusterView, plan: Plan) -> None:
-    for name, site in view.sites.items():
-        if site.daily_bytes:
-            check_site_budget(name, site.daily_bytes, plan)
-
-
-def _check_budgets(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
-    _check_site_budgets(view, plan)
+def _check_manifest_size(view: ClusterView, manifest: Manifest, plan: Plan) -> None:
     site_budgets = [site.daily_bytes for site in view.sites.values() if site.daily_bytes]
     lowest_budget = min([plan.daily_bytes, *site_budgets])
     limit = min(int(_MAXIMUM_MANIFEST_BUDGET_SHARE * lowest_budget), MAXIMUM_COMPRESSED_BYTES)
