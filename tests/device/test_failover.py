@@ -1,6 +1,7 @@
 """Real runners in virtual time, whose gateways fail, are busy or are behind a proxy."""
 
 import asyncio
+import base64
 import contextlib
 import socket
 
@@ -114,8 +115,18 @@ def test_device_waits_for_a_busy_gateway_and_uploads_once(device, monkeypatch):
     check_meter(device)
 
 
-def test_meter_counts_the_bytes_of_a_proxy(device):
+@pytest.mark.parametrize(
+    "response",
+    [
+        ConnectProxy.response,
+        b"HTTP/1.1 100 Continue\r\n\r\n" * 2 + ConnectProxy.response,
+        ConnectProxy.response.replace(b"\r", b""),
+    ],
+    ids=["plain", "interim", "line_feeds"],
+)
+def test_meter_counts_the_bytes_of_a_proxy(device, response):
     with ConnectProxy(b"Proxy-Authorization: Basic YXA6cEBzcw==\r\n") as server:
+        server.response = response
         device.proxy = Proxy(f"http://ap:p%40ss@{server.address}")
         device.reboot()
         run_devices([device], START_TIME + 2.9 * SECONDS_PER_HOUR)
@@ -123,6 +134,29 @@ def test_meter_counts_the_bytes_of_a_proxy(device):
     assert server.targets == 3 * list(device.credential.addresses)
     assert device.daily_wire_bytes.total() > server.relayed_bytes
     check_meter(device)
+
+
+def test_proxy_password_may_contain_url_delimiters(device):
+    user_information = "localhost:1#a?b/[c]@d"
+    with ConnectProxy(base64.b64encode(user_information.encode())) as server:
+        device.proxy = Proxy(f"http://{user_information}@{server.address}/")
+        assert device.proxy.endpoint.port == server.server_address[1]
+        device.reboot()
+        run_devices([device], START_TIME + 0.9 * SECONDS_PER_HOUR)
+    assert count_acknowledgements(device) == 1
+
+
+def test_proxy_that_filters_by_tls_server_name_is_named_as_the_cause(device):
+    class FilteringProxy(ConnectProxy):
+        def read_target(self, connection):
+            super().read_target(connection)
+            connection.recv(65_536)
+
+    with FilteringProxy() as server:
+        device.proxy = Proxy(f"http://{server.address}")
+        device.reboot()
+        run_devices([device], START_TIME + 60)
+    assert "filter by its server name" in list_failures(device)[0]
 
 
 def test_refusal_of_a_proxy_is_reported_and_charged(device):
@@ -137,7 +171,15 @@ def test_refusal_of_a_proxy_is_reported_and_charged(device):
 
 
 @pytest.mark.parametrize(
-    "url", ["proxy:3128", "socks5://proxy", "http://", "http://a:secret", "http://a:secret@b:0"]
+    "url",
+    [
+        "proxy:3128",
+        "socks5://proxy",
+        "http://",
+        "http://a:secret",
+        "http://a:secret@b:0",
+        "http://a:1#secret",
+    ],
 )
 def test_invalid_proxy_url_is_an_input_error_without_the_password(url):
     with pytest.raises(InputError, match="the proxy URL is not http") as error:

@@ -53,6 +53,8 @@ class Relay(socketserver.ThreadingTCPServer):
 class ConnectProxy(Relay):
     """Resolves every name to 127.0.0.1, and answers 407 to a request without `required_header`."""
 
+    response = b"HTTP/1.0 200 Connection established\r\nProxy-Agent: test\r\n\r\n"
+
     def __init__(self, required_header=b""):
         self.targets = []
         self._required_header = required_header
@@ -69,8 +71,7 @@ class ConnectProxy(Relay):
         if self._required_header not in head:
             connection.sendall(b"HTTP/1.1 407 Denied\r\nContent-Length: 3000\r\n\r\n" + bytes(3000))
             return None
-        response = b"HTTP/1.0 200 Connection established\r\nProxy-Agent: test\r\n\r\n"
-        connection.sendall(response)
-        self.relayed_bytes += len(head + response)
+        connection.sendall(self.response)
+        self.relayed_bytes += len(head + self.response)
         self.targets.append(target)
         return f"127.0.0.1:{target.rpartition(':')[2]}"

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from sparsefed.protocol.binary import DecodeError
 
 _MAXIMUM_HEAD_BYTES = 4_096
-_HEAD_END = b"\r\n\r\n"
+_HEAD_END = re.compile(rb"\r?\n\r?\n")
 _STATUS_LINE = re.compile(rb"HTTP/1\.[01] (\d{3})\b")
 
 
@@ -24,38 +24,41 @@ class ResponseHead(NamedTuple):
     """What has been received after the head."""
 
 
-def read_head(receive: Callable[[int], bytes], data: bytes = b"") -> ResponseHead:
+def read_head(receive: Callable[[int], bytes], on_interim: Callable[[int], None]) -> ResponseHead:
+    """Read the final head. `on_interim` gets the size of each 1xx response that precedes it."""
+    head = _read_next_head(receive, b"")
+    while head.status < HTTPStatus.OK:
+        on_interim(head.size)
+        head = _read_next_head(receive, head.remainder)
+    return head
+
+
+def _read_next_head(receive: Callable[[int], bytes], data: bytes) -> ResponseHead:
     """Read a status line and headers, of which `data` has already been received."""
-    while _HEAD_END not in data:
+    while (end := _HEAD_END.search(data)) is None:
         if len(data) >= _MAXIMUM_HEAD_BYTES:
             raise DecodeError(f"the response head exceeds {_MAXIMUM_HEAD_BYTES} bytes")
         data += receive(_MAXIMUM_HEAD_BYTES - len(data))
-    head, _, remainder = data.partition(_HEAD_END)
+    head = data[: end.start()]
     if (status_line := _STATUS_LINE.match(head)) is None:
         raise DecodeError(f"the response {head[:80]!r} has no valid status")
     return ResponseHead(
         int(status_line[1]),
-        len(head) + len(_HEAD_END),
+        end.end(),
         _find_integer_header(head, b"content-length"),
         _find_integer_header(head, b"retry-after") or 0,
-        remainder,
+        data[end.end() :],
     )
 
 
 class Response:
-    """`receive(size)` must return between 1 and `size` bytes of the connection, or raise.
-
-    `on_interim` is called with the size of each interim response that precedes this one.
-    """
+    """`receive(size)` must return between 1 and `size` bytes of the connection, or raise."""
 
     def __init__(
         self, receive: Callable[[int], bytes], on_interim: Callable[[int], None] = lambda _: None
     ) -> None:
         self._receive = receive
-        head = read_head(receive)
-        while head.status < HTTPStatus.OK:
-            on_interim(head.size)
-            head = read_head(receive, head.remainder)
+        head = read_head(receive, on_interim)
         if head.body_bytes is None or head.body_bytes < len(head.remainder):
             raise DecodeError(f"the response with status {head.status} has no valid Content-Length")
         self._buffer = head.remainder
@@ -81,5 +84,5 @@ class Response:
 
 
 def _find_integer_header(head: bytes, name: bytes) -> int | None:
-    match = re.search(rb"\r\n%b:[ \t]*(\d{1,15})[ \t]*(?:\r\n|\Z)" % name, head, re.IGNORECASE)
+    match = re.search(rb"\n%b:[ \t]*(\d{1,15})[ \t]*(?:\r?\n|\Z)" % name, head, re.IGNORECASE)
     return int(match[1]) if match else None

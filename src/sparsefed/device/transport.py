@@ -170,7 +170,15 @@ class Transport:
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)
-        self._stream.perform_handshake()
+        try:
+            self._stream.perform_handshake()
+        except (ConnectionResetError, ssl.SSLError) as error:
+            if self._proxy is None:
+                raise
+            raise ConnectionResetError(
+                f"TLS failed inside the proxy's tunnel ({error}); the proxy must neither terminate "
+                "TLS nor filter by its server name, which is absent or not a host name"
+            ) from error
 
     def post(self, body: bytes, response_bytes: int | None) -> Response:
         """Send a request and return its response, of which the caller must read the whole body."""

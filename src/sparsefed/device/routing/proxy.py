@@ -27,17 +27,21 @@ class Proxy:
         # A device without a proxy saves the memory of this module.
         from urllib.parse import unquote_to_bytes, urlsplit
 
+        # The last "@" ends the password, in which urlsplit would misread "#", "?", "/" and "[".
+        scheme, _, remainder = url.strip().partition("://")
+        user_information, _, address = remainder.rpartition("@")
         try:
-            parts = urlsplit(url)
-            if parts.scheme != "http" or not parts.hostname or parts.path.strip("/"):
+            parts = urlsplit(f"{scheme}://{address}")
+            if parts.scheme != "http" or not parts.hostname or parts.netloc != address.rstrip("/"):
                 raise ValueError
             port = _DEFAULT_PORT if parts.port is None else parts.port
             self.endpoint = parse_address(f"{parts.hostname}:{port}")
         except (ValueError, InputError):  # Their messages could show the password.
             raise InputError("the proxy URL is not http://[USER:PASSWORD@]HOST[:PORT]") from None
         self._authorization = b""
-        if parts.username is not None:
-            user_password = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
+        if user_information:
+            user, _, password = user_information.partition(":")
+            user_password = unquote_to_bytes(f"{user}:{password}")
             encoded = binascii.b2a_base64(user_password, newline=False)
             self._authorization = b"Proxy-Authorization: Basic %b\r\n" % encoded
 
@@ -47,7 +51,7 @@ class Proxy:
         target = b"%b:%d" % (host, gateway.port)
         head = b"CONNECT %b HTTP/1.1\r\nHost: %b\r\n" % (target, target)
         connection.send(head + self._authorization + b"\r\n", _RESPONSE_BYTES)
-        response = read_head(lambda _: connection.receive())
+        response = read_head(lambda _: connection.receive(), connection.skip_interim_response)
         if not HTTPStatus.OK <= response.status < HTTPStatus.MULTIPLE_CHOICES:
             # The rest of an error page arrives after the close, and must be charged too.
             page_bytes = _ERROR_PAGE_BYTES if response.body_bytes is None else response.body_bytes
