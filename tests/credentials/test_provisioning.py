@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 import sparsefed
-from sparsefed.device.enrollment.renewal import EnrollmentChanged
+from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason

@@ -14,7 +14,7 @@ from sparsefed.access_point.heap import limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.agent import Agent
-from sparsefed.device.enrollment.renewal import EnrollmentChanged
+from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.errors import InputError

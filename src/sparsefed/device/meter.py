@@ -6,14 +6,14 @@ known to belong to the meter's day are *dated*. All others are *undated*: they c
 day that they could belong to, until a reply dates them or a full day of uptime has passed.
 """
 
-import dataclasses
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from sparsefed.device.observer import Observer
+from sparsefed.device.state.anchors import Anchor, renew_anchor
 from sparsefed.device.state.state_files import load_record, overwrite_record
-from sparsefed.device.state.storage import StateStorage
+from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
 from sparsefed.units import SECONDS_PER_DAY
@@ -46,7 +46,7 @@ class _Usage:
 
 
 @dataclass(frozen=True, slots=True)
-class _MeterState:
+class MeterState:
     day: int
     daily_bytes: int
     uptime: float = 0.0
@@ -54,15 +54,23 @@ class _MeterState:
     dated_bytes: int = 0
     undated: tuple[_Usage, ...] = ()
     is_recovering: bool = False
+    anchor: Anchor | None = None
+
+    def count_undated_bytes(self, uptime: float) -> int:
+        return sum(usage.size for usage in self.undated if usage.expiry > uptime)
+
+    def count_spent_bytes(self, uptime: float) -> int:
+        has_day_ended = uptime >= self.day_end_uptime + _CLOCK_TOLERANCE_SECONDS
+        return (0 if has_day_ended else self.dated_bytes) + self.count_undated_bytes(uptime)
 
 
 def write_first_meter(storage: StateStorage, credential: Credential) -> None:
     """Give a newly enrolled device its empty meter. A device without one treats today as spent."""
-    overwrite_record(storage, METER_FILE_NAME, _MeterState(credential.day, credential.daily_bytes))
+    overwrite_record(storage, METER_FILE_NAME, MeterState(credential.day, credential.daily_bytes))
 
 
-def has_meter(storage: StateStorage, observer: Observer) -> bool:
-    return load_record(storage, METER_FILE_NAME, _MeterState, observer) is not None
+def load_meter_state(storage: StateStorage, observer: Observer) -> MeterState | None:
+    return load_record(storage, METER_FILE_NAME, MeterState, observer)
 
 
 def compute_margin_bytes(daily_bytes: int) -> int:
@@ -91,6 +99,9 @@ class WireMeter:
     ) -> None:
         self._storage = storage
         self._state = _load_state(storage, credential, observer)
+        self._anchor = self._state.anchor
+        self._next_anchor: Anchor | None = None
+        self._saved_state = self._state
         boot_offset = self._state.uptime - get_uptime()
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
         self._reserved_bytes = 0
@@ -107,14 +118,14 @@ class WireMeter:
 
     def get_spent_bytes(self) -> int:
         """Return an upper bound on the committed wire bytes of the current day."""
-        return self._count_spent_bytes(self._get_uptime())
+        return self._state.count_spent_bytes(self._get_uptime())
 
     def get_unavailable_bytes(self) -> tuple[int, int]:
         """Return what a new exchange cannot use if `day` is current, and if it has ended."""
         now = self._get_uptime()
         if self._is_recovery_due(now):
             return self.daily_bytes, self.daily_bytes
-        carried_bytes = self._count_undated_bytes(now)
+        carried_bytes = self._state.count_undated_bytes(now)
         carried_bytes += compute_margin_bytes(self.daily_bytes)
         carried_bytes += compute_recovery_bytes(self.daily_bytes)
         return self._state.dated_bytes + carried_bytes, carried_bytes
@@ -184,7 +195,7 @@ class WireMeter:
         # is known to be lost covers only the days that had begun when the device booted without it.
         is_spent = earliest_uptime <= 0 if self._state.is_recovering else _proves_state_loss(reply)
         dated_bytes = reply.daily_bytes if is_spent else dated_bytes
-        self._state = _MeterState(reply.day, reply.daily_bytes, now, day_end, dated_bytes)
+        self._state = MeterState(reply.day, reply.daily_bytes, now, day_end, dated_bytes)
         if is_spent:
             self.save()  # Before the agent acts on the reply, which removes the proof.
 
@@ -193,28 +204,34 @@ class WireMeter:
         self._save_reservation(self._reserved_bytes)
 
     def _save_reservation(self, size: int) -> None:
-        overwrite_record(
-            self._storage, METER_FILE_NAME, self._add_usage(size, _RESERVATION_SECONDS)
-        )
+        self._write_state(self._add_usage(size, _RESERVATION_SECONDS))
         self._reserved_bytes = size
 
-    def _add_usage(self, size: int, duration_seconds: float) -> _MeterState:
+    def _write_state(self, state: MeterState) -> None:
+        """Save `state`, so that no copy of the file that counts fewer bytes stays valid."""
+        storage, now = self._storage, state.uptime
+        is_covered = state.count_spent_bytes(now) <= self._saved_state.count_spent_bytes(now)
+        if (is_covered and self._next_anchor) or not isinstance(storage, DirectoryStorage):
+            overwrite_record(storage, METER_FILE_NAME, replace(state, anchor=self._anchor))
+        else:
+            index = self._anchor.index if self._anchor else 0
+            # A failed write may have stored this anchor, so a retry must not renew it.
+            self._next_anchor = self._next_anchor or renew_anchor(storage, 1 - index)
+            overwrite_record(storage, METER_FILE_NAME, replace(state, anchor=self._next_anchor))
+            self._anchor, self._next_anchor = self._next_anchor, None
+            self._next_anchor = renew_anchor(storage, index)
+        self._saved_state = state
+
+    def _add_usage(self, size: int, duration_seconds: float) -> MeterState:
         state, now = self._state, self._get_uptime()
         latest_uptime = now + duration_seconds + _CLOCK_TOLERANCE_SECONDS
         if size == 0 or (self._is_synchronized and latest_uptime < state.day_end_uptime):
-            return dataclasses.replace(state, uptime=now, dated_bytes=state.dated_bytes + size)
+            return replace(state, uptime=now, dated_bytes=state.dated_bytes + size)
         undated = [usage for usage in state.undated if usage.expiry > now]
         undated.append(_Usage(now, size))
         if len(undated) > _MAXIMUM_UNDATED_COUNT:
             _merge_closest_usages(undated)
-        return dataclasses.replace(state, uptime=now, undated=tuple(undated))
-
-    def _count_undated_bytes(self, uptime: float) -> int:
-        return sum(usage.size for usage in self._state.undated if usage.expiry > uptime)
-
-    def _count_spent_bytes(self, uptime: float) -> int:
-        has_day_ended = uptime >= self._state.day_end_uptime + _CLOCK_TOLERANCE_SECONDS
-        return (0 if has_day_ended else self._state.dated_bytes) + self._count_undated_bytes(uptime)
+        return replace(state, uptime=now, undated=tuple(undated))
 
     def _is_recovery_due(self, uptime: float) -> bool:
         return self._state.is_recovering and uptime < _UNDATED_SECONDS
@@ -224,7 +241,7 @@ class WireMeter:
         if self._is_recovery_due(uptime):
             grant_count = math.floor(uptime / self._get_grant_seconds())
             held_bytes = max(held_bytes - grant_count * _RECOVERY_EXCHANGE_BYTES, 0)
-        return self.daily_bytes - held_bytes - self._count_spent_bytes(uptime)
+        return self.daily_bytes - held_bytes - self._state.count_spent_bytes(uptime)
 
     def _get_grant_seconds(self) -> float:
         """Return the uptime that pays for one recovery exchange, at the reserve's daily rate.
@@ -239,13 +256,13 @@ class WireMeter:
         return 0 if self._is_recovery_due(uptime) else compute_margin_bytes(self.daily_bytes)
 
 
-def _load_state(storage: StateStorage, credential: Credential, observer: Observer) -> _MeterState:
-    if state := load_record(storage, METER_FILE_NAME, _MeterState, observer):
+def _load_state(storage: StateStorage, credential: Credential, observer: Observer) -> MeterState:
+    if state := load_meter_state(storage, observer):
         return state
     observer.record_state_loss(METER_FILE_NAME, "without a meter, today counts as spent")
     daily_bytes = credential.daily_bytes
     lost_usage = _Usage(0.0, daily_bytes - compute_recovery_bytes(daily_bytes))
-    return _MeterState(credential.day, daily_bytes, undated=(lost_usage,), is_recovering=True)
+    return MeterState(credential.day, daily_bytes, undated=(lost_usage,), is_recovering=True)
 
 
 def _proves_state_loss(reply: Reply) -> bool:

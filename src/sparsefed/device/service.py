@@ -3,10 +3,9 @@
 import fcntl
 import functools
 import logging
-import re
+import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -14,6 +13,11 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import open_renewal_storage
 from sparsefed.device.enrollment.first_boot import FirstBoot
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
+from sparsefed.device.enrollment.ownership import (
+    EnrollmentChanged,
+    claim_credential,
+    discard_foreign_state,
+)
 from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
@@ -21,7 +25,6 @@ from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.runner import Runner
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.device.state.origin import discard_copied_meter
-from sparsefed.device.state.state_files import check_format, load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
@@ -37,34 +40,16 @@ from sparsefed.protocol.credentials import (
     MANIFEST_FILE_NAME,
     STATE_DIRECTORY_NAME,
     Credential,
-    get_enrollment_id,
     load_credential,
 )
 from sparsefed.protocol.manifest_transfer import decompress_manifest
-from sparsefed.protocol.messages import compute_digest
 
-_OWNER_FILE_NAME = "owner"
-# The other files are about the device, whichever cluster it trains with.
-_ENROLLMENT_FILE_NAME = re.compile(
-    r"(shell|download)-\d+|update|verdict|transfer|schedule|epoch|model"
-)
 _POLL_SECONDS = 1.0
 # Bounds the contacts of a reboot loop that restores the whole disk, which no file can reveal.
 _MINIMUM_UPTIME_SECONDS = 60.0
 _RETRY_SECONDS = 60.0
 
 _logger = logging.getLogger(__name__)
-
-
-@dataclass(frozen=True, slots=True)
-class _OwnerRecord:
-    secret_digest: bytes
-    enrollment_id: int = 0
-
-    def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
-        """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
-        has_same_id = self.enrollment_id == other.enrollment_id != 0
-        return has_same_id or self.secret_digest == other.secret_digest
 
 
 @contextmanager
@@ -76,24 +61,33 @@ def open_agent(
 ) -> Iterator[Agent]:
     """Load the agent of a directory from `sparsefed enroll` or `provision`, and lock it.
 
-    A device without a credential first waits until its factory key has enrolled it. Meanwhile it
-    polls the host that `create_host` returns for an agent without a trained model.
+    A device without its own credential first waits until its factory key has enrolled it. Meanwhile
+    it polls the host that `create_host` returns for an agent without a trained model.
     """
     observer = observer or LoggingObserver()
-    if not (enrollment_directory / CREDENTIAL_FILE_NAME).is_file():
-        _enroll_at_first_boot(enrollment_directory, observer, create_host, proxy)
-    with _lock_file(enrollment_directory / CREDENTIAL_FILE_NAME):
+    names = CREDENTIAL_FILE_NAME, BOOTSTRAP_FILE_NAME
+    if not any((enrollment_directory / name).is_file() for name in names):
+        raise InputError(
+            f"{enrollment_directory} has no {CREDENTIAL_FILE_NAME}; create it with sparsefed "
+            f"enroll, or {BOOTSTRAP_FILE_NAME} with sparsefed provision"
+        )
+    # Unlike a file's lock, the directory's survives tools that replace files by renaming.
+    with _lock_path(enrollment_directory), ExitStack() as stack:
+        if not claim_credential(enrollment_directory, observer):
+            _enroll_at_first_boot(enrollment_directory, observer, create_host, proxy)
+            claim_credential(enrollment_directory, observer, is_new=True)
+        stack.enter_context(_lock_path(enrollment_directory, CREDENTIAL_FILE_NAME))  # As in 0.2.0.
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential = load_credential(enrollment_directory)
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
         weights_path = enrollment_directory / INITIAL_WEIGHTS_FILE_NAME
-        with _open_initial_weights(weights_path, manifest) as weights:
-            agent = _create_agent(credential, manifest, weights, storage, observer)
-            try:
-                agent.model.check_digest()
-            except IdentityError as error:
-                _logger.error("%s", error)
-            yield agent
+        weights = stack.enter_context(_open_initial_weights(weights_path, manifest))
+        agent = _create_agent(credential, manifest, weights, storage, observer)
+        try:
+            agent.model.check_digest()
+        except IdentityError as error:
+            _logger.error("%s", error)
+        yield agent
 
 
 def run_agent(
@@ -101,19 +95,23 @@ def run_agent(
 ) -> NoReturn:
     """Take part in training until `host.poll` or `host.sleep` raises between two contacts.
 
-    `host.poll` runs about once a second. Any other error is logged, and training is tried again.
+    `host.poll` runs about once a second. Any other `Exception` is logged, and training is tried
+    again, so a trainer ends the run with another `BaseException`, such as `SystemExit`.
     """
     host = host or Host()
     context = create_ssl_context(agent.credential.authority_certificate)
     transport = Transport(agent.credential.addresses, context, proxy=proxy)
 
+    storage = agent.storage if isinstance(agent.storage, DirectoryStorage) else None
+    locked_inode = storage and _find_inode(storage.directory.parent)
+
     @functools.cache
     def create_runner() -> Runner:
         renewal = address_storage = None
-        if isinstance(agent.storage, DirectoryStorage):
-            discard_copied_meter(agent.storage, agent.observer)
-            renewal = open_renewal(agent.storage.directory.parent, agent, transport)
-            address_storage = open_renewal_storage(agent.storage.directory.parent)
+        if storage:
+            discard_copied_meter(storage, agent.observer)
+            renewal = open_renewal(storage.directory.parent, agent, transport)
+            address_storage = open_renewal_storage(storage.directory.parent)
         return Runner(
             agent, transport, trainer, host, renewal=renewal, address_storage=address_storage
         )
@@ -121,6 +119,14 @@ def run_agent(
     steps = _generate_steps(lambda: create_runner().run(), host)
     while True:
         _wait_until(host, next(steps))
+        if storage and _find_inode(storage.directory.parent) not in (None, locked_inode):
+            raise EnrollmentChanged("the enrollment directory was replaced; restart the agent")
+
+
+def _find_inode(path: Path) -> int | None:
+    with suppress(OSError):
+        return path.stat().st_ino
+    return None
 
 
 def _create_agent(
@@ -133,28 +139,33 @@ def _create_agent(
     """Return the agent of the model files, or of the model that has replaced them."""
     file_digest, received_manifest = compute_model_digest(manifest, weights), None
 
-    def load_received_manifest() -> bytes | None:
-        _discard_foreign_state(storage, credential, observer)
+    def load_received_manifest(is_in_use: bool) -> bytes | None:
+        discard_foreign_state(storage, credential.secret, observer, is_in_use)
         return finish_installation(storage, observer, file_digest)
 
     def prepare_storage() -> None:
-        if load_received_manifest() != received_manifest:  # It was unreadable at the start.
+        if (
+            load_received_manifest(is_in_use=True) != received_manifest
+        ):  # It was unreadable at the start.
             raise ModelReplaced
 
     with suppress(OSError):
-        if received_manifest := load_received_manifest():
+        if received_manifest := load_received_manifest(is_in_use=False):
             manifest, weights = decompress_manifest(received_manifest), None
     return Agent(credential, manifest, storage, observer, weights, prepare_storage, file_digest)
 
 
 @contextmanager
-def _lock_file(path: Path) -> Iterator[None]:
-    with path.open("rb") as file:
+def _lock_path(directory: Path, name: str = "") -> Iterator[None]:
+    descriptor = os.open(directory / name, os.O_RDONLY)
+    try:
         try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InputError(f"another agent is running on {path.parent}") from None
+            raise InputError(f"another agent is running on {directory}") from None
         yield
+    finally:
+        os.close(descriptor)
 
 
 def _enroll_at_first_boot(
@@ -163,18 +174,12 @@ def _enroll_at_first_boot(
     create_host: Callable[[Agent], Host] | None,
     proxy: Proxy | None,
 ) -> None:
-    if not (directory / BOOTSTRAP_FILE_NAME).is_file():
-        raise InputError(
-            f"{directory} has no {CREDENTIAL_FILE_NAME}; create it with sparsefed enroll, "
-            f"or {BOOTSTRAP_FILE_NAME} with sparsefed provision"
-        )
-    with _lock_file(directory / BOOTSTRAP_FILE_NAME):
-        first_boot, host = FirstBoot(directory, observer, proxy), Host()
-        if create_host is not None:
-            manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
-            host = create_host(Agent(first_boot.bootstrap, manifest, MemoryStorage()))
-        for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
-            _wait_until(host, uptime)
+    first_boot, host = FirstBoot(directory, observer, proxy), Host()
+    if create_host is not None:
+        manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
+        host = create_host(Agent(first_boot.bootstrap, manifest, MemoryStorage()))
+    for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
+        _wait_until(host, uptime)
 
 
 def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:
@@ -189,23 +194,6 @@ def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> I
         except Exception:
             _logger.exception("training failed, and stops for %g s", _RETRY_SECONDS)
         yield host.get_uptime() + _RETRY_SECONDS
-
-
-def _discard_foreign_state(
-    storage: DirectoryStorage, credential: Credential, observer: Observer
-) -> None:
-    """Versions and updates of an earlier enrollment mean nothing now. Its bytes still count."""
-    owner = _OwnerRecord(compute_digest(credential.secret), get_enrollment_id(credential.secret))
-    stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
-    if stored_owner and not stored_owner.is_same_enrollment(owner):
-        names = sorted(filter(_ENROLLMENT_FILE_NAME.fullmatch, storage.list_names()))
-        for name in names:
-            check_format(storage, name)
-        for name in names:
-            observer.record_state_loss(name, "it belongs to an earlier enrollment")
-            storage.delete(name)
-    if stored_owner != owner:
-        write_state(storage, _OWNER_FILE_NAME, owner)
 
 
 def _wait_until(host: Host, uptime: float) -> None:

@@ -26,7 +26,10 @@ class WeightsFile:
         except (ValueError, EOFError) as error:
             raise InputError(f"{file.name} is not a NumPy array file: {error}") from error
         if array.shape != (parameter_count,):
-            raise InputError(f"{file.name} has shape {array.shape}, not ({parameter_count},)")
+            raise InputError(
+                f"{file.name} has shape {array.shape}, not ({parameter_count},), so it is not of "
+                "the model in manifest.json; replace it, or delete it if that model is seeded"
+            )
         self._dtype, self._data_offset = array.dtype, array.offset
         starts = range(0, parameter_count, _BLOCK_SIZE)
         self._checksums = [zlib.crc32(self._read_block(start)) for start in starts]

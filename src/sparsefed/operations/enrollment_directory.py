@@ -29,7 +29,8 @@ CHUNK_SIZE = 1000
 
 _UNSAFE_NAME_CHARACTERS = re.compile(r"^\.|[%/]")
 # No device's directory has this name, because a leading period is escaped.
-_SHARED_WEIGHTS_FILE_NAME = f".{INITIAL_WEIGHTS_FILE_NAME}"
+# Directories of an earlier model keep their links.
+_SHARED_WEIGHTS_FILE_NAME = ".{digest}." + INITIAL_WEIGHTS_FILE_NAME
 
 
 def get_directory_name(device_id: str) -> str:
@@ -62,14 +63,13 @@ def write_enrollment_directories(
     `map_function` gets one item for every `CHUNK_SIZE` devices, and may run them in parallel.
     """
     output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    model_digest = compute_model_digest(manifest, initial_weights)
+    weights_name = None
     if initial_weights is not None:
-        np.save(output_directory / _SHARED_WEIGHTS_FILE_NAME, initial_weights)
+        weights_name = _SHARED_WEIGHTS_FILE_NAME.format(digest=model_digest.hex())
+        np.save(output_directory / weights_name, initial_weights)
     write_chunk = functools.partial(
-        _write_subdirectories,
-        output_directory,
-        manifest.to_json(),
-        compute_model_digest(manifest, initial_weights),
-        initial_weights is not None,
+        _write_subdirectories, output_directory, manifest.to_json(), model_digest, weights_name
     )
     starts = range(0, len(credentials), CHUNK_SIZE)
     list(map_function(write_chunk, [credentials[start : start + CHUNK_SIZE] for start in starts]))
@@ -79,16 +79,14 @@ def _write_subdirectories(
     output_directory: Path,
     manifest_text: str,
     model_digest: bytes,
-    has_initial_weights: bool,
+    weights_name: str | None,
     credentials: Sequence[Credential],
 ) -> None:
     for credential in credentials:
         directory = output_directory / get_directory_name(credential.device_id)
         _write_device_files(directory, credential, manifest_text, model_digest)
-        if has_initial_weights:
-            link = directory / INITIAL_WEIGHTS_FILE_NAME
-            link.unlink(missing_ok=True)
-            link.symlink_to(Path("..", _SHARED_WEIGHTS_FILE_NAME))
+        if weights_name:
+            (directory / INITIAL_WEIGHTS_FILE_NAME).symlink_to(Path("..", weights_name))
 
 
 def _write_device_files(
@@ -104,6 +102,7 @@ def _write_device_files(
         write_first_epoch(state, model_digest)
         for name, content in state.files.items():
             _write_private_file(state_directory / name, content)
+    (directory / INITIAL_WEIGHTS_FILE_NAME).unlink(missing_ok=True)  # An earlier model's.
     _write_private_file(directory / MANIFEST_FILE_NAME, manifest_text.encode())
     _write_private_file(credential_path, credential.to_json().encode())
 

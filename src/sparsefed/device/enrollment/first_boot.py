@@ -14,11 +14,14 @@ from sparsefed.device.enrollment.exchange import (
     write_credential,
 )
 from sparsefed.device.host import Host
-from sparsefed.device.meter import BudgetExhaustedError, WireMeter, has_meter, write_first_meter
+from sparsefed.device.meter import (
+    BudgetExhaustedError,
+    WireMeter,
+)
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.schedule import ContactSchedule
-from sparsefed.device.state.origin import discard_copied_meter, has_started
+from sparsefed.device.state.origin import prepare_first_meter
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.device.training_timer import BUSY_POLL_SECONDS
 from sparsefed.device.transport import StatusError, Transport, create_ssl_context
@@ -82,7 +85,5 @@ class FirstBoot:
 
     def _open_meter(self, host: Host) -> WireMeter:
         storage = DirectoryStorage(self._directory / STATE_DIRECTORY_NAME)
-        if not has_started(self._directory) and not has_meter(storage, self._observer):
-            write_first_meter(storage, self.bootstrap)
-        discard_copied_meter(storage, self._observer)
+        prepare_first_meter(storage, self.bootstrap, self._observer)
         return WireMeter(storage, self.bootstrap, host.get_uptime, self._observer)

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from typing import NoReturn
 
 from sparsefed.device.agent import Agent
-from sparsefed.device.enrollment.renewal import EnrollmentChanged
+from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.device.host import Host
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.epochs import EpochStore

@@ -12,6 +12,7 @@ from sparsefed.device.enrollment.exchange import (
     request_credential,
     write_credential,
 )
+from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.transport import Transport, create_ssl_context
@@ -20,10 +21,6 @@ from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
 from sparsefed.protocol.messages import FactoryEnrollment, SecretExchange
 
 _logger = logging.getLogger(__name__)
-
-
-class EnrollmentChanged(SystemExit):
-    """The device has another record in the cluster, so its agent must be opened again."""
 
 
 class CredentialRenewal:

@@ -1,52 +1,54 @@
-"""Notices that the state directory is a copy, whose meter may lack bytes that were sent since.
-
-Any copy gives a file a new change time, which no tool can preserve.
-"""
+"""Notices that the meter is a copy, which may lack bytes that were sent since."""
 
 import os
-from dataclasses import dataclass
 from pathlib import Path
 
-from sparsefed.device.meter import METER_FILE_NAME, has_meter
+from sparsefed.device.meter import METER_FILE_NAME, load_meter_state, write_first_meter
 from sparsefed.device.observer import Observer
+from sparsefed.device.state.anchors import Anchor, is_anchor_current, renew_anchor
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.files import write_atomically
+from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, Credential
 
-_ANCHOR_FILE_NAME = "anchor"
-_ORIGIN_FILE_NAME = "origin"
+ORIGIN_FILE_NAME = "origin"
+"""The anchor of a meter that names none: one from an enrollment, or from release 0.2.0."""
+
 # Beside the state directory, where it outlasts a restore of the state as enrollment wrote it.
 _STARTED_FILE_NAME = "started"
 
 
-@dataclass(frozen=True, slots=True)
-class _OriginRecord:
-    anchor_change_nanoseconds: int
-
-
-def has_started(enrollment_directory: Path) -> bool:
-    # Without the marker file, every start could be mistaken for the first.
-    is_writable = os.access(enrollment_directory, os.W_OK)
-    return (enrollment_directory / _STARTED_FILE_NAME).exists() or not is_writable
+def prepare_first_meter(
+    storage: DirectoryStorage, bootstrap: Credential, observer: Observer
+) -> None:
+    """Give a unit that is about to use its factory key an empty meter, if it has never sent."""
+    directory, meter = storage.directory.parent, load_meter_state(storage, observer)
+    if meter and (directory / CREDENTIAL_FILE_NAME).exists():
+        discard_copied_meter(storage, observer)
+        if not (meter := load_meter_state(storage, observer)):  # It was another unit's.
+            storage.delete(ORIGIN_FILE_NAME)
+            (directory / _STARTED_FILE_NAME).unlink()
+    if not meter and not _has_started(directory):
+        write_first_meter(storage, bootstrap)
+    discard_copied_meter(storage, observer)
 
 
 def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
-    """Delete the meter unless this is the first start, or the files are those of the last one."""
+    """Delete the meter unless this is the first start, or the meter is the last one saved."""
     enrollment_directory = storage.directory.parent
-    anchor_path = storage.directory / _ANCHOR_FILE_NAME
-    is_first_start = not has_started(enrollment_directory)
-    origin = load_record(storage, _ORIGIN_FILE_NAME, _OriginRecord, observer)
-    if origin is None or not anchor_path.exists() or origin != _read_origin(anchor_path):
-        is_copy = origin is not None or not is_first_start
-        if is_copy and has_meter(storage, observer):
+    origin = load_record(storage, ORIGIN_FILE_NAME, Anchor, observer)
+    if not _has_started(enrollment_directory):
+        if origin is None:
+            write_state(storage, ORIGIN_FILE_NAME, origin := renew_anchor(storage, 0))
+        write_atomically(enrollment_directory / _STARTED_FILE_NAME, [])
+    if meter := load_meter_state(storage, observer):
+        anchor = meter.anchor or origin
+        if anchor is None or not is_anchor_current(storage, anchor):
             observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
             storage.delete(METER_FILE_NAME)
-        storage.replace(_ANCHOR_FILE_NAME, [])
-        storage.append(_ANCHOR_FILE_NAME, b"")  # Makes the change time of the rename durable.
-        write_state(storage, _ORIGIN_FILE_NAME, _read_origin(anchor_path))
-    if is_first_start:
-        write_atomically(enrollment_directory / _STARTED_FILE_NAME, [])
 
 
-def _read_origin(anchor_path: Path) -> _OriginRecord:
-    return _OriginRecord(anchor_path.stat().st_ctime_ns)
+def _has_started(enrollment_directory: Path) -> bool:
+    # Without the marker file, every start could be mistaken for the first.
+    is_writable = os.access(enrollment_directory, os.W_OK)
+    return (enrollment_directory / _STARTED_FILE_NAME).exists() or not is_writable

@@ -1,0 +1,93 @@
+"""Keeps one unit from using the credential, the state or the telemetry of another."""
+
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+from sparsefed.device.meter import METER_FILE_NAME
+from sparsefed.device.observer import Observer
+from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
+from sparsefed.device.state.origin import ORIGIN_FILE_NAME
+from sparsefed.device.state.state_files import check_format, load_record, write_state
+from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.errors import InputError
+from sparsefed.protocol import credentials
+from sparsefed.protocol.messages import compute_digest
+
+_OWNER_FILE_NAME = "owner"
+_UNIT_FILE_NAME = "unit"
+# Bytes count across enrollments. The last two are here only if the enrollment is read-only.
+_KEPT_FILE_NAMES = {
+    METER_FILE_NAME,
+    *ANCHOR_FILE_NAMES,
+    ORIGIN_FILE_NAME,
+    _OWNER_FILE_NAME,
+    "renewal",
+    "addresses",
+}
+
+
+class EnrollmentChanged(SystemExit):
+    """The device has another record in the cluster, so its agent must be opened again."""
+
+
+@dataclass(frozen=True, slots=True)
+class _OwnerRecord:
+    secret_digest: bytes
+    enrollment_id: int = 0
+
+    def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
+        """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
+        has_same_id = self.enrollment_id == other.enrollment_id != 0
+        return has_same_id or self.secret_digest == other.secret_digest
+
+
+@dataclass(frozen=True, slots=True)
+class _UnitRecord:
+    secret_digest: bytes
+    factory_key_digest: bytes
+
+
+def discard_foreign_state(
+    storage: DirectoryStorage, secret: bytes, observer: Observer, is_in_use: bool
+) -> None:
+    """Delete the state of an earlier enrollment, which can be another customer's.
+
+    With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
+    """
+    owner = _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
+    stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
+    if stored_owner and not stored_owner.is_same_enrollment(owner):
+        names = sorted(set(storage.list_names()) - _KEPT_FILE_NAMES)
+        for name in names:
+            check_format(storage, name)
+        for name in names:
+            observer.record_state_loss(name, "it belongs to an earlier enrollment")
+            storage.delete(name)
+        if is_in_use and names:  # The next agent deletes what this one's host still writes.
+            raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
+    if stored_owner != owner:
+        write_state(storage, _OWNER_FILE_NAME, owner)
+
+
+def claim_credential(directory: Path, observer: Observer, is_new: bool = False) -> bool:
+    """Bind the credential to the factory key. Return False if it is absent or another key's.
+
+    `is_new` means that the cluster has just issued it for this key.
+    """
+    if not (directory / credentials.CREDENTIAL_FILE_NAME).is_file():
+        return False
+    # A unit that could not enroll by itself keeps the credential that it has.
+    with contextlib.suppress(OSError, InputError):
+        credentials.load_bootstrap(directory)
+        factory_key = credentials.read_factory_key(directory / credentials.FACTORY_KEY_FILE_NAME)
+        unit = _UnitRecord(
+            compute_digest(credentials.load_credential(directory).secret),
+            credentials.compute_factory_key_digest(factory_key),
+        )
+        storage = DirectoryStorage(directory)
+        stored_unit = load_record(storage, _UNIT_FILE_NAME, _UnitRecord, observer)
+        if stored_unit and not is_new and stored_unit.secret_digest == unit.secret_digest:
+            return stored_unit == unit
+        write_state(storage, _UNIT_FILE_NAME, unit)
+    return True

@@ -1,0 +1,188 @@
+"""Enrollment directories that administration tools have copied, restored or rewritten."""
+
+import dataclasses
+import shutil
+import subprocess
+import time
+
+import numpy as np
+import pytest
+
+import sparsefed
+from sparsefed.access_point.history import TelemetryHistory
+from sparsefed.device.meter import WireMeter
+from sparsefed.device.state.origin import discard_copied_meter
+from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.operations.enrollment_directory import (
+    write_enrollment_directories,
+    write_enrollment_directory,
+)
+from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from tests.support.devices.credential_agents import RenewingAgent
+from tests.support.devices.device_doubles import ManualHost, NoiseTrainer
+from tests.support.devices.device_processes import enroll_device
+from tests.support.devices.recording_agent import PowerLoss
+from tests.support.devices.replacing_agent import LARGER
+from tests.support.operated_cluster import MANIFEST
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+CREDENTIAL = Credential("ap", 0, 512, b"secret", ("127.0.0.1:1",), "", 1, 10**7)
+SPENT_BYTES = 9_000_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    config = create_config(tmp_path_factory.mktemp("copies"), node_count=1)
+    with run_separate_nodes(config) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def directory(tmp_path):
+    write_enrollment_directory(tmp_path / "ap", CREDENTIAL, MANIFEST)
+    return tmp_path / "ap"
+
+
+def start_meter(directory):
+    storage, observer = DirectoryStorage(directory / "state"), sparsefed.Observer()
+    discard_copied_meter(storage, observer)
+    return WireMeter(storage, CREDENTIAL, time.monotonic, observer)
+
+
+def run_shell(directory, command):
+    time.sleep(0.02)  # Change times have the resolution of the kernel's tick.
+    subprocess.run(command, shell=True, check=True, cwd=directory.parent)
+
+
+@pytest.mark.parametrize("backed_up_bytes", [0, 1_000])
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cp backup/state/meter ap/state/",
+        "cp -a backup/state/meter ap/state/",
+        "cp -a backup/state/meter copy && mv copy ap/state/meter",  # As rsync does.
+        "tar -cC backup . | tar -xC ap",  # As sysupgrade does.
+    ],
+)
+def test_restored_meter_counts_the_day_as_spent(directory, command, backed_up_bytes):
+    meter = start_meter(directory)
+    if backed_up_bytes:
+        meter.commit_bytes(backed_up_bytes)
+    run_shell(directory, "cp -a ap backup")
+    for _ in range(2):
+        meter.reserve(SPENT_BYTES // 2)
+        meter.commit_bytes(SPENT_BYTES // 2)
+    assert start_meter(directory).get_spent_bytes() == backed_up_bytes + SPENT_BYTES
+    for _ in range(2):
+        run_shell(directory, command)
+        assert start_meter(directory).get_spent_bytes() > backed_up_bytes + SPENT_BYTES
+
+
+@pytest.mark.parametrize(("method", "call_count"), [("append", 1), ("overwrite", 1), ("append", 2)])
+def test_power_loss_during_a_save_is_not_mistaken_for_a_copy(
+    directory, monkeypatch, method, call_count
+):
+    start_meter(directory).commit_bytes(1_000)
+    original, calls = getattr(DirectoryStorage, method), []
+
+    def write_and_lose_power(*arguments):
+        time.sleep(0.02)
+        calls.append(original(*arguments))
+        if len(calls) == call_count:
+            raise PowerLoss
+
+    monkeypatch.setattr(DirectoryStorage, method, write_and_lose_power)
+    with pytest.raises(PowerLoss):
+        start_meter(directory).commit_bytes(1_000)
+    assert start_meter(directory).get_spent_bytes() in (1_000, 2_000)
+
+
+def test_second_agent_is_refused_after_the_credential_file_was_replaced(directory):
+    with sparsefed.open_agent(directory):
+        run_shell(directory, "cp ap/credential.json copy && mv copy ap/credential.json")
+        with (
+            pytest.raises(sparsefed.InputError, match="another agent"),
+            sparsefed.open_agent(directory),
+        ):
+            pass
+
+
+def test_agent_stops_before_it_writes_to_a_directory_that_has_replaced_its_own(cluster, tmp_path):
+    directory = enroll_device(cluster, tmp_path / "swapped", 128)
+
+    class SwappingHost(ManualHost):
+        def poll(self):
+            if (directory / "started").exists():
+                pytest.fail("the agent wrote to a directory that it has not locked")
+            if not (tmp_path / "old").exists():
+                shutil.copytree(directory.rename(tmp_path / "old"), directory)
+
+    with sparsefed.open_agent(directory) as agent, pytest.raises(SystemExit, match="was replaced"):
+        sparsefed.run_agent(agent, NoiseTrainer(), SwappingHost())
+
+
+@pytest.mark.parametrize("has_storage_error", [False, True])
+def test_new_enrollment_has_no_telemetry_of_the_earlier_one(
+    directory, monkeypatch, has_storage_error
+):
+    telemetry = generate_telemetry(0, 0, 0, day_count=1)
+    new_rows = dataclasses.replace(
+        telemetry, start_time=telemetry.end_time, values=telemetry.values[:2]
+    )
+    with sparsefed.open_agent(directory) as agent:
+        TelemetryHistory(agent.storage, telemetry.columns).save_rows(telemetry, 0)
+    write_enrollment_directory(directory, dataclasses.replace(CREDENTIAL, secret=b"new"), MANIFEST)
+
+    def fail_deletion(storage, name):
+        raise OSError("read-only file system")
+
+    if has_storage_error:
+        monkeypatch.setattr(DirectoryStorage, "delete", fail_deletion)
+        with sparsefed.open_agent(directory) as agent:
+            (history := TelemetryHistory(agent.storage, telemetry.columns)).add_stored_rows(
+                new_rows
+            )
+            monkeypatch.undo()
+            with pytest.raises(SystemExit, match="restart the agent"):
+                agent.load_state()
+            history.save_rows(new_rows, 0)
+    with sparsefed.open_agent(directory) as agent:
+        history = TelemetryHistory(agent.storage, telemetry.columns)
+        assert history.add_stored_rows(new_rows).row_count == 2
+
+
+def test_clone_of_a_booted_unit_enrolls_with_its_own_factory_key(cluster, tmp_path):
+    source = tmp_path / "image"
+    cluster.read_output("provision", "--image-directory", source)
+    for name in ("original", "clone"):
+        source = shutil.copytree(source, tmp_path / name)
+        (source / "factory.key").write_text(name * 8)
+        cluster.provision_unit(source)
+        (agent := RenewingAgent(source)).train_once()
+        assert agent.credential.device_id == name
+    (source / "factory.key").write_text("damaged")
+    agent.train_once()
+    assert len(cluster.list_events("factory_key_used")) == 2
+
+
+@pytest.mark.parametrize("weights", [None, np.ones(LARGER.parameter_count, np.float32)])
+def test_repeated_enrollment_writes_the_new_model_and_keeps_other_devices_whole(tmp_path, weights):
+    first, second, third = (dataclasses.replace(CREDENTIAL, device_id=name) for name in "abc")
+    old_weights = np.ones(MANIFEST.parameter_count, np.float32)
+    write_enrollment_directories(tmp_path, [first, second, third], MANIFEST, old_weights)
+    write_enrollment_directories(tmp_path, [first], LARGER, weights)
+    write_enrollment_directory(tmp_path / "b", second, LARGER, weights)
+    for name, manifest in (("a", LARGER), ("b", LARGER), ("c", MANIFEST)):
+        with sparsefed.open_agent(tmp_path / name) as agent:
+            assert len(agent.model.get_weights()) == manifest.parameter_count
+
+
+def test_trainer_ends_the_run_with_system_exit(cluster, tmp_path):
+    class FinishingTrainer(NoiseTrainer):
+        def train(self, *arguments):
+            raise SystemExit("finished")
+
+    directory = enroll_device(cluster, tmp_path / "finishing", 128)
+    with sparsefed.open_agent(directory) as agent, pytest.raises(SystemExit, match="finished"):
+        sparsefed.run_agent(agent, FinishingTrainer())
