@@ -57,13 +57,13 @@ def create_persistence(telemetry):
     )
 
 
-def record_devices(fleet, indices, scenario=None):
+def record_devices(fleet, indices, scenario=None, create_model=create_oracle):
     recorder = QualityRecorder(scenario or Scenario(), TEST_START_TIME)
     for index in indices:
         persistence = create_persistence(fleet[index])
         recorder.add_device(f"ap{index}", f"site{index}", TIERS[index], fleet[index], persistence)
         recorder.record_quality(0.0, f"ap{index}", persistence)
-        recorder.record_final(1.0, f"ap{index}", create_oracle(fleet[index]))
+        recorder.record_final(1.0, f"ap{index}", create_model(fleet[index]))
     return recorder
 
 
@@ -109,6 +109,18 @@ def test_errors_follow_their_definitions(fleet):
     tier_gain = 1 - 0.25 / regression["tiers"]["256"]["log_rmse"]
     assert end["tiers"]["256"]["gain"] == pytest.approx(tier_gain, rel=1e-4)
     assert (start["worse_device_count"], end["worse_device_count"]) == (4, 0)
+
+
+def test_flag_on_an_accurate_model_beats_the_baselines(fleet):
+    def create_model(telemetry):
+        return DevicePredictor(create_oracle(telemetry).predict)
+
+    surges = summarize_quality([record_devices(fleet, range(4), None, create_model).sums])["surges"]
+    assert surges["onset_recall"] > 0.9
+    assert surges["false_alarms_per_day"] < 1
+    assert 300 <= surges["median_lead_seconds"] <= 900
+    assert surges["baselines"].keys() == {"persistence", "ridge"}
+    assert all(baseline["onset_recall"] < 0.5 for baseline in surges["baselines"].values())
 
 
 def test_surge_figures_follow_their_definitions(fleet):

@@ -7,6 +7,7 @@ import os
 import traceback
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.heap import trim_heap
 from sparsefed.access_point.output import TextOutput
+from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.telemetry_source import TelemetrySource
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
@@ -25,11 +27,14 @@ from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.units import SECONDS_PER_DAY
 
 _POLL_INTERVAL_SECONDS = 0.5
 _CALIBRATION_TIME_SHARE = 0.5
+_FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds the false alarm rate.
 _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
@@ -58,6 +63,11 @@ class ForecastHost(Host):
         self.stream = ForecastStream(
             config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
         )
+        self._model = agent.model
+        self._surge_counter = SurgeCounter(config, false_alarms_per_day, agent.storage)
+        self._surge_counts: SurgeCounts | None = None
+        self._counted_state: tuple[int, bool] | None = None
+        self._threshold_expiry_uptime = math.inf
         self._telemetry_path = telemetry_path
         self._read_options = read_options
         self._output = output
@@ -89,6 +99,27 @@ class ForecastHost(Host):
     def get_faults(self) -> int:
         return int(self._fault_log.get_faults())
 
+    def get_surge_counts(self) -> SurgeCounts | None:
+        """Count again after each day, and with the first trained version."""
+        telemetry = self.source.get_telemetry()
+        state = get_last_finished_day(telemetry), self._model.is_trained
+        if state != self._counted_state and telemetry.row_count:
+            self._counted_state = state
+            with self._record_errors(DeviceFault.OUTPUT, "count the surges"):
+                predict = self.stream.predict_probabilities
+                self._surge_counts = self._surge_counter.create_counts(telemetry, predict)
+            trim_heap()
+        return self._surge_counts
+
+    def record_surge_threshold(self, threshold: float) -> None:
+        self.stream.fleet_threshold = threshold
+        self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
+
+    def save_state(self) -> None:
+        """Store what is not yet due for it, before a shutdown."""
+        self.source.save_history()
+        self._surge_counter.save_counts()
+
     def record_coordinator_time(self, unix_time: float) -> None:
         self.source.freshness.record_coordinator_time(unix_time)
 
@@ -111,10 +142,17 @@ class ForecastHost(Host):
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             self.source.poll()
         trim_heap()
+        if self.get_uptime() > self._threshold_expiry_uptime:
+            self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
+            flags = {}
             for forecast in self.stream.poll():
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)
+                origin_time = datetime.fromisoformat(forecast.origin_timestamp).timestamp()
+                flags[origin_time] = forecast.surge
+            if flags:
+                self._surge_counter.record_flags(self.source.get_telemetry(), flags)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             path, line = self._forecast_path, self._newest_line
             if path is not None and line and (line != self._saved_line or not path.exists()):

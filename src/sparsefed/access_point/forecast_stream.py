@@ -64,6 +64,7 @@ class ForecastStream:
         get_telemetry: Callable[[], Telemetry],
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
     ) -> None:
+        self.fleet_threshold: float | None = None
         self._config = config
         self._model = model
         self._predictor = GuardedPredictor(config.target_column, model, forecaster)
@@ -118,10 +119,15 @@ class ForecastStream:
                 forecasts,
                 invert_log_scale(log_uppers),
                 surges.probabilities,
-                surges.flags,
+                surges.select_flags(self.fleet_threshold),
                 strict=True,
             )
         ]
+
+    def predict_probabilities(self, rows: Rows) -> Floats:
+        """Return the surge probabilities that the present classifier gives to past `rows`."""
+        telemetry, rate = self._get_telemetry(), self._false_alarms_per_day
+        return self._predictor.predict_surges(telemetry, rows, rate).probabilities
 
     def update_calibration(self) -> bool:
         """Do one short step of a due calibration. Return whether there was one to do."""

@@ -45,6 +45,11 @@ class GuardedPredictor:
             surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
         return forecasts, source, surges
 
+    def predict_surges(
+        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
+    ) -> Surges:
+        return self._predict_surges(self._get_model_slice(), telemetry, rows, false_alarms_per_day)
+
     def _predict(
         self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
     ) -> tuple[Values, Source]:

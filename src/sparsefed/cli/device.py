@@ -106,7 +106,7 @@ def _run_device(
         try:
             run_agent(agent, host.forecaster, host, proxy)
         finally:
-            host.source.save_history()
+            host.save_state()
 
 
 def _configure_logging() -> None:

@@ -4,6 +4,7 @@ import time
 
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.surges import SurgeCounts
 
 
 class Host:
@@ -32,6 +33,13 @@ class Host:
     def get_faults(self) -> int:
         """Return the `DeviceFault` bits for the next check-in."""
         return 0
+
+    def get_surge_counts(self) -> SurgeCounts | None:
+        """Return the newest counts. The agent sends them if they have changed."""
+        return None
+
+    def record_surge_threshold(self, threshold: float) -> None:
+        """Receive the probability above which the fleet's devices flag a surge."""
 
     def record_coordinator_time(self, unix_time: float) -> None:
         """Receive the time of a reply, which is correct even if the wall clock is not."""

@@ -41,6 +41,7 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     round_error_percent,
 )
+from sparsefed.protocol.surges import THRESHOLD_RESOLUTION, SurgeCounts
 from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_EXCHANGE_COUNT = 16
@@ -93,6 +94,7 @@ class Runner:
         self._deadline = math.inf
         self._seconds_per_byte = 0.0
         self._next_error_ratio_uptime = -math.inf
+        self._sent_surge_counts: SurgeCounts | None = None
         transport.router.first_index = agent.credential.device_number
         self._addresses = AnnouncedAddresses(
             address_storage or agent.storage, agent.observer, transport.router
@@ -186,6 +188,8 @@ class Runner:
             None if error_percent is None else self._measure_regression_percent(),
         )
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
+        if (surge_counts := self._host.get_surge_counts()) != self._sent_surge_counts:
+            message = dataclasses.replace(message, surge_counts=surge_counts)
         start = self._host.get_uptime()
         reply, response = self._exchange(message, b"")
         try:
@@ -199,6 +203,9 @@ class Runner:
                 accept_offer(self._agent, self._host, reply.identity, offer)
             return reply
         self._agent.finish_transfer(reply)
+        self._sent_surge_counts = surge_counts
+        if reply.surge_threshold:
+            self._host.record_surge_threshold(reply.surge_threshold * THRESHOLD_RESOLUTION)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
         self._seconds_per_byte = (self._host.get_uptime() - start) / size
         return reply

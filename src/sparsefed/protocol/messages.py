@@ -21,11 +21,11 @@ from enum import IntEnum
 
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.surges import SurgeCounts
 
 DIGEST_BYTES = 16
 ERROR_PERCENT_STEP = 5
 MAXIMUM_ERROR_PERCENT = 200
-SURGE_REPORT_DAY_COUNT = 7
 
 _FINGERPRINT_BITS = 28
 
@@ -115,19 +115,6 @@ class ShellProgress:
 
 
 @dataclass(frozen=True, slots=True)
-class SurgeCounts:
-    """The outcomes of a device's flags in the `SURGE_REPORT_DAY_COUNT` days up to `last_day`."""
-
-    last_day: int
-    """A finished UTC day of the telemetry's clock, so the counts change only once a day."""
-    minute_count: int
-    """The time that the counted rows cover."""
-    onset_count: int
-    flagged_onset_count: int
-    false_alarm_count: int
-
-
-@dataclass(frozen=True, slots=True)
 class CheckIn:
     sequence: int
     """The highest sequence that the device has used, or 0."""
@@ -157,6 +144,7 @@ class CheckIn:
     agent_version: int = 0
     """`version.VERSION_CODE`."""
     surge_counts: SurgeCounts | None = None
+    """Sent after each change, until a reply arrives."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -245,6 +233,8 @@ class Reply:
     """The announced device addresses, if the check-in had the checksum of others."""
     model_offer: ModelOffer | None = None
     """Accompanies `identity` in the reply to a check-in, if the model was ever replaced."""
+    surge_threshold: int = 0
+    """In the reply to a check-in: the fleet's, in units of `THRESHOLD_RESOLUTION`. 0: unknown."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -17,7 +17,7 @@ from sparsefed.coordinator.fleet.activity import (
 )
 from sparsefed.coordinator.fleet.index import DeviceIndex
 from sparsefed.coordinator.state.records import DeviceRecord, ErrorReport, ErrorReports
-from sparsefed.coordinator.state.surges import SurgeTotals
+from sparsefed.coordinator.state.surges import AlarmSums, SurgeTotals
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
@@ -127,6 +127,7 @@ class FleetScan:
         self._contributor_counts: Counter[Activity] = Counter()
         self._first_version = view.head.version - view.head.model_age
         self.index = DeviceIndex()
+        self.alarm_sums = AlarmSums()
         self.active_reports: list[ErrorReport] = []
         """The latest report of each active device."""
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
@@ -161,6 +162,7 @@ class FleetScan:
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
         group.surges.add_report(record.surge_report, view.clock.day)
+        self.alarm_sums.add_report(record.surge_report, view.clock.day)
         report = record.error_report
         if report and report.version < view.head.model_version:
             report = None  # It is about a model that has been replaced.

@@ -15,7 +15,7 @@ from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
-from sparsefed.coordinator.state.surges import update_surge_report
+from sparsefed.coordinator.state.surges import compute_threshold, update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compress_manifest
 from sparsefed.protocol.messages import (
@@ -29,6 +29,7 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
+from sparsefed.protocol.surges import THRESHOLD_RESOLUTION
 
 
 async def decide_check_in(
@@ -39,6 +40,8 @@ async def decide_check_in(
 ) -> Decision:
     """Decide on an authenticated check-in that names at least one shell."""
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
+    report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
+    metered = replace(metered, surge_report=report)
     if ledger.has_outdated_reserve(record.ledger, metered.ledger):
         # The reply carries the budget, so the next check-in has the matching reserve.
         return Decision(context.create_reply(metered, action=Action.CHECK_IN), metered)
@@ -46,7 +49,12 @@ async def decide_check_in(
     addresses = context.view.control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
         decision = decision._replace(reply=dataclasses.replace(decision.reply, addresses=addresses))
-    if decision.record is None and metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes:
+    if report and (curve := context.view.control.alarm_curve):
+        threshold = compute_threshold(curve, report.false_alarms_per_day) / THRESHOLD_RESOLUTION
+        reply = dataclasses.replace(decision.reply, surge_threshold=round(threshold))
+        decision = decision._replace(reply=reply)
+    has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
+    if decision.record is None and (has_lost_meter or report != record.surge_report):
         return decision._replace(record=metered)
     return decision
 
@@ -86,7 +94,6 @@ async def _decide_reply(
         changed_record,
         contact=contact,
         error_report=error_report,
-        surge_report=update_surge_report(record, check_in.surge_counts),
         faults=check_in.faults,
         agent_version=check_in.agent_version,
     )

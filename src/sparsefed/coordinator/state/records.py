@@ -230,6 +230,8 @@ class Control(Record, frozen=True):
     sites_digest: bytes = b""
     """Of the value of `SITES_KEY`, which is large and is read only after a change."""
     participation_peak: ParticipationPeak = msgspec.field(default_factory=ParticipationPeak)
+    alarm_curve: tuple[float, ...] = ()
+    """From `surges.AlarmSums.compute_curve`. Empty while too few devices report."""
 
 
 class Window(Record, frozen=True):
@@ -342,6 +344,8 @@ class SurgeReport(Record, frozen=True):
     onset_count: int
     flagged_onset_count: int
     false_alarm_count: int
+    false_alarms_per_day: float = 2.0
+    level_counts: tuple[int, ...] = ()
 
 
 class Screening(Record, frozen=True):

@@ -1,8 +1,8 @@
 """The surge flag: a threshold on the classifier's logit that holds a false alarm rate.
 
-A row's threshold is a quantile of the earlier logits without an onset. Traffic changes faster than
-that distribution, so the quantile also follows the excess of false alarms over their budget. The
-excess is recomputed from past rows, and therefore survives a restart.
+Without the fleet's threshold, a device uses its own: a quantile of its earlier logits without an
+onset. Traffic changes faster than that distribution, so the quantile also follows the excess of
+false alarms over their budget. The excess is recomputed from past rows, so it survives a restart.
 """
 
 import math
@@ -37,12 +37,19 @@ class Surges:
 
     probabilities: Floats
     flags: Mask
+    """With the device's own threshold."""
+    minimum_threshold: float = 1.0
 
     @classmethod
     def from_prior(cls, row_count: int) -> "Surges":
         """Return the result of a device that has no classifier."""
         logits = np.full(row_count, PRIOR_LOGIT, np.float32)
         return cls(apply_sigmoid(logits), np.zeros(row_count, np.bool_))
+
+    def select_flags(self, fleet_threshold: float | None) -> Mask:
+        if fleet_threshold is None:
+            return self.flags
+        return self.probabilities > max(fleet_threshold, self.minimum_threshold)
 
 
 def flag_surges(
@@ -59,16 +66,14 @@ def flag_surges(
     logits = classifier.compute_logits(network, examples, rows)
     is_quiet = np.zeros_like(examples.is_onset)
     is_quiet[examples.labelled_rows] = ~examples.is_onset[examples.labelled_rows]
+    minimum_logit = _MINIMUM_LOGIT if classifier.has_onsets else _MINIMUM_LOGIT_WITHOUT_ONSETS
     flags = _replay_flags(
-        logits,
-        is_quiet[rows],
-        start - int(rows[0]),
-        examples,
-        false_alarms_per_day,
-        _MINIMUM_LOGIT if classifier.has_onsets else _MINIMUM_LOGIT_WITHOUT_ONSETS,
+        logits, is_quiet[rows], start - int(rows[0]), examples, false_alarms_per_day, minimum_logit
     )
     indices = origin_rows - rows[0]
-    return Surges(apply_sigmoid(logits[indices]), flags[indices])
+    return Surges(
+        apply_sigmoid(logits[indices]), flags[indices], 1 / (1 + math.exp(-minimum_logit))
+    )
 
 
 def _replay_flags(

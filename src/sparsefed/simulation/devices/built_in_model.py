@@ -25,6 +25,7 @@ class BuiltInModel:
         self, scenario: Scenario, manifest: Manifest, telemetry: Telemetry, training_row_count: int
     ) -> None:
         self._section = scenario.telemetry
+        self._has_coordinator = scenario.training.preset != "local"
         self._manifest = manifest
         self._views = CleanedViews(telemetry, training_row_count)
 
@@ -60,6 +61,7 @@ class BuiltInModel:
                     model, classifier, view, origin_rows[mask], section.false_alarms_per_day
                 )
                 surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
+                surges = dataclasses.replace(surges, minimum_threshold=part.minimum_threshold)
             return surges
 
-        return DevicePredictor(predict, predict_surges)
+        return DevicePredictor(predict, predict_surges, self._has_coordinator and model is not None)

@@ -10,12 +10,17 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.access_point.surge_counter import SurgeCounter
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
+from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.devices.own_model import OwnModel
+from sparsefed.simulation.devices.surge_reporter import REPORTING_DEVICE_COUNT, SurgeReporter
 from sparsefed.simulation.devices.task_loop import TaskLoop
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.results import DeviceTotals
@@ -101,6 +106,25 @@ class SimulatedDevice(ABC):
 
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster | OwnModel:
         return self._model.create_trainer(lambda: self._count_readable_rows(get_time()))
+
+    def _create_surge_reporter(self, get_time: Callable[[], float]) -> SurgeReporter | None:
+        scenario, manifest = self._context.setup.scenario, self._context.setup.manifest
+        stride = math.ceil(scenario.fleet.device_count / REPORTING_DEVICE_COUNT)
+        if scenario.model.factory or self.profile.index % stride:
+            return None
+
+        def get_telemetry() -> Telemetry:
+            values = self.telemetry.values[: self._count_readable_rows(get_time())]
+            return dataclasses.replace(self.telemetry, values=values)
+
+        def predict_surges(rows: Rows) -> Surges:
+            predict = self.create_predictor(get_time()).predict_surges
+            assert predict is not None
+            return predict(rows)
+
+        config = ForecasterConfig.from_manifest(manifest)
+        counter = SurgeCounter(config, scenario.telemetry.false_alarms_per_day, storage=None)
+        return SurgeReporter(counter, get_telemetry, predict_surges)
 
     def _count_readable_rows(self, time: float) -> int:
         test_start_time = self._context.setup.telemetry.test_start_time

@@ -58,6 +58,7 @@ class FederatedDevice(SimulatedDevice):
         )
         self._defect = create_defect(context.setup, profile)
         self._renewal_file = RenewalFile(MemoryStorage(), credential.secret, self._recorder)
+        self._surge_reporter = self._create_surge_reporter(lambda: self._link.time)
         write_first_meter(self._storage, credential)
         self._boot()
 
@@ -130,7 +131,9 @@ class FederatedDevice(SimulatedDevice):
         agent_type = get_agent_type(self._defect)
         self._agent = agent_type(self._credential, manifest, self._storage, self._recorder)
         forecaster = self._create_forecaster(lambda: link.time)
-        self._host = SimulatedHost(link, self.profile.clock_skew_seconds, forecaster)
+        self._host = SimulatedHost(
+            link, self.profile.clock_skew_seconds, forecaster, self._surge_reporter
+        )
         transport = Transport(
             self._credential.addresses,
             self._context.ssl_context,

@@ -13,8 +13,10 @@ from sparsefed.device.host import Host
 from sparsefed.device.trainer import Trainer
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Reply
+from sparsefed.protocol.surges import SurgeCounts
 from sparsefed.simulation.devices.link import Link
 from sparsefed.simulation.devices.own_model import OwnModel
+from sparsefed.simulation.devices.surge_reporter import SurgeReporter
 from sparsefed.simulation.scenario.fleet import DeviceProfile
 from sparsefed.simulation.scenario.setup import RunSetup
 
@@ -84,7 +86,14 @@ def create_defect(setup: RunSetup, profile: DeviceProfile) -> Defect | None:
 class SimulatedHost(Host):
     """One boot. Its wall clock is off by `skew_seconds`."""
 
-    def __init__(self, link: Link, skew_seconds: float, forecaster: Forecaster | OwnModel) -> None:
+    def __init__(
+        self,
+        link: Link,
+        skew_seconds: float,
+        forecaster: Forecaster | OwnModel,
+        surge_reporter: SurgeReporter | None,
+    ) -> None:
+        self._surge_reporter = surge_reporter
         self._link = link
         self._forecaster = forecaster
         self._skew_seconds = skew_seconds
@@ -98,6 +107,13 @@ class SimulatedHost(Host):
 
     def has_training_data(self) -> bool:
         return self._forecaster.has_training_data()
+
+    def get_surge_counts(self) -> SurgeCounts | None:
+        return self._surge_reporter.get_counts() if self._surge_reporter else None
+
+    def record_surge_threshold(self, threshold: float) -> None:
+        if self._surge_reporter:
+            self._surge_reporter.fleet_threshold = threshold
 
 
 class TimedTrainer:

@@ -13,7 +13,9 @@ from sparsefed.forecasting import upper_forecast
 from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
+from sparsefed.protocol.surges import REPORT_DAY_COUNT
 from sparsefed.simulation.evaluation import baselines
+from sparsefed.simulation.evaluation.fleet_threshold import ROW_TYPE, SurgeRows
 from sparsefed.simulation.evaluation.surge_metrics import ScoreHistogram, SurgeSums
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
@@ -35,6 +37,7 @@ class DevicePredictor:
     predict: Predictor
     predict_surges: Callable[[Rows], Surges] | None = None
     """None: the flag is a calibrated threshold on the forecast."""
+    uses_fleet_threshold: bool = False
 
 
 def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
@@ -69,6 +72,7 @@ class DeviceEvaluation:
         tier: int,
         telemetry: Telemetry,
     ) -> None:
+        self._device_id = device_id
         self._site, self._tier, self._telemetry = site, tier, telemetry
         self._target_column = scenario.telemetry.target_column
         self._horizon_steps = scenario.telemetry.horizon_steps
@@ -112,7 +116,9 @@ class DeviceEvaluation:
         rows = self._all_origin_rows
         timestamps = self._telemetry.timestamps[rows + self._horizon_steps]
         forecasts = self.predict_rows(predictor.predict, rows)
-        return timestamps, forecasts, self._predict_surges(predictor)
+        table = np.frombuffer(self._create_surge_rows(predictor).rows, ROW_TYPE)
+        table = table[table["is_test"]]
+        return timestamps, forecasts, Surges(table["probability"], table["flag"])
 
     def create_baselines(self) -> dict[str, Predictor]:
         telemetry, horizon_steps = self._telemetry, self._horizon_steps
@@ -161,24 +167,33 @@ class DeviceEvaluation:
         self, sums: SurgeSums, predictor: DevicePredictor, forecasts: Forecasts
     ) -> None:
         """Record the device's surge flags and upper forecasts."""
-        interval_seconds = self._telemetry.interval_seconds
         upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
-        flags = self._predict_surges(predictor).flags
-        flags = flags[np.searchsorted(self._all_origin_rows, self.origin_rows)]
-        sums.device_days += len(flags) * interval_seconds / SECONDS_PER_DAY
-        sums.row_count += len(flags)
+        sums.row_count += len(forecasts)
         sums.covered_row_count += int(np.count_nonzero(self._log_outcomes <= upper_forecasts))
-        sums.onset_count += int(np.count_nonzero(self._is_onset))
-        sums.false_alarm_count += int(np.count_nonzero(flags & ~self._is_onset))
+        sums.devices.append(self._create_surge_rows(predictor))
 
-        is_detected = flags & self._is_onset
-        steps = np.arange(1, self._horizon_steps + 1)
-        following = self._target[self.origin_rows[is_detected, None] + steps]
-        lead_steps = steps[(following > self._thresholds[is_detected, None]).argmax(axis=1)]
-        sums.lead_seconds += (lead_steps * float(interval_seconds)).tolist()
+    def _create_surge_rows(self, predictor: DevicePredictor) -> SurgeRows:
+        telemetry, rows, horizon_steps = self._telemetry, self._all_origin_rows, self._horizon_steps
+        rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
+        if predictor.uses_fleet_threshold:
+            rows = list_origin_rows(self._target, horizon_steps)
+            rows = rows[rows >= self._training_row_count - (REPORT_DAY_COUNT + 1) * rows_per_day]
+        surges = self._predict_surges(predictor, rows)
+        thresholds = compute_onset_thresholds(self._target, rows, self._margin)
+        is_above = self._target[rows + np.arange(1, horizon_steps + 1)[:, None]] > thresholds
+        days, table = telemetry.timestamps // SECONDS_PER_DAY, np.empty(len(rows), ROW_TYPE)
+        table["origin_day"], table["outcome_day"] = days[rows], days[rows + horizon_steps]
+        table["probability"], table["flag"] = surges.probabilities, surges.flags
+        table["is_onset"] = is_above[-1]
+        table["lead_seconds"] = (is_above.argmax(axis=0) + 1) * telemetry.interval_seconds
+        table["is_test"] = np.isin(rows, self._all_origin_rows)
+        table["is_sampled"] = np.isin(rows, self.origin_rows)
+        minimum = surges.minimum_threshold if predictor.uses_fleet_threshold else None
+        return SurgeRows(
+            self._device_id, rows_per_day, self._false_alarms_per_day, minimum, table.tobytes()
+        )
 
-    def _predict_surges(self, predictor: DevicePredictor) -> Surges:
-        rows = self._all_origin_rows
+    def _predict_surges(self, predictor: DevicePredictor, rows: Rows) -> Surges:
         if predictor.predict_surges is not None:
             return predictor.predict_surges(rows)
         thresholds = compute_onset_thresholds(self._target, rows, self._margin)
@@ -209,7 +224,7 @@ class DeviceEvaluation:
         return uppers[len(past_rows) :]
 
     def _fit_baseline_threshold(self, predict: Predictor) -> float:
-        """Return the score that had the configured false alarm rate before the test period."""
+        """Return a score that had at most `false_alarms_per_day` before the test period."""
         history, horizon_steps = self._history, self._horizon_steps
         rows = list_origin_rows(history, horizon_steps)[-_BASELINE_CALIBRATION_ROW_COUNT:]
         thresholds = compute_onset_thresholds(history, rows, self._margin)
@@ -218,4 +233,6 @@ class DeviceEvaluation:
             return 0.0
         scores = self.predict_rows(predict, rows) - apply_log_scale(thresholds)
         share = self._false_alarms_per_day * self._telemetry.interval_seconds / SECONDS_PER_DAY
-        return float(np.quantile(scores[~is_onset], max(1 - share, 0)))
+        # A threshold below every onset's score would add only false alarms.
+        lowest_score = np.nextafter(scores[is_onset].min(), -np.inf)
+        return float(max(np.quantile(scores[~is_onset], max(1 - share, 0)), lowest_score))

@@ -1,6 +1,7 @@
 """Forecast quality of a fleet: each shard records sums, and the report merges them."""
 
 import csv
+import io
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -16,6 +17,7 @@ from sparsefed.simulation.evaluation.device_evaluation import (
     Forecasts,
     Predictor,
 )
+from sparsefed.simulation.evaluation.fleet_threshold import replay_fleet_threshold
 from sparsefed.simulation.evaluation.surge_metrics import SurgeSums, summarize_surges
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp, invert_log_scale
@@ -95,8 +97,7 @@ class QualityRecorder:
             writer.writerow(FORECAST_COLUMNS)
             for device_id, predictor in models:
                 times, forecasts, surges = self._devices[device_id].predict_test_period(predictor)
-                # A spreadsheet would evaluate such an ID as a formula.
-                cell = f"'{device_id}" if device_id.startswith(_FORMULA_PREFIXES) else device_id
+                cell = _escape_cell(device_id)
                 columns = (
                     map(format_timestamp, times.tolist()),
                     (f"{value:.7g}" for value in invert_log_scale(forecasts).tolist()),
@@ -109,6 +110,23 @@ class QualityRecorder:
         forecasts = device.predict_rows(predict, device.origin_rows)
         self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
         return forecasts
+
+
+def merge_forecasts(contents: Sequence[str], shards: Sequence[QualitySums]) -> str:
+    """Join the `contents` of the shards' `forecasts.csv`, and apply the fleet's threshold."""
+    tables = replay_fleet_threshold([device for shard in shards for device in shard.surges.devices])
+    flags = {_escape_cell(device_id): map(int, rows["flag"]) for device_id, rows in tables.items()}
+    writer = csv.writer(output := io.StringIO(), lineterminator="\n")
+    writer.writerow(FORECAST_COLUMNS)
+    for content in contents:
+        for cell, *values, flag in csv.reader(io.StringIO(content.partition("\n")[2])):
+            writer.writerow([cell, *values, next(flags[cell]) if cell in flags else flag])
+    return output.getvalue()
+
+
+def _escape_cell(text: str) -> str:
+    """Keep a spreadsheet from evaluating `text` as a formula."""
+    return f"'{text}" if text.startswith(_FORMULA_PREFIXES) else text
 
 
 def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:

@@ -11,6 +11,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.simulation.evaluation.fleet_threshold import SurgeRows, replay_fleet_threshold
+
 _BIN_EDGES = np.linspace(-6.0, 6.0, 2401)  # Of scores, which are differences of logs.
 
 
@@ -39,10 +41,25 @@ class SurgeSums(msgspec.Struct):
     """For each detection, the time from the flag until the target first exceeds the threshold."""
     histograms: dict[str, dict[str, ScoreHistogram]] = {}
     """By baseline, and by the level that its forecast is compared with."""
+    devices: list[SurgeRows] = []
+    """Their flags depend on the other shards, so they are not yet in the counts above."""
+
+
+def _count_flags(devices: Sequence[SurgeRows]) -> SurgeSums:
+    sums, test_rows = SurgeSums(), replay_fleet_threshold(devices)
+    for device in devices:
+        rows = test_rows[device.device_id]
+        rows = rows[rows["is_sampled"]]
+        sums.device_days += len(rows) / device.rows_per_day
+        sums.onset_count += int(rows["is_onset"].sum())
+        sums.false_alarm_count += int((rows["flag"] & ~rows["is_onset"]).sum())
+        sums.lead_seconds += rows["lead_seconds"][rows["flag"] & rows["is_onset"]].tolist()
+    return sums
 
 
 def summarize_surges(shards: Sequence[SurgeSums]) -> dict[str, Any]:
     """Return the `surges` object of `report.json`. A ratio without any sample is `None`."""
+    shards = [*shards, _count_flags([device for shard in shards for device in shard.devices])]
     device_days = sum(shard.device_days for shard in shards)
     onset_count = sum(shard.onset_count for shard in shards)
     false_alarm_count = sum(shard.false_alarm_count for shard in shards)

@@ -14,7 +14,7 @@ from sparsefed.process.output_files import (
     write_output,
 )
 from sparsefed.simulation.evaluation import results
-from sparsefed.simulation.evaluation.quality import summarize_quality
+from sparsefed.simulation.evaluation.quality import merge_forecasts, summarize_quality
 from sparsefed.simulation.evaluation.results import ShardResult
 from sparsefed.simulation.report.fleet_statistics import (
     summarize_participation,
@@ -42,7 +42,7 @@ def write_report(shard_directories: Sequence[Path], output_directory: Path) -> d
     text = json.dumps(report, indent=2, allow_nan=False) + "\n"
     write_output(output_directory / JSON_FILE_NAME, [text.encode()])
     write_html_report(report, output_directory / HTML_FILE_NAME)
-    _merge_forecasts(finished, output_directory / results.FORECASTS_FILE_NAME)
+    _merge_forecasts(finished, shards, output_directory / results.FORECASTS_FILE_NAME)
     return report
 
 
@@ -110,9 +110,11 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
     }
 
 
-def _merge_forecasts(directories: Sequence[Path], output_path: Path) -> None:
+def _merge_forecasts(
+    directories: Sequence[Path], shards: Sequence[ShardResult], output_path: Path
+) -> None:
     """`output_path` may be one of the inputs, so it is replaced only after they are read."""
     paths = [directory / results.FORECASTS_FILE_NAME for directory in directories]
-    if contents := [path.read_bytes() for path in paths if path.is_file()]:
-        later_rows = [content.partition(b"\n")[2] for content in contents[1:]]
-        write_output(output_path, [contents[0], *later_rows])
+    if contents := [path.read_bytes().decode() for path in paths if path.is_file()]:
+        text = merge_forecasts(contents, [shard.quality for shard in shards])
+        write_output(output_path, [text.encode()])

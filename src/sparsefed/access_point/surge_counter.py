@@ -1,0 +1,126 @@
+"""Counts the outcomes of a device's surge flags by day, for its check-ins."""
+
+import contextlib
+import logging
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from sparsefed.device.observer import Observer
+from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.storage import StateStorage
+from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.surge.onsets import (
+    Mask,
+    compute_default_margin,
+    compute_onset_thresholds,
+)
+from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
+from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
+from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
+
+_FILE_NAME = "surges"
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _DayCounts:
+    day: int
+    covered_days: float = 0.0
+    onset_count: int = 0
+    flagged_onset_count: int = 0
+    false_alarm_count: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class _CountsRecord:
+    days: tuple[_DayCounts, ...]
+
+
+class SurgeCounter:
+    """A row counts toward the UTC day of its outcome. A power loss costs the open day's counts."""
+
+    def __init__(
+        self, config: ForecasterConfig, false_alarms_per_day: float, storage: StateStorage | None
+    ) -> None:
+        self._config = config
+        self._false_alarms_per_day = false_alarms_per_day
+        self._pending_flags: dict[float, bool] = {}
+        self._days: dict[int, _DayCounts] = {}
+        self._storage = None
+        with contextlib.suppress(OSError):  # An unreadable file is never overwritten.
+            if storage and (record := load_record(storage, _FILE_NAME, _CountsRecord, Observer())):
+                self._days = {counts.day: counts for counts in record.days}
+            self._storage = storage
+
+    def record_flags(self, telemetry: Telemetry, flags: dict[float, bool]) -> None:
+        """Add `flags`, by origin time, and count every flag whose outcome `telemetry` has."""
+        start, interval = telemetry.start_time, telemetry.interval_seconds
+        pairs = (self._pending_flags | flags).items()
+        row_flags = {round((time - start) / interval): flag for time, flag in pairs}
+        open_rows = range(telemetry.row_count - self._config.horizon_steps, telemetry.row_count)
+        self._pending_flags = {
+            start + row * interval: flag for row, flag in row_flags.items() if row in open_rows
+        }
+        rows, days, is_onset = self._label_rows(telemetry)
+        for index in np.flatnonzero(np.isin(rows, list(row_flags))):
+            counts, flag = self._open_day(int(days[index])), row_flags[rows[index]]
+            counts.covered_days += interval / SECONDS_PER_DAY
+            if is_onset[index]:
+                counts.onset_count += 1
+                counts.flagged_onset_count += flag
+            else:
+                counts.false_alarm_count += flag
+
+    def create_counts(
+        self, telemetry: Telemetry, predict_probabilities: Callable[[Rows], Floats]
+    ) -> SurgeCounts:
+        """Return the counts of the days before that of the newest row of `telemetry`."""
+        last_day = get_last_finished_day(telemetry)
+        period = range(last_day + 1 - REPORT_DAY_COUNT, last_day + 1)
+        rows, days, is_onset = self._label_rows(telemetry)
+        is_in_period = (period.start <= days) & (days < period.stop)
+        quiet_rows, level_counts = rows[is_in_period & ~is_onset], tuple[int, ...]()
+        if len(quiet_rows):
+            day_count = int(is_in_period.sum()) * telemetry.interval_seconds / SECONDS_PER_DAY
+            level_counts = count_level_alarms(predict_probabilities(quiet_rows), day_count)
+        finished = [counts for day, counts in self._days.items() if day in period]
+        return SurgeCounts(
+            last_day,
+            round(MINUTES_PER_DAY * sum(counts.covered_days for counts in finished)),
+            sum(counts.onset_count for counts in finished),
+            sum(counts.flagged_onset_count for counts in finished),
+            sum(counts.false_alarm_count for counts in finished),
+            self._false_alarms_per_day,
+            level_counts,
+        )
+
+    def save_counts(self) -> None:
+        try:
+            if self._storage and self._days:
+                write_state(self._storage, _FILE_NAME, _CountsRecord(tuple(self._days.values())))
+        except OSError as error:
+            _logger.warning("cannot write the state file %r: %s", _FILE_NAME, error)
+
+    def _open_day(self, day: int) -> _DayCounts:
+        if day not in self._days:
+            # By insertion order, so that a clock that is wrong for a while deletes only one day.
+            self._days = dict(list(self._days.items())[-REPORT_DAY_COUNT:])
+            self.save_counts()
+        return self._days.setdefault(day, _DayCounts(day))
+
+    def _label_rows(self, telemetry: Telemetry) -> tuple[Rows, Rows, Mask]:
+        """Return the origin rows that have an outcome, its day, and whether it is an onset."""
+        target, steps = telemetry.get_column(self._config.target_column), self._config.horizon_steps
+        rows = list_origin_rows(target, steps)
+        thresholds = compute_onset_thresholds(target, rows, compute_default_margin(target))
+        days = (telemetry.timestamps[rows + steps] // SECONDS_PER_DAY).clip(0).astype(np.intp)
+        return rows, days, target[rows + steps] > thresholds
+
+
+def get_last_finished_day(telemetry: Telemetry) -> int:
+    return max(math.floor(telemetry.end_time / SECONDS_PER_DAY) - 1, 0)

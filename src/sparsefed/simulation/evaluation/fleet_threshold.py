@@ -1,0 +1,73 @@
+"""Continues the daily exchange of surge counts and thresholds through the test period.
+
+The cluster has stopped by then, so the report calls the device's and the coordinator's functions
+itself. The evaluated devices stand for the fleet.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.coordinator.state.surges import AlarmSums, compute_threshold, update_surge_report
+from sparsefed.forecasting.surge.flag import Surges
+from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
+from sparsefed.units import MINUTES_PER_DAY
+
+ROW_TYPE = np.dtype(
+    [
+        ("origin_day", "<i4"),
+        ("outcome_day", "<i4"),
+        ("probability", "<f4"),
+        ("flag", "?"),
+        ("is_onset", "?"),
+        ("lead_seconds", "<f4"),
+        ("is_test", "?"),
+        ("is_sampled", "?"),
+    ]
+)
+
+
+class SurgeRows(msgspec.Struct, frozen=True):
+    """One device's outputs. With the fleet's threshold, they begin a week before the test."""
+
+    device_id: str
+    rows_per_day: float
+    false_alarms_per_day: float
+    minimum_threshold: float | None
+    """None if the device keeps its own threshold."""
+    rows: bytes
+    """Of `ROW_TYPE`, with the flags of the device's own threshold."""
+
+
+def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np.void]]:
+    """Return the test rows by device ID. Each day's flags depend only on earlier days' counts."""
+    tables = [(device, np.frombuffer(device.rows, ROW_TYPE).copy()) for device in devices]
+    members = [pair for pair in tables if pair[0].minimum_threshold is not None]
+    test_days = {day for _, rows in members for day in rows["origin_day"][rows["is_test"]].tolist()}
+    for day in sorted(test_days):
+        sums = AlarmSums()
+        for device, rows in members:
+            sums.add_report(update_surge_report(None, _create_counts(device, rows, day), day), day)
+        curve = sums.compute_curve()
+        for device, rows in members if curve else []:
+            is_today = rows["origin_day"] == day
+            surges = Surges(rows["probability"], rows["flag"], device.minimum_threshold or 0.0)
+            threshold = compute_threshold(curve, device.false_alarms_per_day)
+            rows["flag"][is_today] = surges.select_flags(threshold)[is_today]
+    return {device.device_id: rows[rows["is_test"]] for device, rows in tables}
+
+
+def _create_counts(device: SurgeRows, rows: NDArray[np.void], day: int) -> SurgeCounts:
+    rows = rows[slice(*np.searchsorted(rows["outcome_day"], [day - REPORT_DAY_COUNT, day]))]
+    emitted = rows[rows["is_test"]]
+    return SurgeCounts(
+        day - 1,
+        round(MINUTES_PER_DAY * len(emitted) / device.rows_per_day),
+        int(emitted["is_onset"].sum()),
+        int((emitted["flag"] & emitted["is_onset"]).sum()),
+        int((emitted["flag"] & ~emitted["is_onset"]).sum()),
+        device.false_alarms_per_day,
+        count_level_alarms(rows["probability"][~rows["is_onset"]], len(rows) / device.rows_per_day),
+    )
