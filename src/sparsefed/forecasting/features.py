@@ -106,10 +106,10 @@ def fill_forward(column: Floats) -> Floats:
     return values.take(np.cumsum(observed))
 
 
-def stack_arrays(arrays: Iterable[Floats], row_count: int) -> Floats:
+def stack_arrays(arrays: Iterable[Floats], row_count: int, dtype: str = "float32") -> Floats:
     """Return `np.vstack(arrays)` in half of its memory: each array is freed once it is copied."""
     vectors = (vector for array in arrays for vector in np.atleast_2d(array))
-    stacked: Floats = np.fromiter(vectors, f"({row_count},)float32")
+    stacked: Floats = np.fromiter(vectors, f"({row_count},){dtype}")
     return stacked
 
 

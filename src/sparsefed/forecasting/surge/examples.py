@@ -90,8 +90,8 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
         _generate_exceedance_rates(loads, limits, series),
         _generate_onset_rates(loads, past_onsets, series),
     )
-    inputs = stack_arrays(arrays, len(target))
-    np.clip(inputs, -INPUT_LIMIT, INPUT_LIMIT, out=inputs)
+    clipped_arrays = (array.clip(-INPUT_LIMIT, INPUT_LIMIT) for array in arrays)
+    inputs = stack_arrays(clipped_arrays, len(target), "float16")  # The agent's largest array.
     channels = series.channels
     if series.design.has_surge_anomalies:
         channels = stack_arrays(_generate_anomalies(loads, series), len(target))
