@@ -113,7 +113,7 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
             _check_cells(columns, cells)
             if row[0].startswith(_COMMENT_MARKERS):
                 raise InputError(
-                    f"{row[0][:100]!r} may be a value or a comment; start a comment with '# ', "
+                    "the first cell may be a value or a comment; start a comment with '# ', "
                     "or move another column to the front"
                 )
         rows.append((line_number, cells))
@@ -131,7 +131,7 @@ def _check_cells(columns: RequiredColumns, cells: list[str]) -> None:
             raise InputError(f"{name} is empty")
         if _DAMAGED_VALUE.fullmatch(cell):
             raise InputError(
-                f"{name} {cell[:100]!r} is a spreadsheet's rounded number or error value; "
+                f"{name} is a spreadsheet's rounded number or error value; "
                 "import the original values as text"
             )
 
