@@ -66,14 +66,12 @@ def test_lasting_change_of_unit_converts_the_earlier_rows(factor, day_count):
     assert [fault.kind for fault in cleaned.faults] == [DeviceFault.UNIT_CHANGE]
 
 
-def test_newest_rows_are_a_spike_until_three_of_them_confirm_the_unit():
+def test_newest_rows_are_an_overflow_until_three_of_them_confirm_the_level():
     telemetry, expected = create_telemetry(), create_telemetry().values[:, 0]
-    telemetry.values[-2:, 0] *= 1e6
+    telemetry.values[-2:, 0] = 2.0**32
     assert clean_telemetry(telemetry).telemetry.values[-1, 0] == expected[-3]
-    telemetry.values[-3, 0] *= 1e6
-    target = clean_telemetry(telemetry).telemetry.values[:, 0]
-    np.testing.assert_array_equal(target[-3:], telemetry.values[-3:, 0])
-    np.testing.assert_allclose(np.log10(target / expected), 6, atol=1)
+    telemetry.values[-3, 0] = 2.0**32
+    assert clean_telemetry(telemetry).telemetry is telemetry
 
 
 @pytest.mark.parametrize("row_count", [1, 3, 24])
@@ -102,11 +100,11 @@ def test_nightly_backup_on_an_idle_link_survives():
     assert clean_telemetry(create_single_column(load)).faults == ()
 
 
-def test_overflow_on_an_idle_link_is_removed_but_its_first_traffic_is_not():
+def test_overflow_on_an_idle_link_is_bounded_but_its_first_traffic_is_not():
     load = np.zeros(1000)
     load[[500, 900]] = 2.0**32, 5e6
     values = clean_telemetry(create_single_column(load)).telemetry.values
-    assert values[900, 0] == np.nanmax(values) == 5e6
+    assert values[[500, 900], 0].tolist() == [15e6, 5e6]
 
 
 def test_idle_nights_and_weekends_are_no_fault():

@@ -37,7 +37,7 @@ def test_new_device_ignores_a_model_with_random_weights():
 
 
 def test_cold_start_inputs_of_an_old_device_equal_those_of_a_new_one():
-    config = replace(CONFIG, feature_columns=())
+    config = replace(CONFIG, feature_columns=(), target_scale=1.0)
     telemetry = generate_telemetry(1, 0, 0, day_count=2.6)
     stop = telemetry.row_count
     old = fit_history(config, telemetry).cold_start_set.series

@@ -12,7 +12,7 @@ from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
@@ -153,11 +153,11 @@ def test_upper_forecast_covers_its_quantile_after_the_volatility_triples(zero_sh
     generator = np.random.default_rng(0)
     logs = generator.exponential(np.repeat([0.2, 0.6], 3_000))
     target = np.expm1(logs * (generator.random(6_000) >= zero_share))
-    forecasts = apply_log_scale(target)
-    spreads = upper_forecast.compute_spreads(target, HORIZON_STEPS)
-    rows = upper_forecast.select_calibration_rows(target[:3_000], HORIZON_STEPS)
-    outcomes = np.roll(target, -HORIZON_STEPS)
-    factor = upper_forecast.fit_upper_factor(outcomes[rows], forecasts[rows], spreads[rows])
-    uppers = upper_forecast.compute_upper_forecasts(factor, forecasts, spreads)
-    is_covered = apply_log_scale(outcomes) <= uppers
-    assert is_covered[3_000:].mean() == pytest.approx(upper_forecast.UPPER_QUANTILE, abs=0.03)
+    forecaster = upper_forecast.UpperForecaster(target, HORIZON_STEPS, 3_000)
+    rows = forecaster.list_active_rows()
+    past_rows, rows = rows[rows < 3_000 - HORIZON_STEPS][-288:], rows[rows >= 3_000]
+    factor = forecaster.fit_factor(past_rows, target[past_rows])
+    is_covered = target[rows + HORIZON_STEPS] <= forecaster.compute_uppers(
+        factor, rows, target[rows]
+    )
+    assert is_covered.mean() == pytest.approx(upper_forecast.UPPER_QUANTILE, abs=0.03)

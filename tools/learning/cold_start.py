@@ -17,8 +17,7 @@ import numpy as np
 
 from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.factory import create_forecaster
-from sparsefed.forecasting.forecaster import ModelSlice, select_inputs
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice, select_inputs
 from sparsefed.forecasting.guard import Guard
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
@@ -69,7 +68,7 @@ def measure_block(
     """Return the squared error of the device, and then that of each of `BASELINES`."""
     config, target = ForecasterConfig.from_manifest(manifest), block.values[:, 0]
     history = select_inputs(config, block, 0, history_row_count)
-    forecaster = create_forecaster(manifest, lambda: history)
+    forecaster = Forecaster(manifest, lambda: history)
     rows = list_origin_rows(target, config.horizon_steps)
     rows = rows[rows >= history_row_count - 1]
 

@@ -12,8 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.factory import create_forecaster
-from sparsefed.forecasting.forecaster import fit_history
+from sparsefed.forecasting.forecaster import Forecaster, fit_history
 from sparsefed.forecasting.series import TrainingSet, create_series
 from sparsefed.simulation.evaluation.device_evaluation import DeviceEvaluation
 from sparsefed.simulation.evaluation.quality import (
@@ -60,7 +59,7 @@ class Anchors:
         return summarize_quality([sums])["baselines"]
 
     def _predict_rows(self, telemetry, history, rows: np.ndarray) -> dict[str, np.ndarray]:
-        config, forecaster = self._config, create_forecaster(self._setup.manifest, lambda: history)
+        config, forecaster = self._config, Forecaster(self._setup.manifest, lambda: history)
         forecasts = {
             name: apply_log_scale(
                 forecaster.predict_target(model, forecaster.fit_guard(model), telemetry, rows)[0]

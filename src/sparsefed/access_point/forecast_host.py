@@ -23,7 +23,7 @@ from sparsefed.device.host import Host
 from sparsefed.errors import InputError
 from sparsefed.files import delete_temporary_files, write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.factory import create_forecaster
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
@@ -59,7 +59,7 @@ class ForecastHost(Host):
         self.source = source = TelemetrySource(
             telemetry_path, config.columns, read_options, agent.storage, self, self._fault_log
         )
-        self.forecaster = create_forecaster(agent.manifest, source.get_telemetry)
+        self.forecaster = Forecaster(agent.manifest, source.get_telemetry)
         self.stream = ForecastStream(
             config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
         )

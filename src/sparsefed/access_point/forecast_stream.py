@@ -12,19 +12,13 @@ from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import Source
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
+from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.upper_forecast import (
     CALIBRATION_INTERVAL_ROW_COUNT,
-    compute_spreads,
-    compute_upper_forecasts,
-    fit_upper_factor,
-    select_calibration_rows,
+    CALIBRATION_ROW_COUNT,
+    UpperForecaster,
 )
-from sparsefed.telemetry.measurements import (
-    Telemetry,
-    apply_log_scale,
-    format_timestamp,
-    invert_log_scale,
-)
+from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 
 # Without an optimized BLAS a calibration is slow, so forecasts continue between its steps.
 _CALIBRATION_STEP_ROW_COUNT = 32
@@ -89,17 +83,12 @@ class ForecastStream:
             self._discard_outdated_calibration(target)
         else:
             self._cancel_calibration()
-        if self._upper_factor is None:
-            self._upper_factor = self._calibrate_for_persistence(telemetry)
         self._rows_until_calibration -= len(rows)
         self._rows_until_guard -= len(rows)
         forecasts, source, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
-        spreads = compute_spreads(target, self._config.horizon_steps)[rows]
-        log_uppers = compute_upper_forecasts(
-            self._upper_factor, apply_log_scale(forecasts), spreads
-        )
+        uppers = self._compute_uppers(target, rows, forecasts)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(
@@ -117,7 +106,7 @@ class ForecastStream:
             for time, value, upper, probability, surge in zip(
                 telemetry.timestamps[rows],
                 forecasts,
-                invert_log_scale(log_uppers),
+                uppers,
                 surges.probabilities,
                 surges.select_flags(self.fleet_threshold),
                 strict=True,
@@ -182,27 +171,22 @@ class ForecastStream:
         if self._rows_until_calibration > 0:
             return
         self._rows_until_calibration = min(CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
-        rows = self._select_calibration_rows(telemetry)
-        forecasts = np.empty(len(rows), np.float32)
+        upper_forecaster = UpperForecaster(self._get_target(telemetry), self._config.horizon_steps)
+        rows = upper_forecaster.list_active_rows()[-CALIBRATION_ROW_COUNT:]
+        forecasts = np.empty(len(rows))
         for start in range(0, len(rows), _CALIBRATION_STEP_ROW_COUNT):
             step = slice(start, start + _CALIBRATION_STEP_ROW_COUNT)
-            forecasts[step] = apply_log_scale(self._predictor.predict(telemetry, rows[step])[0])
+            forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
             yield True
-        self._upper_factor = self._calibrate(telemetry, rows, forecasts)
+        self._upper_factor = upper_forecaster.fit_factor(rows, forecasts)
         self._predictor.refit_surge_classifier()
 
-    def _calibrate_for_persistence(self, telemetry: Telemetry) -> float | None:
-        """Return a first calibration, which needs no pass through the network."""
-        rows = self._select_calibration_rows(telemetry)
-        return self._calibrate(telemetry, rows, apply_log_scale(self._get_target(telemetry)[rows]))
-
-    def _select_calibration_rows(self, telemetry: Telemetry) -> Rows:
-        return select_calibration_rows(self._get_target(telemetry), self._config.horizon_steps)
-
-    def _calibrate(self, telemetry: Telemetry, rows: Rows, forecasts: Floats) -> float | None:
-        target, horizon_steps = self._get_target(telemetry), self._config.horizon_steps
-        spreads = compute_spreads(target, horizon_steps)[rows]
-        return fit_upper_factor(target[rows + horizon_steps], forecasts, spreads)
+    def _compute_uppers(self, target: Floats, rows: Rows, forecasts: Values) -> Values:
+        upper_forecaster = UpperForecaster(target, self._config.horizon_steps)
+        if self._upper_factor is None:  # Persistence needs no pass through the network.
+            past_rows = upper_forecaster.list_active_rows()[-CALIBRATION_ROW_COUNT:]
+            self._upper_factor = upper_forecaster.fit_factor(past_rows, target[past_rows])
+        return upper_forecaster.compute_uppers(self._upper_factor, rows, forecasts)
 
     def _get_target(self, telemetry: Telemetry) -> Floats:
         return telemetry.get_column(self._config.target_column)

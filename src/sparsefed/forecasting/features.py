@@ -14,11 +14,10 @@ Rows = NDArray[np.intp]
 
 HISTORY_ROW_COUNT = 12_096  # Six weeks of 5-minute rows; bounds the memory and time of a fit.
 INPUT_LIMIT = 6.0  # In standard deviations.
-PEAK_FACTOR = 4.0
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
 _BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.2
-_LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
+LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
 @dataclass(frozen=True)
@@ -37,7 +36,7 @@ class Scaling:
     def restore_target(self, standardized: Floats) -> NDArray[np.float64]:
         """Return values in the target's unit. In this form, a load of zero stays exactly zero."""
         logs = (standardized + self.means[0] / self.deviations[0]) * self.deviations[0]
-        return invert_log_scale(logs.clip(-_LOG_LIMIT, _LOG_LIMIT)) * float(self.units[0, 0])
+        return invert_log_scale(logs.clip(-LOG_LIMIT, LOG_LIMIT)) * float(self.units[0, 0])
 
 
 @dataclass(frozen=True)
@@ -116,17 +115,6 @@ def stack_arrays(arrays: Iterable[Floats], row_count: int, dtype: str = "float32
 def compute_floors(target: NDArray[np.floating], zero: float) -> Floats:
     """Return the lowest forecast from each row: `zero`, until `target` has been below it."""
     return np.where(np.logical_or.accumulate(target < zero), -np.inf, np.float32(zero))
-
-
-def limit_forecasts(
-    forecasts: NDArray[np.floating], target: NDArray[np.floating], origin_rows: Rows
-) -> NDArray[np.floating]:
-    """Clip each forecast to `PEAK_FACTOR` times the extremes of `target` up to its origin."""
-    lowest, highest = (
-        extreme.accumulate(extreme(target, 0), dtype=np.float64)[origin_rows]
-        for extreme in (np.fmin, np.fmax)
-    )
-    return np.asarray(forecasts.clip(PEAK_FACTOR * lowest, PEAK_FACTOR * highest))
 
 
 def _compute_masked_means(values: Floats, mask: NDArray[np.bool_]) -> Floats:

@@ -10,13 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import (
-    HISTORY_ROW_COUNT,
-    Floats,
-    Rows,
-    fill_forward,
-    limit_forecasts,
-)
+from sparsefed.forecasting.bounds import compute_change_shares, limit_forecasts
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
 from sparsefed.forecasting.guard import (
     LOCAL_CANDIDATE_COUNT,
     Guard,
@@ -116,7 +111,9 @@ class Forecaster:
         series, start = inputs
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
-        forecasts = series.scaling.restore_target(guard.mix_candidates(candidates))
+        changes = guard.mix_candidates(candidates) - candidates[0]
+        changes *= compute_change_shares(series)[origin_rows - start]
+        forecasts = series.scaling.restore_target(candidates[0] + changes)
         return limit_forecasts(forecasts, target, origin_rows), guard.get_source(len(candidates))
 
     def fit_surge_classifier(

@@ -34,6 +34,8 @@ NOISE_FLOOR = 3.0
 COLD_START_MODEL_SHARE = 0.75
 COLD_START_TOLERANCE = 18.0
 """The model's excess squared error that chance explains, in mean rows of the regression."""
+SOURCE_SHARE = 0.05
+"""A forecast is not attributed to candidates that together have a smaller share."""
 _ERROR_LIMIT = 1e4  # In standard deviations of the target. It keeps the equations well conditioned.
 
 
@@ -53,9 +55,9 @@ class Guard:
         return forecasts
 
     def get_source(self, candidate_count: int) -> Source:
-        """Return the most advanced of `candidate_count` candidates that has a share in the mix."""
+        """Return the most advanced of `candidate_count` candidates with a relevant share."""
         sources: tuple[Source, ...] = ("persistence", "regression", "model")
-        last_index = max(index for index, share in enumerate(self.shares) if share)
+        last_index = int(np.searchsorted(np.cumsum(self.shares), 1 - SOURCE_SHARE))
         return sources[min(last_index, candidate_count - 1, LOCAL_CANDIDATE_COUNT)]
 
 

@@ -1,17 +1,16 @@
 """The upper forecast, calibrated on a device's newest errors.
 
-`target` is the target column in its own unit, with NaN for missing rows. A forecast is on the log
-scale and belongs to an origin row: it predicts the target `horizon_steps` rows later.
+All values are in the target's unit, with NaN for missing rows. A forecast belongs to an origin row:
+it predicts the target `horizon_steps` rows later.
 """
-
-import math
 
 import numpy as np
 
-from sparsefed.forecasting.features import Rows, fill_forward
+from sparsefed.forecasting.bounds import limit_forecasts
+from sparsefed.forecasting.features import LOG_LIMIT, Rows, compute_target_scale, fill_forward
 from sparsefed.forecasting.rolling import compute_changes, compute_rolling_means
 from sparsefed.forecasting.surge.onsets import Values
-from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import apply_log_scale, invert_log_scale, list_origin_rows
 
 UPPER_QUANTILE = 0.9
 CALIBRATION_ROW_COUNT = 288
@@ -19,32 +18,40 @@ CALIBRATION_INTERVAL_ROW_COUNT = 72
 """A calibration needs a forecast from each of its rows, so it is not repeated after every row."""
 
 _MINIMUM_CALIBRATION_ROW_COUNT = 20
-_UNCALIBRATED_OFFSET = math.log(2)
-_MAXIMUM_FACTOR = 10.0
-_MAXIMUM_OFFSET = 50.0  # Keeps the value finite in the unit of the target.
+_UNCALIBRATED_FACTOR = 1.5
+_MAXIMUM_FACTOR = 30.0
+_IDLE_SHARE = 0.002  # Of the target scale. Any forecast covers an idle row.
 
 
-def select_calibration_rows(target: Values, horizon_steps: int) -> Rows:
-    """Return the origin rows whose forecasts `fit_upper_factor` needs. May be empty."""
-    return list_origin_rows(target, horizon_steps)[-CALIBRATION_ROW_COUNT:]
+class UpperForecaster:
+    """Its scale comes from the first `history_row_count` rows of `target`, by default from all."""
 
+    def __init__(
+        self, target: Values, horizon_steps: int, history_row_count: int | None = None
+    ) -> None:
+        self._target, self._horizon_steps = target, horizon_steps
+        self._scale = compute_target_scale(target[:history_row_count])
+        self._logs = fill_forward(apply_log_scale(target, self._scale))
+        changes = np.abs(compute_changes(self._logs, horizon_steps))
+        # The expected size of the error from each row, up to a constant factor.
+        means = [compute_rolling_means(changes, row_count) for row_count in (6, 72, 2016)]
+        self._spreads = means[0] + means[1] + means[2] / 2 + 1e-20
 
-def compute_spreads(target: Values, horizon_steps: int) -> Values:
-    """Return the expected size of the error from each row, up to a constant factor."""
-    changes = np.abs(compute_changes(fill_forward(apply_log_scale(target)), horizon_steps))
-    means = [compute_rolling_means(changes, row_count) for row_count in (6, 72, 2016)]
-    return means[0] + means[1] + 0.1 * means[2] + 1e-20
+    def list_active_rows(self) -> Rows:
+        """Return the origin rows whose outcome is known and not idle. Only those calibrate."""
+        rows = list_origin_rows(self._target, self._horizon_steps)
+        return rows.compress(np.abs(self._logs[rows + self._horizon_steps]) > _IDLE_SHARE)
 
+    def fit_factor(self, origin_rows: Rows, forecasts: Values) -> float:
+        """Return the `UPPER_QUANTILE` of the errors of `forecasts`, in spreads."""
+        if len(origin_rows) < _MINIMUM_CALIBRATION_ROW_COUNT:
+            return _UNCALIBRATED_FACTOR
+        outcomes = self._logs[origin_rows + self._horizon_steps]
+        errors = (outcomes - apply_log_scale(forecasts, self._scale)) / self._spreads[origin_rows]
+        return float(np.sort(errors)[int(UPPER_QUANTILE * len(errors))].clip(0, _MAXIMUM_FACTOR))
 
-def fit_upper_factor(outcomes: Values, forecasts: Values, spreads: Values) -> float | None:
-    """Return the `UPPER_QUANTILE` of the errors, in spreads, or None if there are too few."""
-    if len(outcomes) < _MINIMUM_CALIBRATION_ROW_COUNT:
-        return None
-    errors = np.sort((apply_log_scale(outcomes) - forecasts) / spreads)
-    return float(errors[int(UPPER_QUANTILE * len(errors))].clip(0, _MAXIMUM_FACTOR))
-
-
-def compute_upper_forecasts(factor: float | None, forecasts: Values, spreads: Values) -> Values:
-    """Return the upper forecasts on the log scale, for a `factor` from `fit_upper_factor`."""
-    offsets = _UNCALIBRATED_OFFSET if factor is None else factor * spreads
-    return forecasts + np.minimum(offsets, _MAXIMUM_OFFSET)
+    def compute_uppers(self, factor: float, origin_rows: Rows, forecasts: Values) -> Values:
+        """Return the upper forecasts, for a `factor` from `fit_factor`."""
+        logs = apply_log_scale(forecasts, self._scale) + factor * self._spreads[origin_rows]
+        uppers = self._scale * invert_log_scale(np.minimum(logs, LOG_LIMIT))
+        return limit_forecasts(np.maximum(uppers, forecasts), self._target, origin_rows)

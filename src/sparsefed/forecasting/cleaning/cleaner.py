@@ -1,7 +1,6 @@
-"""Applies the detectors to each column.
+"""Limits what faulty or outlying rows can do to a device's fits, and names the faults.
 
-A fault that has ended becomes missing values. The newest rows define the unit, so a fault that
-continues is left in them, and forecasts follow what the file says now.
+The newest rows define the unit and the credible range, so forecasts follow what the file says now.
 """
 
 from collections.abc import Iterator
@@ -9,26 +8,26 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from sparsefed.forecasting.cleaning.level_shifts import find_level_shift
+from sparsefed.forecasting.cleaning.outliers import bound_outliers
 from sparsefed.forecasting.cleaning.runs import (
     find_constant_runs,
     find_counter_runs,
     get_minimum_run_length,
     list_runs,
 )
-from sparsefed.forecasting.cleaning.spikes import (
-    CONFIRMATION_ROW_COUNT,
-    find_extreme_days,
-    find_spikes,
-)
+from sparsefed.forecasting.cleaning.unit_changes import find_unit_change
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.units import SECONDS_PER_DAY
 
-_MAXIMUM_SHIFT_COUNT = 8
-# The factor of a shorter span is too uncertain, and its rows are not needed.
-_MINIMUM_CONVERTED_DAY_COUNT = 2
+_MAXIMUM_UNIT_CHANGE_COUNT = 8
+_MAXIMUM_NEGATIVE_SHARE = 0.01
+_DENSE_SHARE = 0.8
+_UNCONFIRMED_ROW_COUNT = 2
+_OVERFLOW_RATIO = 3e6
+_SPIKE_RATIO = 300.0
+"""For a single row of a column that is rarely idle. Other outliers can be traffic."""
 # With longer intervals, a "day" is this many rows.
 _MINIMUM_ROWS_PER_DAY = 24
 
@@ -62,11 +61,10 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
     values, faults = telemetry.values, []
     for index, name in enumerate(telemetry.columns):
         column = values[:, index].copy()
-        findings = list(_clean_column(column, rows_per_day))
-        for kind, rows in findings:
+        for kind, rows in _clean_column(column, rows_per_day):
             start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
             faults.append(ValueFault(kind, name, start_time, end_time))
-        if findings and not np.array_equal(column, values[:, index], equal_nan=True):
+        if not np.array_equal(column, values[:, index], equal_nan=True):
             values = values.copy() if values is telemetry.values else values
             values[:, index] = column
     cleaned = telemetry if values is telemetry.values else replace(telemetry, values=values)
@@ -77,36 +75,34 @@ def _clean_column(column: Floats, rows_per_day: int) -> _Findings:
     """Correct `column` in place, and yield each fault with its rows."""
     for start, stop in list_runs(np.isnan(column), get_minimum_run_length(rows_per_day)):
         yield DeviceFault.GAP, np.arange(start, stop)
-    yield from _remove_spikes(column)
+    yield from _replace_overflows(column)
     yield from _remove_constant_runs(column, rows_per_day)
     yield from _remove_counter_runs(column)
-    yield from _correct_level_shifts(column, rows_per_day)
-    rows, values = _select_nonzero(column)
-    for start, stop in find_extreme_days(values, rows, len(column), rows_per_day):
-        column[rows[start] : rows[stop - 1] + 1] = np.nan
-        yield DeviceFault.UNIT_CHANGE, rows[start:stop]
+    yield from _convert_units(column, rows_per_day)
+    for rows, ratio in bound_outliers(column, rows_per_day):
+        is_isolated = len(rows) == 1 and _is_dense(column)
+        if ratio > (_SPIKE_RATIO if is_isolated else _OVERFLOW_RATIO):
+            yield DeviceFault.SPIKE, rows
 
 
-def _remove_spikes(column: Floats) -> _Findings:
-    rows, values = _select_nonzero(column)
-    for start, stop in find_spikes(
-        values, _count_zeros(column), includes_last_row=bool(column[-1:].any())
-    ):
-        # The firmware expects a forecast from the newest row, so a short spike gets a value.
-        is_short = stop - start < CONFIRMATION_ROW_COUNT
-        column[rows[start:stop]] = np.nan
-        if is_short and rows[start] > 0:
-            column[rows[start:stop]] = column[rows[start] - 1]
-        yield DeviceFault.SPIKE, rows[start:stop]
+def _replace_overflows(column: Floats) -> _Findings:
+    """Repeat the previous value for a counter's wrap: it is negative, or far beyond any crowd."""
+    is_overflow = column < 0
+    if is_overflow.sum() > _MAXIMUM_NEGATIVE_SHARE * len(column):
+        return
+    earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
+    if _is_dense(earlier):
+        is_overflow[len(earlier) :] |= newest / _OVERFLOW_RATIO > np.fmax.reduce(earlier)
+    for start, stop in list_runs(is_overflow):
+        column[start:stop] = column[start - 1] if start else np.nan
+        yield DeviceFault.SPIKE, np.arange(start, stop)
 
 
 def _remove_constant_runs(column: Floats, rows_per_day: int) -> _Findings:
-    rows = np.flatnonzero(~np.isnan(column))
-    values = column.take(rows)
-    for start, stop in find_constant_runs(values, rows_per_day):
-        if stop < len(rows):
-            column[rows[start:stop]] = np.nan
-        yield DeviceFault.STUCK if values[start] else DeviceFault.ZEROS, rows[start:stop]
+    for start, stop in find_constant_runs(column, rows_per_day):
+        yield DeviceFault.STUCK if column[start] else DeviceFault.ZEROS, np.arange(start, stop)
+        if stop < len(column):
+            column[start:stop] = np.nan
 
 
 def _remove_counter_runs(column: Floats) -> _Findings:
@@ -117,33 +113,25 @@ def _remove_counter_runs(column: Floats) -> _Findings:
         yield DeviceFault.COUNTER, rows[start:stop]
 
 
-def _correct_level_shifts(column: Floats, rows_per_day: int) -> _Findings:
-    for _ in range(_MAXIMUM_SHIFT_COUNT):
+def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
+    """Convert the rows before a lasting change of unit, and remove those of a temporary one."""
+    for _ in range(_MAXIMUM_UNIT_CHANGE_COUNT):
         rows, values = _select_nonzero(column)
-        shift = find_level_shift(values, rows, _count_zeros(column), rows_per_day)
-        if shift is None:
+        if (change := find_unit_change(values, rows, rows_per_day)) is None:
             return
-        start, stop = rows[shift.start], rows[shift.stop - 1] + 1
-        is_long = stop - start >= _MINIMUM_CONVERTED_DAY_COUNT * rows_per_day
-        # Zeros after a short rise do not show whether it continues.
-        if shift.stop == len(rows) and (is_long or shift.factor < 1 or column[-1] != 0):
-            _multiply_values(column[:start], shift.factor)
-            yield DeviceFault.UNIT_CHANGE, rows[: shift.start]
+        (start, stop), factor = change
+        if stop == len(rows):
+            rows = rows[:start]
         else:
-            _multiply_values(column[start:stop], 1 / shift.factor if is_long else np.nan)
-            yield DeviceFault.UNIT_CHANGE, rows[shift.start : shift.stop]
-        # The values in the other unit can have hidden a spike.
-        yield from _remove_spikes(column)
+            rows, factor = rows[start:stop], np.nan if start else 1 / factor
+        products = column[rows] * np.float64(factor)
+        column[rows] = np.where(np.abs(products) < np.finfo(np.float32).max, products, np.nan)
+        if _is_dense(column):  # Otherwise, a day with one silent client has the same shape.
+            yield DeviceFault.UNIT_CHANGE, rows
 
 
-def _multiply_values(values: Floats, factor: float) -> None:
-    with np.errstate(over="ignore"):
-        values[:] = values * np.float64(factor)
-    values[np.isinf(values)] = np.nan
-
-
-def _count_zeros(column: Floats) -> int:
-    return int(np.count_nonzero(column == 0))
+def _is_dense(column: Floats) -> bool:
+    return bool(np.count_nonzero(column) > _DENSE_SHARE * len(column))
 
 
 def _select_nonzero(column: Floats) -> tuple[Rows, Floats]:

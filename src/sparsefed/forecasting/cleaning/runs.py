@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.features import Floats
 from sparsefed.units import HOURS_PER_DAY
 
 Span = tuple[int, int]
@@ -11,8 +11,9 @@ Span = tuple[int, int]
 
 _MINIMUM_RUN_HOURS = 3
 _MINIMUM_RUN_LENGTH = 12
-_UNUSUAL_LENGTH_FACTOR = 4
-_HOLIDAY_DAY_COUNT = 6
+_CHANCE_REPEAT_COUNT = 2  # A count has few distinct values.
+_MAXIMUM_REPEAT_SHARE = 0.002
+_MAXIMUM_RUN_SHARE = 0.25
 _MINIMUM_RISE_COUNT = 20
 _COUNTER_PEAK_FACTOR = 2
 
@@ -31,42 +32,29 @@ def get_minimum_run_length(rows_per_day: int) -> int:
     return max(_MINIMUM_RUN_HOURS * rows_per_day // HOURS_PER_DAY, _MINIMUM_RUN_LENGTH)
 
 
-def find_constant_runs(values: Floats, rows_per_day: int) -> list[Span]:
-    """Return the runs of one value that are much longer than this column's usual ones."""
-    is_repeat = values[1:] == values[:-1]
-    if len(values) < 2 * rows_per_day or is_repeat.all():
-        return []
-    minimum_length = get_minimum_run_length(rows_per_day) // _UNUSUAL_LENGTH_FACTOR
-    runs = [(start, stop + 1) for start, stop in list_runs(is_repeat, minimum_length)]
-    zero_runs = [run for run in runs if values[run[0]] == 0]
-    nonzero_runs = sorted(set(runs) - set(zero_runs))
+def find_constant_runs(column: Floats, rows_per_day: int) -> list[Span]:
+    """Return the long runs of one value in a column that otherwise hardly repeats such a value."""
+    is_repeat = column[1:] == column[:-1]
+    runs = list_runs(is_repeat, get_minimum_run_length(rows_per_day))
+    is_in_run = _mark_spans(runs, len(is_repeat))
+    is_in_short_run = _mark_spans(list_runs(is_repeat, _CHANCE_REPEAT_COUNT + 1), len(is_repeat))
+
+    def is_rare(start: int) -> bool:
+        """Idle rows are no precedent for the repetition of another value."""
+        is_comparable = (column[1:] != 0) | (column[start] == 0)
+        others = (is_in_short_run | (column[1:] == 0))[is_comparable & ~is_in_run]
+        minimum_count = max(2 * rows_per_day, (1 - _MAXIMUM_RUN_SHARE) * is_comparable.sum())
+        return bool(len(others) >= minimum_count and others.mean() <= _MAXIMUM_REPEAT_SHARE)
+
+    def is_periodic(start: int, stop: int) -> bool:
+        """Return True for idle nights and weekends."""
+        rows = (start + stop) // 2 + rows_per_day * np.array([-7, -1, 1, 7])
+        rows = rows[(rows >= 0) & (rows < len(column)) & ((rows < start) | (rows > stop))]
+        return bool((column[rows] == column[start]).any())
+
     return [
-        *_select_unusual_runs(zero_runs, len(values), rows_per_day),
-        *_select_unusual_runs(nonzero_runs, len(values), rows_per_day),
+        (start, stop + 1) for start, stop in runs if is_rare(start) and not is_periodic(start, stop)
     ]
-
-
-def _select_unusual_runs(runs: list[Span], row_count: int, rows_per_day: int) -> list[Span]:
-    """Omit idle nights, which recur every few days, and idle weekends, which recur weekly."""
-    lengths = sorted((stop - start for start, stop in runs), reverse=True)
-    usual_rank = max((row_count - sum(lengths[:1])) // (3 * rows_per_day), 1)
-    usual_length = lengths[usual_rank] if usual_rank < len(lengths) else 0
-    minimum_length = get_minimum_run_length(rows_per_day)
-    if _UNUSUAL_LENGTH_FACTOR * usual_length > minimum_length:  # A holiday is idle too.
-        minimum_length = max(
-            _UNUSUAL_LENGTH_FACTOR * usual_length, _HOLIDAY_DAY_COUNT * rows_per_day
-        )
-
-    def recurs_weekly(start: int, stop: int) -> bool:
-        week, length = 7 * rows_per_day, stop - start
-        return any(
-            abs(abs(other_start + other_stop - start - stop) / 2 - week) < length / 4
-            and other_stop - other_start > length / 2
-            for other_start, other_stop in runs
-            if other_start != start
-        )
-
-    return [run for run in runs if run[1] - run[0] >= minimum_length and not recurs_weekly(*run)]
 
 
 def find_counter_runs(values: Floats) -> list[Span]:
@@ -79,21 +67,22 @@ def find_counter_runs(values: Floats) -> list[Span]:
     ]
     if not runs:
         return []
-    others = np.delete(values, list_indices(runs))
+    others = values[~_mark_spans(runs, len(values))]
     # In a smooth gauge, long declines match the long rises.
-    if len(others) < _MINIMUM_RUN_LENGTH or len(list_runs(changes < 0, _MINIMUM_RISE_COUNT)) >= len(
-        runs
-    ):
+    decline_count = len(list_runs(changes < 0, _MINIMUM_RISE_COUNT))
+    if len(others) < _MINIMUM_RUN_LENGTH or decline_count >= len(runs):
         return []
-    peak = _COUNTER_PEAK_FACTOR * select_quantile(np.abs(others), 0.98)
+    peak = _COUNTER_PEAK_FACTOR * float(select_quantiles(np.abs(others), [0.98])[0])
     return [(start, stop) for start, stop in runs if values[stop - 1] > peak]
 
 
-def list_indices(spans: list[Span]) -> Rows:
-    return np.concatenate([np.arange(start, stop) for start, stop in spans])
+def _mark_spans(spans: list[Span], length: int) -> NDArray[np.bool_]:
+    mask = np.zeros(length, np.bool_)
+    for start, stop in spans:
+        mask[start:stop] = True
+    return mask
 
 
-def select_quantile(values: NDArray[np.floating], share: float) -> float:
-    """Return a quantile without interpolation, several times faster than `np.quantile`."""
-    index = round(share * (len(values) - 1))
-    return float(np.partition(values, index)[index])
+def select_quantiles(values: Floats, shares: list[float]) -> Floats:
+    """Return quantiles without interpolation, several times faster than `np.quantile`."""
+    return np.sort(values)[[round(share * (len(values) - 1)) for share in shares]]

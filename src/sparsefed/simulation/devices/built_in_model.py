@@ -6,7 +6,6 @@ from functools import partial
 
 import numpy as np
 
-from sparsefed.forecasting.factory import create_forecaster
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
@@ -30,20 +29,20 @@ class BuiltInModel:
         self._views = CleanedViews(telemetry, training_row_count)
 
     def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
-        return create_forecaster(self._manifest, lambda: self._views.get_history(get_row_count()))
+        return Forecaster(self._manifest, lambda: self._views.get_history(get_row_count()))
 
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model`, with all local fits on the first `row_count` rows."""
         manifest, section = self._manifest, self._section
         fitted_history = self._views.get_history(row_count)
-        fitted_forecaster = create_forecaster(manifest, lambda: fitted_history)
+        fitted_forecaster = Forecaster(manifest, lambda: fitted_history)
         guard = fitted_forecaster.fit_guard(model)
 
         def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
             for mask, history, view in self._views.generate_views(row_count, origin_rows):
                 forecaster = fitted_forecaster
                 if not np.array_equal(history.values, fitted_history.values, equal_nan=True):
-                    forecaster = create_forecaster(manifest, partial(dataclasses.replace, history))
+                    forecaster = Forecaster(manifest, partial(dataclasses.replace, history))
                 yield mask, forecaster, view
 
         def predict(origin_rows: Rows) -> Floats:

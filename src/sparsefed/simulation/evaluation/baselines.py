@@ -39,7 +39,11 @@ def predict_seasonal_naive(
 
 
 def fit_reference_regression(
-    telemetry: Telemetry, target_column: str, horizon_steps: int, training_row_count: int
+    telemetry: Telemetry,
+    target_column: str,
+    horizon_steps: int,
+    training_row_count: int,
+    target_scale: float = 1.0,
 ) -> Callable[[_Rows], _Values]:
     """Return the predictor that every gain is measured against. Its definition never changes."""
     config = ForecasterConfig(
@@ -47,6 +51,7 @@ def fit_reference_regression(
         feature_columns=telemetry.columns,
         horizon_steps=horizon_steps,
         forecaster_format=REFERENCE_FORMAT,
+        target_scale=target_scale,
     )
     data = fit_history(config, select_inputs(config, telemetry, 0, training_row_count))
     if data is None:

@@ -9,16 +9,25 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting import upper_forecast
 from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
+from sparsefed.forecasting.upper_forecast import (
+    CALIBRATION_INTERVAL_ROW_COUNT,
+    CALIBRATION_ROW_COUNT,
+    UpperForecaster,
+)
 from sparsefed.protocol.surges import REPORT_DAY_COUNT
 from sparsefed.simulation.evaluation import baselines
 from sparsefed.simulation.evaluation.fleet_threshold import ROW_TYPE, SurgeRows
 from sparsefed.simulation.evaluation.surge_metrics import ScoreHistogram, SurgeSums
 from sparsefed.simulation.scenario.definition import Scenario
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import (
+    Telemetry,
+    apply_log_scale,
+    invert_log_scale,
+    list_origin_rows,
+)
 from sparsefed.units import SECONDS_PER_DAY
 
 Forecasts = NDArray[np.floating]
@@ -57,7 +66,13 @@ class DeviceErrors(msgspec.Struct, frozen=True, array_like=True):
     onset_count: int
     onset_squared_error: float
     reference_squared_error: float = 0.0
-    """That of the reference regression, on the same rows."""
+    """That of the reference regression, on the same rows, with the target in `gain_scale`."""
+    scaled_squared_error: float | None = None
+    """`squared_error` with the target in `gain_scale`. None in results of 0.2.0, where it is 1."""
+
+    @property
+    def comparable_squared_error(self) -> float:
+        return self.scaled_squared_error or self.squared_error
 
 
 class DeviceEvaluation:
@@ -71,8 +86,9 @@ class DeviceEvaluation:
         site: str,
         tier: int,
         telemetry: Telemetry,
+        gain_scale: float = 1.0,
     ) -> None:
-        self._device_id = device_id
+        self._device_id, self._gain_scale = device_id, gain_scale
         self._site, self._tier, self._telemetry = site, tier, telemetry
         self._target_column = scenario.telemetry.target_column
         self._horizon_steps = scenario.telemetry.horizon_steps
@@ -95,11 +111,9 @@ class DeviceEvaluation:
         outcomes = self._target[self.origin_rows + self._horizon_steps]
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
-        self._predict_reference = baselines.fit_reference_regression(
-            telemetry, self._target_column, self._horizon_steps, self._training_row_count
-        )
-        reference_errors = self._predict_reference(self.origin_rows) - self._log_outcomes
-        self._reference_squared_error = float(np.square(reference_errors, dtype=np.float64).sum())
+        self._scaled_outcomes = apply_log_scale(outcomes, gain_scale)
+        references = self._fit_reference(gain_scale)(self.origin_rows)
+        self._reference_squared_error = self._sum_scaled_errors(references)
 
     def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
         """Return finite forecasts from `predict`."""
@@ -130,7 +144,7 @@ class DeviceEvaluation:
                 horizon_steps,
                 telemetry.interval_seconds,
             ),
-            "regression": self._predict_reference,
+            "regression": self._fit_reference(1.0),
             "ridge": baselines.fit_ridge(
                 telemetry, self._target_column, horizon_steps, self._training_row_count
             ),
@@ -147,6 +161,7 @@ class DeviceEvaluation:
             len(onset_errors),
             float(onset_errors.sum()),
             self._reference_squared_error,
+            self._sum_scaled_errors(forecasts),
         )
 
     def add_baseline_scores(
@@ -168,8 +183,9 @@ class DeviceEvaluation:
     ) -> None:
         """Record the device's surge flags and upper forecasts."""
         upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
-        sums.row_count += len(forecasts)
-        sums.covered_row_count += int(np.count_nonzero(self._log_outcomes <= upper_forecasts))
+        is_covered = (self._log_outcomes <= upper_forecasts)[self._log_outcomes != 0]
+        sums.row_count += len(is_covered)
+        sums.covered_row_count += int(np.count_nonzero(is_covered))
         sums.devices.append(self._create_surge_rows(predictor))
 
     def _create_surge_rows(self, predictor: DevicePredictor) -> SurgeRows:
@@ -193,6 +209,19 @@ class DeviceEvaluation:
             self._device_id, rows_per_day, self._false_alarms_per_day, minimum, table.tobytes()
         )
 
+    def _fit_reference(self, target_scale: float) -> Predictor:
+        return baselines.fit_reference_regression(
+            self._telemetry,
+            self._target_column,
+            self._horizon_steps,
+            self._training_row_count,
+            target_scale,
+        )
+
+    def _sum_scaled_errors(self, forecasts: Forecasts) -> float:
+        scaled = apply_log_scale(invert_log_scale(forecasts), self._gain_scale)
+        return float(np.square(scaled - self._scaled_outcomes, dtype=np.float64).sum())
+
     def _predict_surges(self, predictor: DevicePredictor, rows: Rows) -> Surges:
         if predictor.predict_surges is not None:
             return predictor.predict_surges(rows)
@@ -203,25 +232,24 @@ class DeviceEvaluation:
 
     def _compute_upper_forecasts(self, predict: Predictor, forecasts: Forecasts) -> Forecasts:
         """Recalibrate as often as a device does, on the evaluated rows whose outcome it knows."""
-        horizon_steps = self._horizon_steps
-        past_rows = upper_forecast.select_calibration_rows(self._history, horizon_steps)
+        horizon_steps, row_count = self._horizon_steps, self._training_row_count
+        forecaster = UpperForecaster(self._target, horizon_steps, row_count)
+        active_rows = forecaster.list_active_rows()
+        past_rows = active_rows[active_rows + horizon_steps < row_count]
+        past_rows = past_rows[-CALIBRATION_ROW_COUNT:]
         rows = np.concatenate([past_rows, self.origin_rows])
-        forecasts = np.concatenate([self.predict_rows(predict, past_rows), forecasts])
-        outcomes = self._target[rows + horizon_steps]
-        spreads = upper_forecast.compute_spreads(self._target, horizon_steps)[rows]
-        uppers, start = forecasts.copy(), len(past_rows)
+        values = invert_log_scale(np.append(self.predict_rows(predict, past_rows), forecasts))
+        is_active, uppers, start = np.isin(rows, active_rows), values.copy(), len(past_rows)
         while start < len(rows):
-            offsets = [1 - horizon_steps, upper_forecast.CALIBRATION_INTERVAL_ROW_COUNT]
-            known_count, stop = np.searchsorted(rows, rows[start] + offsets)
-            known = slice(max(known_count - upper_forecast.CALIBRATION_ROW_COUNT, 0), known_count)
-            factor = upper_forecast.fit_upper_factor(
-                outcomes[known], forecasts[known], spreads[known]
-            )
-            uppers[start:stop] = upper_forecast.compute_upper_forecasts(
-                factor, forecasts[start:stop], spreads[start:stop]
+            stop = int(rows.searchsorted(rows[start] + CALIBRATION_INTERVAL_ROW_COUNT))
+            known = np.flatnonzero(is_active & (rows + horizon_steps <= rows[start]))
+            known = known[-CALIBRATION_ROW_COUNT:]
+            factor = forecaster.fit_factor(rows[known], values[known])
+            uppers[start:stop] = forecaster.compute_uppers(
+                factor, rows[start:stop], values[start:stop]
             )
             start = stop
-        return uppers[len(past_rows) :]
+        return apply_log_scale(uppers[len(past_rows) :])
 
     def _fit_baseline_threshold(self, predict: Predictor) -> float:
         """Return a score that had at most `false_alarms_per_day` before the test period."""

@@ -38,6 +38,7 @@ class QualitySums(msgspec.Struct):
     by_baseline: dict[str, list[DeviceErrors]] = {}
     surges: SurgeSums = msgspec.field(default_factory=SurgeSums)
     surges_alone: SurgeSums = msgspec.field(default_factory=SurgeSums)
+    gain_scale: float = 1.0
 
 
 def select_evaluated_devices(scenario: Scenario) -> list[int]:
@@ -54,8 +55,8 @@ def select_forecast_devices(scenario: Scenario) -> list[int]:
 class QualityRecorder:
     """Evaluates one shard's devices."""
 
-    def __init__(self, scenario: Scenario, test_start_time: float) -> None:
-        self.sums = QualitySums()
+    def __init__(self, scenario: Scenario, test_start_time: float, gain_scale: float = 1.0) -> None:
+        self.sums = QualitySums(gain_scale=gain_scale)
         self._scenario = scenario
         self._test_start_time = test_start_time
         self._devices: dict[str, DeviceEvaluation] = {}
@@ -68,7 +69,13 @@ class QualityRecorder:
         `alone` is the same agent without any version.
         """
         device = DeviceEvaluation(
-            self._scenario, self._test_start_time, device_id, site, tier, telemetry
+            self._scenario,
+            self._test_start_time,
+            device_id,
+            site,
+            tier,
+            telemetry,
+            self.sums.gain_scale,
         )
         self._devices[device_id] = device
         for name, predict in (device.create_baselines() | {"alone": alone.predict}).items():
@@ -130,11 +137,12 @@ def _escape_cell(text: str) -> str:
 
 
 def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
-    """Return `quality`, `baselines`, `surges` and `surges_alone` of `report.json`."""
+    """Return the fields of `report.json` that describe the forecasts."""
     by_day = _merge_groups(shard.by_day for shard in shards)
     by_baseline = _merge_groups(shard.by_baseline for shard in shards)
     last_day = max(by_day, default=0.0)
     return {
+        "gain_scale": shards[0].gain_scale,
         "quality": [_summarize_fleet(day, by_day[day]) for day in sorted(by_day)],
         "baselines": {
             name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()
@@ -180,13 +188,15 @@ def _summarize_worst_sites(devices: list[DeviceErrors]) -> dict[str, Any]:
 
 def _summarize_devices(devices: list[DeviceErrors]) -> dict[str, Any]:
     error = _compute_rmse([(d.squared_error, d.row_count) for d in devices])
+    scaled_error = _compute_rmse([(d.comparable_squared_error, d.row_count) for d in devices])
     reference_error = _compute_rmse([(d.reference_squared_error, d.row_count) for d in devices])
     worse_count = sum(
-        d.squared_error > _WORSE_ERROR_FACTOR**2 * d.reference_squared_error for d in devices
+        d.comparable_squared_error > _WORSE_ERROR_FACTOR**2 * d.reference_squared_error
+        for d in devices
     )
     return {
         "log_rmse": error,
-        "gain": 1 - (error or 0) / reference_error if reference_error else None,
+        "gain": 1 - (scaled_error or 0) / reference_error if reference_error else None,
         "worse_device_count": worse_count if reference_error else None,
         "onset_log_rmse": _compute_rmse([(d.onset_squared_error, d.onset_count) for d in devices]),
         "device_count": len(devices),

@@ -48,6 +48,8 @@ def _create_quality_table(report: dict[str, Any]) -> Table:
     sources = {"Model": final} | {titles[n]: baselines[n] for n in titles if n in baselines}
     title = "Gain over each device's regression, and forecast error (log RMSE)"
     table = Table("Devices", "Gain", *sources, title=title, title_justify="left")
+    if (scale := report["gain_scale"]) != 1:
+        table.caption = f"The gain is that of log1p(target / {scale:g}); errors use log1p(target)"
     rows = {"All": [*sources.values()]} | {
         f"{tier} MB": [source["tiers"][tier] for source in sources.values()]
         for tier in final["tiers"]

@@ -88,7 +88,9 @@ def evaluate_export(
     )
     paths = [telemetry_paths[index] for index in select_evaluated_devices(scenario)]
     fleet = FleetTelemetry(scenario, paths)
-    evaluate_device = partial(_evaluate_device, weights_path, scenario, fleet)
+    evaluate_device = partial(
+        _evaluate_device, weights_path, scenario, fleet, fleet.compute_gain_scale()
+    )
     with open_parallel_map(len(paths) // _DEVICES_PER_PROCESS) as map_function:
         scores = summarize_quality(list(map_function(evaluate_device, range(len(paths)))))
     test_start = format_timestamp(fleet.test_start_time)
@@ -105,13 +107,17 @@ def evaluate_export(
 
 
 def _evaluate_device(
-    weights_path: Path, scenario: Scenario, fleet: FleetTelemetry, device_index: int
+    weights_path: Path,
+    scenario: Scenario,
+    fleet: FleetTelemetry,
+    gain_scale: float,
+    device_index: int,
 ) -> QualitySums:
     export, device_id = read_export(weights_path), fleet.device_ids[device_index]
     telemetry = fleet.load_device(device_index, site_index=0)
     row_count = telemetry.count_rows_until(fleet.test_start_time)
     model = BuiltInModel(scenario, export.manifest, telemetry, row_count)
-    recorder = QualityRecorder(scenario, fleet.test_start_time)
+    recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale)
     # A file names no site, so each device is its own.
     tier, alone = TIERS[export.model[1] - 1], model.create_predictor(None, row_count)
     recorder.add_device(device_id, device_id, tier, telemetry, alone)

@@ -74,7 +74,9 @@ class Shard:
         self._scheduler = DeviceScheduler(self._devices, self._task_loop, assignment.group_size)
         self._actions = self._list_actions()
         self._held_models: dict[float, list[results.HeldModel]] = {}
-        self._quality = QualityRecorder(setup.scenario, setup.telemetry.test_start_time)
+        self._quality = QualityRecorder(
+            setup.scenario, setup.telemetry.test_start_time, setup.telemetry.compute_gain_scale()
+        )
         self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
         for device in self._evaluated:
             profile = device.profile

@@ -1,15 +1,21 @@
 """A simulated fleet's telemetry and timeline, from the generator or from a directory of files."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+
 from sparsefed.errors import InputError
+from sparsefed.forecasting.features import compute_target_scale
 from sparsefed.simulation.scenario import telemetry_directory, traffic
 from sparsefed.simulation.scenario.definition import Scenario, list_telemetry_files
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.reader import read_telemetry
 from sparsefed.units import SECONDS_PER_DAY
+
+_SCALE_SAMPLE_COUNT = 32
 
 
 class FleetTelemetry:
@@ -29,6 +35,7 @@ class FleetTelemetry:
         self._scenario = scenario
         self._paths = paths
         self.target_column = scenario.telemetry.target_column
+        self.target_scale = scenario.telemetry.target_scale
         if scenario.telemetry.directory is None:
             self._configure_generator()
         else:
@@ -54,8 +61,21 @@ class FleetTelemetry:
             columns=self.feature_columns,
         )
 
+    def compute_gain_scale(self) -> float:
+        """Return the unit in which gains are measured, so that they do not depend on the file's.
+
+        Without `target_scale`, it is the power of 1,000 that is nearest to a typical device's.
+        """
+        if self.target_scale:
+            return self.target_scale
+        indices = range(0, len(self._paths), math.ceil(len(self._paths) / _SCALE_SAMPLE_COUNT))
+        targets = (self.load_device(index, 0).get_column(self.target_column) for index in indices)
+        scales = [compute_target_scale(target) for target in targets if np.nansum(target)]
+        return float(1000.0 ** round(math.log(np.median(scales or 1), 1000)))
+
     def _configure_generator(self) -> None:
         scenario, section = self._scenario, self._scenario.telemetry
+        self.target_scale = section.target_scale or 1.0  # Its rates are in Mbit/s.
         self.device_ids = [f"ap{index:05}" for index in range(scenario.fleet.device_count)]
         self.feature_columns = self._add_target(section.feature_columns or traffic.DEFAULT_COLUMNS)
         for name in self.feature_columns:

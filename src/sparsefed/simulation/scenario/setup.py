@@ -87,7 +87,7 @@ def _create_run_manifest(scenario: Scenario, telemetry: FleetTelemetry, recipe: 
         telemetry.target_column,
         telemetry.feature_columns,
         scenario.telemetry.horizon_steps,
-        target_scale=scenario.telemetry.target_scale,
+        target_scale=telemetry.target_scale,
     )
     return create_recipe_manifest(config, scenario.seed, recipe)
 

@@ -1,0 +1,62 @@
+"""Bounds the influence of episodes that are far above the rest of their column.
+
+A large value is no evidence of a fault: a crowd on a quiet link has the shape of a spike. So an
+episode keeps its onset, and counts fully while it lasts and once such episodes recur.
+"""
+
+import numpy as np
+
+from sparsefed.forecasting.features import Floats, Rows
+
+_CREDIBLE_FACTOR = 20.0
+"""Above the other rows' peak, for one episode. Each further episode multiplies it by itself."""
+_MAXIMUM_EPISODE_COUNT = 4.5  # A factor of about a million is never traffic, however often.
+_MAXIMUM_DAY_COUNT = 1.5  # Longer episodes are the usual load of a link that is often idle.
+_SEPARATION_DAY_SHARE = 0.8  # Longer than a night, and shorter than the gap between nightly jobs.
+_BOUND_FACTOR = 3.0  # Enough for a surge onset after any other row.
+_ONSET_ROW_COUNT = 3
+
+
+def bound_outliers(column: Floats, rows_per_day: int) -> list[tuple[Rows, float]]:
+    """Clip the first rows of each outlying episode in place, and mark the others as missing.
+
+    Return each such episode's rows, and the ratio of its peak to that of the remaining rows.
+    """
+    magnitudes = np.fmax(np.abs(column), 0)
+    newest_magnitude = float(magnitudes[~np.isnan(column)][-1:].max(initial=0))
+    outliers: list[tuple[Rows, float]] = []
+    usual_peak = 0.0
+    while found := _find_highest_episodes(magnitudes, newest_magnitude, rows_per_day):
+        episodes, usual_peak = found
+        outliers += [(rows, float(magnitudes[rows].max()) / usual_peak) for rows in episodes]
+        magnitudes[np.concatenate(episodes)] = 0
+    limit = min(_BOUND_FACTOR * usual_peak, float(np.finfo(np.float32).max))
+    for episode, _ in outliers:
+        values = column[episode[0] : episode[-1] + 1]
+        # A missing value repeats the previous one, so an onset would fill a long episode.
+        is_short = len(values) < rows_per_day / 4
+        values[_ONSET_ROW_COUNT if is_short else 0 :] = np.nan
+        np.clip(values, -limit, limit, out=values)
+    return outliers
+
+
+def _find_highest_episodes(
+    magnitudes: Floats, minimum_peak: float, rows_per_day: int
+) -> tuple[list[Rows], float] | None:
+    """Return the episodes that are not credible beside the other rows, and the others' peak."""
+    block_length = min(rows_per_day, len(magnitudes) // 8 + 1)
+    peaks = np.sort(np.maximum.reduceat(magnitudes, np.arange(0, len(magnitudes), block_length)))
+    maximum_length = min(_MAXIMUM_DAY_COUNT * rows_per_day, len(magnitudes) / 4)
+    for peak in np.maximum(peaks[len(peaks) // 2 :], minimum_peak)[::-1].tolist():
+        if not 0 < peak < peaks[-1] / _CREDIBLE_FACTOR:
+            continue
+        rows = np.flatnonzero(magnitudes > peak)
+        is_separate = np.diff(rows) > _SEPARATION_DAY_SHARE * rows_per_day
+        episodes = np.split(rows, np.flatnonzero(is_separate) + 1)
+        count = sum(1 if len(episode) > 1 else 0.5 for episode in episodes)
+        limit = peak * _CREDIBLE_FACTOR ** min(max(count, 1), _MAXIMUM_EPISODE_COUNT)
+        limit *= max(7 * rows_per_day / len(magnitudes), 1)  # Few rows prove little.
+        is_outlying = all(float(magnitudes[episode].max()) > limit for episode in episodes)
+        if is_outlying and sum(np.ptp(episode) for episode in episodes) <= maximum_length:
+            return episodes, peak
+    return None

@@ -1,0 +1,77 @@
+"""Spans in which a column has another unit.
+
+Surges, closures and growth move a column's peaks. Only a unit also moves its lowest values, by a
+factor of about 1,000, from one row to the next. A smaller factor counts as a change of load.
+"""
+
+import itertools
+import math
+
+import numpy as np
+
+from sparsefed.forecasting.cleaning.runs import Span, select_quantiles
+from sparsefed.forecasting.features import Floats, Rows
+
+# All shifts are natural logarithms.
+_PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
+_MINIMUM_SHIFTS = {0.1: math.log(350), 0.5: math.log(150), 0.9: math.log(20)}
+"""By quantile. A weekend in the span, or outside it, hides a part of the higher ones' shift."""
+_MINIMUM_DAY_SHARE = 0.75  # Such a span includes a night.
+_MINIMUM_VALUE_COUNT = 18
+_EXTREME_MARGIN = math.log(100)
+_RETURN_PENALTIES = (1, 4)
+"""On a span's usual values. The higher one separates two spans that follow each other closely."""
+
+
+def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Span, float] | None:
+    """Return a span of the nonzero `values`, at `rows`, and its factor relative to the others."""
+    if len(values) < 2 * _MINIMUM_VALUE_COUNT:
+        return None
+    logs = np.log(np.abs(values))
+    logs -= select_quantiles(logs, [0.5])
+
+    def is_long(span_rows: Rows) -> bool:
+        minimum_row_count = _MINIMUM_DAY_SHARE * rows_per_day
+        return (
+            len(span_rows) >= _MINIMUM_VALUE_COUNT and int(np.ptp(span_rows)) >= minimum_row_count
+        )
+
+    for penalty, sign in itertools.product(_RETURN_PENALTIES, (1, -1)):
+        start, stop = _find_highest_span(sign * logs, penalty)
+        # A short remainder can be a surge in the span's unit, unless it reaches the other extreme.
+        start = start if is_long(rows[:start]) else 0
+        is_extreme = sign * logs < (sign * logs).min() + _EXTREME_MARGIN
+        stop = stop if is_long(rows[stop:]) or is_extreme[stop:].any() else len(rows)
+        if not (is_long(rows[start:stop]) and is_long(np.delete(rows, slice(start, stop)))):
+            continue
+        inside, outside = (
+            select_quantiles(part, [*_MINIMUM_SHIFTS])
+            for part in (logs[start:stop], np.delete(logs, slice(start, stop)))
+        )
+        shifts = sign * (inside - outside)
+        if (shifts > [*_MINIMUM_SHIFTS.values()]).all():
+            return (start, stop), math.exp(sign * _round_to_unit(float(shifts[0])))
+    return None
+
+
+def _find_highest_span(logs: Floats, penalty: float) -> Span:
+    """Return the span between two jumps, or ends, that is most clearly in a smaller unit."""
+    threshold = jump = _PREFIX_SHIFT / 2
+    steps = np.diff(logs, prepend=-np.inf, append=-np.inf)
+    for _ in range(2):  # The second pass has the threshold midway between the two units.
+        scores = logs - threshold
+        sums = np.concatenate([[0], np.cumsum(np.minimum(scores, penalty * scores))])
+        start_sums = np.where(steps > jump, sums, np.inf)
+        stop = (np.where(steps < -jump, sums, -np.inf) - np.fmin.accumulate(start_sums)).argmax()
+        start = start_sums[:stop].argmin()
+        inside_sum, inside_count = logs[start:stop].sum(), stop - start
+        outside_mean = (logs.sum() - inside_sum) / max(len(logs) - inside_count, 1)
+        threshold = (inside_sum / inside_count + outside_mean) / 2
+    return int(start), int(stop)
+
+
+def _round_to_unit(shift: float) -> float:
+    """Return the nearest ratio of bits or bytes with SI prefixes. Prefixes alone are likelier."""
+    nearest = _PREFIX_SHIFT * round(shift / _PREFIX_SHIFT)
+    is_near = abs(shift - nearest) < 0.75 * _BYTE_SHIFT
+    return nearest if is_near else nearest + math.copysign(_BYTE_SHIFT, shift - nearest)
