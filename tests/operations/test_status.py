@@ -1,3 +1,5 @@
+import pytest
+
 from sparsefed.operations.quality import (
     ErrorReports,
     VersionQuality,
@@ -105,6 +107,15 @@ def test_error_reports_are_kept_per_version_and_tier(cluster, devices):
         "percent_sum": 270,
         "percent_counts": {"70": 1, "80": 1, "120": 1},
     }
+
+
+def test_a_few_capped_reports_do_not_hide_the_gain(cluster):
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(10)])
+    cluster.start_next_round()
+    for device, percent in zip(devices, [90] * 8 + [200] * 2, strict=True):
+        device.check_in(error_percent=percent, regression_percent=percent)
+    assert "10.0%" in cluster.read_output("status")
+    assert cluster.read_status()["fleet"]["sites"]["Oslo"]["gain"] == pytest.approx(0.1)
 
 
 def test_single_report_on_the_newest_version_is_pooled_with_older_ones():

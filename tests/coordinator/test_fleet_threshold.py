@@ -1,0 +1,95 @@
+"""The fleet's surge threshold, and the reports from which it follows."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from sparsefed.coordinator.state.surges import (
+    AlarmSums,
+    SurgeTotals,
+    compute_threshold,
+    update_surge_report,
+)
+from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.surges import SurgeCounts, count_level_alarms
+from sparsefed.simulation.evaluation.fleet_threshold import (
+    ROW_TYPE,
+    SurgeRows,
+    replay_fleet_threshold,
+)
+
+ROWS_PER_DAY = 288
+LEVEL_COUNTS = count_level_alarms(np.random.default_rng(0).beta(0.3, 15, 7 * ROWS_PER_DAY), 7)
+COUNTS = SurgeCounts(20_000, 7 * 1_440, 40, 10, 14, 2.0, LEVEL_COUNTS)
+
+
+def create_rows(seed, test_logit_shift):
+    """Return 7 past days and 14 test days of calibrated probabilities. Devices differ widely."""
+    generator, rows = np.random.default_rng(seed), np.zeros(21 * ROWS_PER_DAY, ROW_TYPE)
+    rows["origin_day"] = rows["outcome_day"] = np.arange(len(rows)) // ROWS_PER_DAY
+    rows["is_test"] = rows["origin_day"] >= 7
+    logits = generator.normal(generator.normal(-6, 1), 1.5, len(rows))
+    rows["probability"] = 1 / (1 + np.exp(-logits - test_logit_shift * rows["is_test"]))
+    rows["is_onset"] = generator.random(len(rows)) < rows["probability"]
+    return rows
+
+
+def replay_rows(tables, rate=2.0):
+    devices = [
+        SurgeRows(f"ap{i}", ROWS_PER_DAY, rate, 0, t.tobytes()) for i, t in enumerate(tables)
+    ]
+    return np.concatenate(list(replay_fleet_threshold(devices).values()))
+
+
+def compute_fleet_threshold(fleet_counts):
+    sums = AlarmSums()
+    for counts in fleet_counts:
+        sums.add_report(update_surge_report(None, counts, 0), 0)
+    return compute_threshold(sums.compute_curve(), 2.0)
+
+
+@pytest.mark.parametrize("rate", [0.5, 2, 20])
+@pytest.mark.parametrize("test_logit_shift", [-0.5, 0, 0.5])
+def test_threshold_holds_the_rate_and_matches_one_chosen_afterwards(rate, test_logit_shift):
+    rows = replay_rows([create_rows(seed, test_logit_shift) for seed in range(40)], rate)
+    quiet, onsets = rows[~rows["is_onset"]], rows[rows["is_onset"]]
+    assert ROWS_PER_DAY * quiet["flag"].sum() / len(rows) == pytest.approx(rate, rel=0.25)
+    pooled_threshold = np.sort(quiet["probability"])[-quiet["flag"].sum()]
+    assert onsets["flag"].mean() > np.mean(onsets["probability"] > pooled_threshold) - 0.02
+
+
+def test_flags_depend_on_no_later_outcome():
+    tables = [create_rows(seed, 0) for seed in range(10)]
+    expected = replay_rows(tables)
+    for rows in tables:
+        rows["is_onset"][rows["outcome_day"] >= 12] ^= True
+    changed_days = expected["origin_day"][replay_rows(tables)["flag"] != expected["flag"]]
+    assert changed_days.min() == 13
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"level_counts": (2**62,) * len(LEVEL_COUNTS), "false_alarm_count": 600_000},
+        {"level_counts": (1, 2)},
+        {"false_alarms_per_day": 0.0},
+        {"false_alarms_per_day": 1e300},
+        {"minute_count": 2**62},
+    ],
+)
+def test_one_wrong_report_hardly_moves_the_threshold(fields):
+    threshold = compute_fleet_threshold([COUNTS] * 1_000 + [replace(COUNTS, **fields)])
+    assert threshold == pytest.approx(compute_fleet_threshold([COUNTS] * 1_000), rel=0.05)
+
+
+def test_repeated_counts_expire_seven_days_after_their_first_arrival():
+    report = update_surge_report(update_surge_report(None, COUNTS, 100), COUNTS, 105)
+    for day, expected in ((106, (0.25, 2)), (107, (None, None))):
+        totals = SurgeTotals()
+        totals.add_report(report, day)
+        assert (totals.onset_recall, totals.false_alarms_per_day) == expected
+
+
+def test_daily_counts_take_at_most_50_bytes():
+    assert len(encode_record(COUNTS)) <= 50
