@@ -62,11 +62,10 @@ class Device:
         logits = compute_logits(self.test.rows)
         return logits, logits > np.quantile(quiet_logits, 1 - RATE / self.test.series.rows_per_day)
 
-    def flag_by_product_rule(self, feedback_gain=flag.FEEDBACK_GAIN, **classifier_fields):
-        classifier = replace(self.classifier, **classifier_fields)
+    def flag_by_product_rule(self, feedback_gain=flag.FEEDBACK_GAIN):
         with mock.patch.object(flag, "FEEDBACK_GAIN", feedback_gain):
             surges = flag.flag_surges(
-                classifier, self.surge_network, self.examples, self.test.rows, RATE
+                self.classifier, self.surge_network, self.examples, self.test.rows, RATE
             )
         return surges.probabilities, surges.flags
 
@@ -80,10 +79,8 @@ class Device:
 RULES = {
     "A threshold on the forecast": Device.flag_by_forecast,
     "The classifier, with a fixed quantile": Device.flag_by_fixed_quantile,
-    "A moving quantile": partial(Device.flag_by_product_rule, feedback_gain=0, alarm_share=1),
-    "A moving quantile and feedback": partial(Device.flag_by_product_rule, alarm_share=1),
-    "A moving quantile and alarm shares": partial(Device.flag_by_product_rule, feedback_gain=0),
-    "The product": Device.flag_by_product_rule,
+    "A moving quantile": partial(Device.flag_by_product_rule, feedback_gain=0),
+    "A moving quantile and feedback": Device.flag_by_product_rule,
     "The product without any version": lambda device: device.test.compute_surges(None)[:2],
 }
 

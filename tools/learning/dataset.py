@@ -25,6 +25,7 @@ from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_or
 from sparsefed.telemetry.reader import read_telemetry
 from tools.learning import client_sessions
 from tools.learning.campus import generate_campus_telemetry
+from tools.learning.precursors import generate_precursor_telemetry
 
 TRAINING_SHARE = 0.75
 TEST_DEVICE_COUNT = 128
@@ -62,7 +63,7 @@ class TestSet:
 
 
 class Dataset:
-    """`source`: "builtin", "campus", a key of `SESSION_COLUMN_COUNTS`, or a scenario's directory.
+    """`source` is a generator that `load_fleet` names, or a scenario's directory.
 
     A `split` of 1 gives the test period. A lower one is for tuning: that share of the training
     period is for training, and the quarter after it for testing.
@@ -137,6 +138,9 @@ def load_fleet(source: str, seed: int, device_count: int) -> tuple[list[Telemetr
         return [generate_telemetry(seed, i, i % 100, 28) for i in indices], horizon_steps
     if source == "campus":
         return [generate_campus_telemetry(seed, i, 12) for i in indices], horizon_steps
+    if source in ("precursors2", "precursors10"):
+        column_count = int(source.removeprefix("precursors"))
+        return [generate_precursor_telemetry(seed, i, column_count) for i in indices], horizon_steps
     if source in SESSION_COLUMN_COUNTS:
         column_count = SESSION_COLUMN_COUNTS[source]
         fleet = [client_sessions.generate_session_telemetry(seed, i, column_count) for i in indices]

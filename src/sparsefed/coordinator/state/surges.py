@@ -11,7 +11,7 @@ from sparsefed.coordinator.state.records import SurgeReport
 from sparsefed.protocol.surges import LEVEL_LOGITS, REPORT_DAY_COUNT, SurgeCounts
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
-FEEDBACK_GAIN = 0.25
+FEEDBACK_GAIN = 0.35
 """The fall of the logarithm of the fleet's rate, for an excess of one day's false alarms."""
 
 _MAXIMUM_FEEDBACK = math.log(4)
