@@ -84,6 +84,6 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _describe_result(result: ScheduleResult) -> str:
-    outcome = f"FAILED: {result.problems[0]}" if result.problems else "passed"
+    outcome = f"FAILED: {'; '.join(result.problems[:3])}" if result.problems else "passed"
     schedule = f"seed {result.seed}, {result.kind}, {result.node_count} nodes"
     return f"{schedule}, {result.seconds:.0f} s: {outcome}"
