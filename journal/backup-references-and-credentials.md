@@ -36,12 +36,16 @@ repaired and not refused, because such a file may be the only one.
 | The first node to start | That may be the one that missed the rotation |
 | Only the directory of `restore` | The command must authenticate first |
 | The value that most voters have | Wrong if one node missed the rotation and another has an old directory |
-| The newest value among a majority's files | Chosen. A vote only breaks ties |
+| The newest value among a majority's files | Chosen |
 
 Secrets have a generation, but tokens had no order. A second file could be separated from
 `operator.token`, and a second line would break scripts that read it. So a rotated token starts with its
 issue time, and keeps 176 random bits. A counter would do, except for an operator who has only an old
 directory: with a time, one rotation overtakes whatever the backup knows.
+
+Tokens that 0.2.0 rotated have no time. The first version let a plurality decide between them. In a rolling
+upgrade of a cluster whose first node had a stale token, that node saw a tie of one to one and stored the
+stale token for all. Such a token now needs a majority of all voters, or the node stops and names the remedy.
 
 Storing the ended overlaps was not sufficient. Until the leader has read the clocks, a restored cluster's
 time is that of the backup, at which the overlap was still open. An exchange now waits for the exact time.

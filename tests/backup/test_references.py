@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sparsefed.coordinator.state import records
 from sparsefed.errors import InputError
@@ -162,6 +163,15 @@ def test_backup_does_not_continue_in_a_restored_cluster(cluster, path, monkeypat
 
     with pytest.raises(InputError, match="restored meanwhile"):
         create_backup(cluster.client, path)
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_backup_that_needs_a_later_release_is_refused(cluster, path):
+    header, blobs, values = read_backup(path)
+    assert path.read_bytes().startswith(b"sparsefed backup\x02")  # 0.2.0 refuses this format.
+    write_backup(path, replace(header, required_release=10**6), blobs, values)
+
+    assert "on every node" in cluster.read_error("restore", path)
 
 
 def test_factory_key_of_a_device_from_after_the_head_is_not_restored(cluster, path):

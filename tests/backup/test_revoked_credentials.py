@@ -14,7 +14,7 @@ from sparsefed.operations.access.tokens import derive_metrics_token
 from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import SecretExchange
 from sparsefed.storage.metadata import MetadataUnavailableError
-from tests.support.backups import lose_all_disks
+from tests.support.backups import lose_all_disks, restart_nodes
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import send_message
 from tests.support.polling import wait_until
@@ -23,6 +23,18 @@ from tests.support.separate_nodes import create_config, run_separate_nodes
 
 def get_http_status(cluster, token, path="/v1/status", node_index=0):
     return cluster.send_request("GET", path, f"Bearer {token}", node_index=node_index)[0]
+
+
+def exchange_secret(device):
+    """Return the first HTTP status that is not a request to retry."""
+    statuses = []
+
+    def is_answered():
+        statuses.append(send_message(device.credential, SecretExchange(b"nonce")))
+        return statuses[-1] != 503
+
+    wait_until(is_answered)
+    return statuses[-1]
 
 
 def copy_configuration(source, target):
@@ -68,7 +80,7 @@ def test_nodes_that_missed_rotations_revive_neither_the_token_nor_an_overlap(tmp
         cluster.read_output("restore", tmp_path / "backup")
         assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
         cluster.cluster.wait_until_ready()
-        assert send_message(device.credential, SecretExchange(b"nonce")) == 401
+        assert exchange_secret(device) == 401
         assert status_without_quorum == 503
         cluster.wait_for_saved_secrets()
 
@@ -85,6 +97,13 @@ def test_majority_decides_between_tokens_without_an_issue_time(tmp_path):
 
         assert cluster.list_statuses(old_token) == [401] * 3
         assert cluster.list_statuses(token) == [200] * 3
+
+        cluster.cluster.stop()
+        for path in paths:
+            path.write_text(secrets.token_hex(32))
+        restart_nodes(cluster, wipes_disks=True)
+        logs = [node.log_path for node in cluster.cluster.nodes.values()]
+        wait_until(lambda: any("copy the current one" in log.read_text() for log in logs))
 
 
 def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
@@ -104,7 +123,7 @@ def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
             copy_configuration(tmp_path / "open", tmp_path / "node0")
             restart_with_configuration(cluster, tmp_path / directory_name)
             cluster.read_output("restore", tmp_path / f"{backup_name}.backup")
-            assert send_message(device.credential, SecretExchange(b"nonce")) == expected_status
+            assert exchange_secret(device) == expected_status
 
 
 async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):

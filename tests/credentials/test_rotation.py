@@ -170,7 +170,7 @@ def test_fleet_trains_through_interrupted_rotations_and_a_restore_keeps_them(clu
     for name, old_secret_status in [("after", 401), ("before", 409)]:
         cluster.restore_to_empty_disks(tmp_path / name)
         assert cluster.list_statuses(old_token) == [401] * 3
-        assert cluster.list_statuses(named_token) == [200] * 3
+        assert cluster.list_statuses(named_token) == [401] * 3
         assert send_check_in(load_credential(offline.directory)) == old_secret_status
         offline.train_once()
 
@@ -196,6 +196,7 @@ def test_removed_node_loses_all_access(cluster, tmp_path):
     cluster.cluster.nodes["node3"] = deploy_node(load_config(cluster.config.directory), "node3")
     cluster.cluster.start()
     cluster.run_cli("cluster", "wait")
+    assert cluster.client.get_status().changes_since_backup == ("membership",)
     removed = load_config(tmp_path / "node2")
 
     cluster.run_cli("cluster", "remove-node", "node2")

@@ -8,7 +8,6 @@ import asyncio
 import hmac
 from typing import NamedTuple, NoReturn
 
-import structlog
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -31,8 +30,6 @@ from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
 _CREDENTIALS_PATH = "/v1/shared-credentials"
 _RETRY_SECONDS = 0.5
-
-_logger = structlog.get_logger()
 
 
 class _Credentials(NamedTuple):
@@ -91,18 +88,25 @@ def _add_rotations(stored: _Credentials, own: _Credentials) -> _Credentials:
 async def _fetch_newest_credentials(node: Node, own: _Credentials) -> _Credentials:
     answers = await _fetch_voter_credentials(node, own)
     votes = [item for item in answers if item and have_same_history(item.secrets, own.secrets)]
-    if 2 * (len(votes) + answers.count(None)) <= len(answers):
+    majority_count, unknown_count = len(answers) // 2 + 1, answers.count(None)
+    if len(votes) + unknown_count < majority_count:
         _refuse_secret(node)
-    if 2 * len(votes) <= len(answers):
-        remedy = "start the other voters, or copy the current operator.token to this node"
-        _logger.warning("credentials_not_confirmed", remedy=remedy)
+    tokens = [vote.token for vote in votes if vote.token]
+    token = max(tokens, key=lambda item: (get_issue_time(item), tokens.count(item)), default="")
+    # Without an issue time, only a majority of equal tokens shows which one is current.
+    vote_count = len(tokens) if get_issue_time(token) else tokens.count(token)
+    if vote_count + unknown_count < majority_count:
+        raise FatalNodeError(
+            f"{node.cluster_config.operator_token_path} differs from that of most voters; copy "
+            "the current one to every node"
+        )
+    if vote_count < majority_count:
         await asyncio.sleep(_RETRY_SECONDS)
-        raise MetadataUnavailableError("no majority of the voters has named its credentials")
-    tokens, secrets = [vote.token for vote in votes], [vote.secrets for vote in votes]
-    secrets.sort(key=ClusterSecrets.list_expiry_times)  # A tie goes to the shortest overlap.
+        raise MetadataUnavailableError("too few voters have named their credentials")
+    # A tie goes to the shortest overlap.
+    secrets = sorted((vote.secrets for vote in votes), key=ClusterSecrets.list_expiry_times)
     return _Credentials(
-        max(tokens, key=lambda item: (get_issue_time(item), tokens.count(item))),
-        max(secrets, key=lambda item: (item.generation, secrets.count(item))),
+        token, max(secrets, key=lambda item: (item.generation, secrets.count(item)))
     )
 
 
@@ -116,21 +120,22 @@ async def _fetch_voter_credentials(node: Node, own: _Credentials) -> list[_Crede
             service = PeerService.COLD_START
             if answer := await call_peer(session, voter, service, _CREDENTIALS_PATH, _Credentials):
                 return answer
-            return own if await asyncio.to_thread(_accepts_token, node, voter, own.token) else None
+            return await asyncio.to_thread(_probe_token, node, voter, own)
 
         return await asyncio.gather(*map(fetch_credentials, node.membership.load().voters))
 
 
-def _accepts_token(node: Node, voter: NodeConfig, token: str) -> bool:
-    """A voter of 0.2.0 lacks the peer route, and confirms a token by accepting it."""
-    try:
-        with create_operator_client(
-            replace(node.cluster_config, nodes=(voter,)), 0, token
-        ) as client:
+def _probe_token(node: Node, voter: NodeConfig, own: _Credentials) -> _Credentials | None:
+    """A voter of 0.2.0 lacks the peer route. If it refuses this node's token, its own is empty."""
+    config = replace(node.cluster_config, nodes=(voter,))
+    with create_operator_client(config, 0, own.token) as client:
+        try:
             client.request("GET", "/v1/epoch", None, object)
-    except (InputError, OSError):
-        return False
-    return True
+        except InputError:
+            return own._replace(token="")
+        except OSError:
+            return None
+    return own
 
 
 def _load_credentials(node: Node) -> _Credentials:

@@ -91,6 +91,10 @@ class DeviceCredentials:
             if read.record.nonce_digest == compute_digest(nonce):
                 return _create_credential(read, read.record)
             _check_exchange(read, signed.generation)
+            if not read.view.has_exact_time:  # After a restore, the time is first the backup's.
+                raise MetadataUnavailableError(
+                    "this node cannot tell whether the overlap has ended"
+                )
             if credential := await self._issue_secret(read, read.record, nonce):
                 return credential
 
@@ -158,8 +162,6 @@ def _check_exchange(read: _Read, generation: int) -> None:
         rejection = Rejection.REUSED_SECRET
     elif any(item.expiry_time <= unix_time for item in read.secrets.retired[generation:]):
         rejection = Rejection.EXPIRED_SECRET
-    elif not read.view.has_exact_time:  # After a restore, `unix_time` is first that of the backup.
-        raise MetadataUnavailableError("this node does not know whether the overlap has ended")
     else:
         return
     _logger.error("device_secret_rejected", device_id=read.record.device_id, reason=rejection)

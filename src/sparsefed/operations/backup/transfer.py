@@ -37,7 +37,6 @@ from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError
 from sparsefed.process.output_files import STANDARD_STREAM
-from sparsefed.version import VERSION
 
 ItemT = TypeVar("ItemT")
 
@@ -138,7 +137,7 @@ def _check_release(client: OperatorClient, header: BackupHeader) -> None:
     except InputError as error:
         if str(error).startswith("404"):
             raise InputError(
-                f"the backup needs release {VERSION} on every node; upgrade and start all nodes"
+                "the backup needs the release that wrote it on every node; upgrade them first"
             ) from error
         raise
 
