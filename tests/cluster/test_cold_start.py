@@ -113,6 +113,12 @@ def test_reason_names_the_operator_command_for_logs_that_cannot_start():
     assert "run 'sparsefed restore'" in describe_unsafe_logs({"a": create_log(1, 9)})
 
 
+def test_reason_never_advises_a_start_from_two_old_disks():
+    logs = {"a": create_log(1, 5), "b": create_log(2, 5), "c": create_log(3, 99, (3, 4, 5))}
+
+    assert "bring back the other disks" in describe_unsafe_logs(logs)
+
+
 def test_cluster_is_new_only_if_no_log_has_had_a_leader():
     assert is_new_cluster({"a": create_log(1, 3, term=1)})
     assert not is_new_cluster({"a": create_log(1, 3, term=1), "b": create_log(2, 4)})

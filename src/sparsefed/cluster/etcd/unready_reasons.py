@@ -47,8 +47,13 @@ def describe_history_conflict(error: HistoryConflictError) -> str:
 def describe_unsafe_logs(logs: Logs) -> str:
     """Describe agreed `logs` of which no choice can start safely."""
     names = ", ".join(sorted(logs)) or "no node"
-    highest_name = max(logs, key=lambda name: logs[name].position, default=None)
-    other_logs = {name: log for name, log in logs.items() if name != highest_name}
+    highest_name = max(logs, key=lambda name: logs[name].position, default="")
+    # A member that the highest log has replaced is an old disk, which must not start without it.
+    other_logs = {
+        name: log
+        for name, log in logs.items()
+        if name != highest_name and log.member_id in logs[highest_name].latest_voter_ids
+    }
     if len(plan_cold_start(other_logs).starter_names) > 1:
         return (
             f"{highest_name} has the newest etcd log but cannot be elected. An operator must stop "
