@@ -259,7 +259,8 @@ def test_flipped_page_number_or_record_offset_is_found_in_the_file(members, tmp_
     node, path = members[0].node, tmp_path / "member/snap/db"
     node.snapshot_disk()
     path.parent.mkdir(parents=True)
-    data = (node.log_path.parents[1] / "snapshots" / node.name / "etcd/member/snap/db").read_bytes()
+    snapshot_directory = node.log_path.parents[1] / "snapshots" / node.name / "disk"
+    data = (snapshot_directory / "etcd/member/snap/db").read_bytes()
     path.write_bytes(data)
     check_database_file(tmp_path)
     page_start = next(

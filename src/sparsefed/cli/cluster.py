@@ -35,6 +35,7 @@ from sparsefed.cluster.config.cluster_config import (
 )
 from sparsefed.cluster.etcd.administration import (
     add_node,
+    check_new_node,
     lock_current_config,
     remove_node,
     start_without_voters,
@@ -183,13 +184,13 @@ def _get_unready_reason(config_path: Path) -> str | None:
 
 def _add_node(arguments: argparse.Namespace) -> None:
     """Add a node to a running cluster."""
+    config = load_config(arguments.config)
+    names = (f"node{index}" for index in itertools.count())
+    name = next(name for name in names if all(node.name != name for node in config.nodes))
+    node = create_local_node(name) if arguments.node is None else parse_node(arguments.node, name)
+    check_new_node(config, node := msgspec.structs.replace(node, voter=not arguments.non_voting))
     with lock_current_config(arguments.config, print_progress) as config:
-        names = (f"node{index}" for index in itertools.count())
-        name = next(name for name in names if all(node.name != name for node in config.nodes))
-        node = (
-            create_local_node(name) if arguments.node is None else parse_node(arguments.node, name)
-        )
-        add_node(config, msgspec.structs.replace(node, voter=not arguments.non_voting))
+        add_node(config, node)
     command = ["sparsefed", "node", "--config", str(arguments.config), "--name", node.name]
     print(f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to")
     print(f"{node.host}, without authority_keys/ and the other nodes' keys, and run:")

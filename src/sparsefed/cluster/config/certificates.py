@@ -84,12 +84,16 @@ def issue_certificate(config: ClusterConfig, node: NodeConfig, listener: Listene
     return _sign(builder, issuer_key) + _encode_key(key)
 
 
+def check_authority_keys(config: ClusterConfig) -> None:
+    for path in map(config.get_authority_key_path, get_args(Listener)):
+        if not path.exists():
+            raise InputError(
+                f"new certificates need {path}; run the command in the directory that "
+                "'sparsefed init' created, or copy authority_keys/ from there"
+            )
+
+
 def _read_authority_key(path: Path) -> PrivateKey:
-    if not path.exists():
-        raise InputError(
-            f"a new node's certificates need {path}; run the command in the directory that "
-            "'sparsefed init' created, or copy authority_keys/ from there"
-        )
     with report_corruption(path):
         return cast(PrivateKey, serialization.load_pem_private_key(path.read_bytes(), None))
 

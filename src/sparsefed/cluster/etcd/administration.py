@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from sparsefed.cluster.config.certificates import check_authority_keys
 from sparsefed.cluster.config.cluster_config import (
     ClusterConfig,
     NodeConfig,
@@ -60,12 +61,18 @@ def lock_current_config(
         os.close(descriptor)
 
 
-def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
-    """Issue the node's certificates and add it to the running cluster and to cluster.toml."""
+def check_new_node(config: ClusterConfig, node: NodeConfig) -> None:
+    """Raise the errors of an addition that need no running cluster."""
     _check_uses_etcd(config)
     # Such a voter could never join, and every later cold start would wait for it.
     if node.is_loopback and not all(other.is_loopback for other in config.nodes):
         raise InputError(f"the other nodes cannot reach {node.host}; name the new node's host")
+    if node not in config.nodes:
+        check_authority_keys(config)
+
+
+def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
+    """Issue the node's certificates and add it to the running cluster and to cluster.toml."""
     if node not in config.nodes:
         check_nodes([*config.nodes, node])
         issue_current_certificates(config, node)

@@ -59,8 +59,13 @@ def find_etcd() -> Path:
     return Path(executable)
 
 
-@cache
 def read_version(executable: Path) -> EtcdVersion:
+    return _run_version_command(executable, executable.stat().st_ctime_ns)
+
+
+@cache
+def _run_version_command(executable: Path, _change_time_ns: int) -> EtcdVersion:
+    """The time is in the cache's key, because an upgrade replaces the file while the node runs."""
     output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
     return parse_version(output.partition("etcd Version:")[2])
 

@@ -6,10 +6,10 @@ etcd reads its authorities only at its start, so each step restarts the nodes, o
 
 import time
 from collections.abc import Callable, Sequence
-from typing import get_args
 
 from msgspec.structs import replace
 
+from sparsefed.cluster.config.certificates import check_authority_keys
 from sparsefed.cluster.config.cluster_config import (
     ClusterConfig,
     Listener,
@@ -48,11 +48,7 @@ def rotate_certificates(
 
     An unfinished rotation is continued. With `is_preparation`, stop after the first step.
     """
-    if not all(config.get_authority_key_path(kind).exists() for kind in get_args(Listener)):
-        raise InputError(
-            f"{config.directory} has no authority_keys/; rotate the certificates in the directory "
-            "that 'sparsefed init' created"
-        )
+    check_authority_keys(config)
     _wait_until_ready(config, _READINESS_TIMEOUT_SECONDS)
     listeners: set[Listener] = {"device", *host_listeners}
     rotation = StagedRotation(config)

@@ -35,7 +35,9 @@ from sparsefed.cluster.etcd.unready_reasons import (
     describe_unsafe_logs,
 )
 from sparsefed.cluster.etcd.versions import (
+    EtcdVersion,
     check_cluster_version,
+    get_local_version,
     parse_version,
     read_cluster_version,
 )
@@ -91,6 +93,7 @@ class MemberService:
         self._peer_url = etcd_members.get_peer_url(node.config)
         self._failed_start_count = 0
         """Consecutive starts from the node's own data that ended with an error status."""
+        self._last_run_version: EtcdVersion | None = None
         self._failed_rejoin_count = 0
         """Rejoins since the member last voted, or last had the leader replaced."""
 
@@ -196,7 +199,8 @@ class MemberService:
             await asyncio.sleep(POLL_SECONDS)
 
     def _prepare_restart(self) -> EtcdStart:
-        check_cluster_version(read_cluster_version(self._node.etcd_directory))
+        if get_local_version() != self._last_run_version:
+            check_cluster_version(read_cluster_version(self._node.etcd_directory))
         return EtcdStart({self._node.name: self._peer_url})
 
     async def _prepare_cold_start(self, logs: Logs) -> EtcdStart | None:
@@ -298,6 +302,7 @@ class MemberService:
         self._exchange.stop_records.pop_record(node.name)
         self._exchange.report.is_etcd_running = True
         create_run_marker(node)
+        self._last_run_version = get_local_version()
         monitor = MemberMonitor(node, self._client, self._exchange, self._failed_start_count > 0)
         async with run_etcd(
             node.cluster_config, node.config, node.etcd_directory, start
