@@ -63,7 +63,7 @@ DEFECTS = {
         "check_quorums", "coordinator/leader/rounds.py", "count_updates = lambda segments: 10**6"
     ),
     "send_exact_error": Defect(
-        "check_privacy", "device/runner.py", "Runner._measure_error_percent = lambda self: 73"
+        "check_privacy", "device/reporter.py", "Reporter._measure_errors = lambda self: (73, None)"
     ),
 }
 

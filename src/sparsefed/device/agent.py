@@ -77,16 +77,7 @@ class Agent:
             record = load_record(self.storage, _TRANSFER_FILE_NAME, _TransferRecord, self.observer)
             self._transfer_number = record.number if record else 1
 
-    def create_check_in(
-        self,
-        day: int,
-        spent_bytes: int,
-        carried_bytes: int,
-        error_percent: int | None = None,
-        can_train: bool = True,
-        faults: int = 0,
-        regression_percent: int | None = None,
-    ) -> CheckIn:
+    def create_check_in(self, day: int, spent_bytes: int, carried_bytes: int) -> CheckIn:
         """Return the next check-in. It is the only message besides an update that is ever sent."""
         return CheckIn(
             sequence=self.updates.sequence,
@@ -96,11 +87,7 @@ class Agent:
             spent_bytes=spent_bytes,
             carried_bytes=carried_bytes,
             shells=self.model.get_progress(),
-            can_train=can_train,
-            error_percent=error_percent,
             fingerprint=compute_fingerprint(self.model.get_identity()),
-            faults=faults,
-            regression_percent=regression_percent,
             agent_version=VERSION_CODE,
         )
 

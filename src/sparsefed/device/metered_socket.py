@@ -201,7 +201,7 @@ class MeteredSocket:
                 timeout_seconds = self._compute_timeout_seconds(counters)
             if idle_poll_count * _POLL_SECONDS >= timeout_seconds:
                 raise TimeoutError(f"the gateway was silent for {timeout_seconds:.3g} s")
-            self._reserve(counters, outgoing_bytes)
+            self._reserve_bytes(counters, outgoing_bytes)
             try:
                 return operation(argument)
             except TimeoutError:
@@ -217,7 +217,7 @@ class MeteredSocket:
         )
         return min(seconds, self._timeouts.maximum_seconds)
 
-    def _reserve(self, counters: _Counters, outgoing_bytes: int) -> None:
+    def _reserve_bytes(self, counters: _Counters, outgoing_bytes: int) -> None:
         required_bytes = self._count_wire_bytes(counters) - self._committed_bytes
         required_bytes += estimate_wire_bytes(outgoing_bytes)
         required_bytes += _CLOSING_PACKET_COUNT * self._header_bytes

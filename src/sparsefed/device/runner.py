@@ -3,7 +3,7 @@
 import dataclasses
 import math
 import random
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Generator, Iterator
 from http import HTTPStatus
 
 from sparsefed.device.agent import Agent
@@ -18,6 +18,7 @@ from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.metered_socket import estimate_wire_bytes
+from sparsefed.device.reporter import Reporter
 from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.state.epochs import IdentityError
@@ -32,16 +33,13 @@ from sparsefed.device.transport import (
 )
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError
-from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import (
     Action,
     CheckIn,
     Part,
     Reply,
     UpdateHeader,
-    round_error_percent,
 )
-from sparsefed.protocol.surges import THRESHOLD_RESOLUTION, SurgeCounts
 from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_EXCHANGE_COUNT = 16
@@ -52,7 +50,6 @@ _DOWNLOAD_CHUNK_BYTES = 1 << 18
 # The saved uptime is the meter's only clock. The interval doubles, to spare the flash.
 _FIRST_SAVE_SECONDS = 900.0
 _MAXIMUM_SAVE_SECONDS = float(SECONDS_PER_HOUR)
-_ERROR_RATIO_SECONDS = 6.0 * SECONDS_PER_HOUR
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _PERMANENT_STATUS_SECONDS = 900.0
 _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
@@ -93,8 +90,7 @@ class Runner:
         self._message: CheckIn | UpdateHeader | None = None
         self._deadline = math.inf
         self._seconds_per_byte = 0.0
-        self._next_error_ratio_uptime = -math.inf
-        self._sent_surge_counts: SurgeCounts | None = None
+        self._reporter = Reporter(agent.model, trainer, self._host)
         transport.router.first_index = agent.credential.device_number
         self._addresses = AnnouncedAddresses(
             address_storage or agent.storage, agent.observer, transport.router
@@ -131,30 +127,30 @@ class Runner:
             try:
                 yield from self._run_contact()
             except Exception as error:
-                self._recover(error)
+                self._handle_failure(error)
                 if not isinstance(error, _EXCHANGE_ERRORS):
                     raise
 
     def _run_contact(self) -> Iterator[float]:
         if self._renewal is not None:
             self._renewal.renew_credential(self.meter, self._host)
-        reply: Reply | None = self._check_in()
+        reply: Reply | None = self._send_check_in()
         for _ in range(_MAXIMUM_EXCHANGE_COUNT):
             if reply is None or reply.action is Action.WAIT:
                 break
             if reply.action is Action.CHECK_IN:
-                reply = self._check_in()
-            elif reply.action is Action.TRAIN and not (yield from self._train(reply)):
+                reply = self._send_check_in()
+            elif reply.action is Action.TRAIN and not (yield from self._train_assignment(reply)):
                 self._transport.close()
                 self._schedule.wait_for_next_round()
                 return
             else:
-                reply = self._upload()
+                reply = self._upload_update()
         self._transport.close()
         self._deadline = math.inf
         self._schedule.wait_for_regular_contact()
 
-    def _train(self, reply: Reply) -> Generator[float, None, bool]:
+    def _train_assignment(self, reply: Reply) -> Generator[float, None, bool]:
         """Return False if the assignment could not start before its deadline."""
         if reply.assignment is None or not self._agent.is_ready_for(reply):
             return False
@@ -169,29 +165,18 @@ class Runner:
         yield self._host.get_uptime()
         return True
 
-    def _check_in(self) -> Reply:
+    def _send_check_in(self) -> Reply:
         self._transport.commit_bytes()
         # The coordinator plans for the overhead of a direct connection.
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
         spent_bytes, carried_bytes = (
             size + tunnel_bytes for size in self.meter.get_unavailable_bytes()
         )
-        error_percent = self._measure_error_percent()
-        is_busy = self._host.is_busy()
-        message = self._agent.create_check_in(
-            self.meter.day,
-            spent_bytes,
-            carried_bytes,
-            error_percent,
-            self._host.has_training_data() and not is_busy,
-            self._host.get_faults() | (DeviceFault.BUSY.value if is_busy else 0),
-            None if error_percent is None else self._measure_regression_percent(),
-        )
+        message = self._agent.create_check_in(self.meter.day, spent_bytes, carried_bytes)
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
-        if (surge_counts := self._host.get_surge_counts()) != self._sent_surge_counts:
-            message = dataclasses.replace(message, surge_counts=surge_counts)
+        message = self._reporter.add_reports(message)
         start = self._host.get_uptime()
-        reply, response = self._exchange(message, b"")
+        reply, response = self._exchange_message(message, b"")
         try:
             for part in reply.parts:
                 self._download_part(response, part)
@@ -203,20 +188,20 @@ class Runner:
                 accept_offer(self._agent, self._host, reply.identity, offer)
             return reply
         self._agent.finish_transfer(reply)
-        self._sent_surge_counts = surge_counts
-        if reply.surge_threshold:
-            self._host.record_surge_threshold(reply.surge_threshold * THRESHOLD_RESOLUTION)
+        self._reporter.receive_reply(message, reply)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
         self._seconds_per_byte = (self._host.get_uptime() - start) / size
         return reply
 
-    def _upload(self) -> Reply | None:
+    def _upload_update(self) -> Reply | None:
         header = self._agent.create_upload_header()
         if header is None:
             return None
-        return self._exchange(header, self._agent.updates.read_payload())[0]
+        return self._exchange_message(header, self._agent.updates.read_payload())[0]
 
-    def _exchange(self, message: CheckIn | UpdateHeader, payload: bytes) -> tuple[Reply, Response]:
+    def _exchange_message(
+        self, message: CheckIn | UpdateHeader, payload: bytes
+    ) -> tuple[Reply, Response]:
         """Send `message`, and handle everything in its reply except the parts."""
         agent, self._message = self._agent, None
         self._prepare_connection(len(payload))
@@ -274,23 +259,7 @@ class Runner:
             if part.offset == stop:
                 return
 
-    def _measure_error_percent(self) -> int | None:
-        """Return the active model's error a few times a day, and otherwise None."""
-        model, now = self._agent.model, self._host.get_uptime()
-        if now < self._next_error_ratio_uptime or not model.is_trained or self._host.is_busy():
-            return None
-        self._next_error_ratio_uptime = now + _ERROR_RATIO_SECONDS
-        return self._measure_percent(self._trainer.measure_error_ratio)
-
-    def _measure_regression_percent(self) -> int | None:
-        measure_ratio = getattr(self._trainer, "measure_regression_ratio", None)
-        return None if measure_ratio is None else self._measure_percent(measure_ratio)
-
-    def _measure_percent(self, measure_ratio: Callable[..., float | None]) -> int | None:
-        ratio = measure_ratio(self._agent.model.get_weights(), self._agent.model.shell_count)
-        return round_error_percent(ratio) if ratio is not None and ratio >= 0 else None
-
-    def _recover(self, error: Exception) -> None:
+    def _handle_failure(self, error: Exception) -> None:
         self._agent.observer.record_failure(self._message, error)
         self._message = None
         earlier_bytes = self.meter.get_spent_bytes()

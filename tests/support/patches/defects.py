@@ -114,7 +114,7 @@ def lose_refused_mass():
 def treat_timeout_as_refusal():
     from sparsefed.protocol.messages import Verdict
 
-    @wrap_function("device.runner", "Runner._recover")
+    @wrap_function("device.runner", "Runner._handle_failure")
     def return_pending_mass(original, self, error):
         updates = self._agent.updates
         updates.record_verdict(Verdict.REFUSED, updates.sequence)
@@ -128,8 +128,8 @@ def lose_model_in_reboot():
 
 
 def disclose_error_ratio():
-    @wrap_function("device.runner", "Runner._measure_error_percent")
+    @wrap_function("device.reporter", "Reporter._measure_errors")
     def measure_precisely(original, self):
-        model = self._agent.model
+        model = self._model
         ratio = self._trainer.measure_error_ratio(model.get_weights(), model.shell_count)
-        return None if ratio is None else math.floor(100 * ratio)
+        return None if ratio is None else math.floor(100 * ratio), None
