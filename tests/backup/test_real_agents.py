@@ -60,7 +60,20 @@ def test_every_device_trains_again_and_no_update_is_applied_twice(tmp_path, rest
 
     with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
         run_command(*SPARSEFED, "restore", path, "--config", config.directory)
-        run_agents(agents, **dict.fromkeys(NAMES, "saved"))
+        with ThreadPoolExecutor(1) as executor:
+            others = executor.submit(
+                run_agents, agents, **dict.fromkeys(set(NAMES) - {"staged"}, "saved")
+            )
+            # Until the restored version has a second update, its rounds must abort, and "staged"
+            # must not train. When that update arrives depends on the round's phase at the start.
+            wait_until(
+                lambda: (
+                    len(client.list_staged_updates()) > 1
+                    or client.get_status().version > backup_version
+                )
+            )
+            run_agents(agents, staged="saved")
+            others.result()
         applied_count = count_applied_updates(client)
 
     first_verdicts = [agents[name].verdicts[0] for name in ("applied", "staged", "lost")]
