@@ -135,7 +135,8 @@ def test_contradicting_factory_keys_are_refused_and_never_shown(tmp_path):
             (f"b,Oslo,128,{KEY_A}", "belongs to device 'a'"),
             (f"b,Oslo,128,{KEY_B}\nc,Oslo,128,{KEY_B}", "is also that of 'b'"),
             (f"b,Oslo,128,{KEY_B}\nb,Oslo,128,{KEY_A}", "differs from that in an earlier line"),
-            ("b,Oslo,128,1.23E+31", "line 2: the factory_key of 'b' must have 16 to 256"),
+            ("b,Oslo,128,1.23E+31", "is a spreadsheet's rounded number"),
+            ("b,Oslo,128,short", "line 2: the factory_key of 'b' must have 16 to 256"),
         ]:
             path.write_text(f"device_id,site,tier,factory_key\n{rows}\n")
             error = cluster.read_error("provision", "--inventory", path)
