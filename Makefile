@@ -8,7 +8,8 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
-install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool
+install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool \
+		$(BIN)/certutil
 	@$(MAKE) --silent --jobs 2 $(EMULATED_PYTHONS)
 	@command -v chromium >/dev/null || scripts/install_system_packages.sh chromium fonts-dejavu-core
 
@@ -52,6 +53,9 @@ $(BIN)/prometheus: | $(BIN)/pip
 	scripts/unpack_debian_program.sh $@ prometheus
 
 # Debian 13 has a separate package for promtool.
+$(BIN)/certutil: | $(BIN)/pip
+	scripts/unpack_debian_program.sh $@ libnss3-tools
+
 $(BIN)/promtool: | $(BIN)/pip
 	scripts/unpack_debian_program.sh $@ promtool prometheus
 

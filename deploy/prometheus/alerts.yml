@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "Node clocks differ. {{ $labels.advice }}"
 
+      - alert: SparsefedBackupNeeded
+        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedBackupNeeded"})
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup is from before a change of credentials or nodes. {{ $labels.advice }}"
+
       - alert: SparsefedNeedsAttention
         expr: max by (job, condition, advice) (sparsefed_condition{alert="SparsefedNeedsAttention"})
         for: 1h

@@ -26,6 +26,7 @@ tests:
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanPersistence"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesQuarantined"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesSilent"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedBackupNeeded"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDiskLow"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedClockSkew"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNeedsAttention"}', values: 1x480}
@@ -40,6 +41,7 @@ tests:
           - {labels: '{alertname="SparsefedNodeDown"}', value: 1}
           - {labels: '{alertname="SparsefedMergeStalled"}', value: 1}
           - {labels: '{alertname="SparsefedRequestsFailing"}', value: 1}
+          - {labels: '{alertname="SparsefedBackupNeeded"}', value: 1}
           - {labels: '{alertname="SparsefedDiskLow"}', value: 1}
           - {labels: '{alertname="SparsefedClockSkew"}', value: 1}
           - {labels: '{alertname="SparsefedNoNewVersion"}', value: 1}

@@ -1,82 +1,28 @@
-from contextlib import contextmanager
-
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.operations.dashboard.charts import create_axis
 from sparsefed.protocol.faults import DeviceFault
-from tests.support.browser import is_scrollable_horizontally, open_page
+from tests.support.dashboard import (
+    LOAD_ERRORS,
+    PHONE_WIDTH,
+    follow_link,
+    list_row_names,
+    open_dashboard,
+    run_rounds,
+    search_text,
+    wait_for_text,
+)
 from tests.support.operated_cluster import run_operated_cluster
-from tests.support.polling import wait_until
 
 MARKUP = "<script>alert(1)</script>"
-PHONE_WIDTH = 390
 
 
-@contextmanager
-def open_dashboard(cluster, width, **options):
-    """Yield a page that shows the overview to a viewer. Its timers follow `page.clock`."""
-    token = cluster.read_output("token", "create", "--name", "noc", "--role", "viewer").strip()
-    url = f"https://{cluster.config.nodes[0].operator_address}/"
-    credentials = {"username": "noc", "password": token}
-    # The browser does not have the cluster's authority. The other tests verify the certificate.
-    with open_page(http_credentials=credentials, ignore_https_errors=True, **options) as (
-        page,
-        urls,
-    ):
-        page.set_viewport_size({"width": width, "height": 800})
-        page.clock.install()
-        page.open_requests = requests = set()
-        page.on("request", lambda request: requests.add(request))
-        for event in ("requestfinished", "requestfailed"):
-            page.on(event, lambda request: requests.discard(request))
-        page.on("load", lambda _: requests.clear())
-        page.goto(url)
-        yield page
-    assert all(requested.startswith(url) for requested in urls)
-
-
-@pytest.fixture(params=[1320, PHONE_WIDTH])
+@pytest.fixture(params=[1280, PHONE_WIDTH])
 def page(cluster, request):
     with open_dashboard(cluster, request.param) as dashboard_page:
         yield dashboard_page
-
-
-def wait_for_text(page, selector, text):
-    """Let the page refresh itself until `selector` has `text`."""
-
-    def has_text():
-        if not page.open_requests:  # Their timeouts follow the same clock.
-            page.clock.fast_forward(30_000)
-        return page.locator(selector, has_text=text).count()
-
-    wait_until(has_text)
-    assert not is_scrollable_horizontally(page)
-    assert page.locator("main script, img").count() == 0
-
-
-def follow_link(page, selector, name):
-    with page.expect_navigation():
-        page.locator(selector).get_by_role("link", name=name, exact=True).first.click()
-    assert not is_scrollable_horizontally(page)
-
-
-def search_text(page, text):
-    page.get_by_label("Site or device ID").fill(text)
-    with page.expect_navigation():
-        page.get_by_role("button").click()
-
-
-def list_row_names(page, selector):
-    return page.locator(f"{selector} td:first-child a").all_inner_texts()
-
-
-def run_rounds(cluster, devices, round_count, **fields):
-    for _ in range(round_count):
-        for device in devices:
-            device.contribute(**fields)
-        cluster.start_next_round()
 
 
 def test_dashboard_shows_training_and_keeps_markup_as_text(cluster, page):
@@ -139,6 +85,9 @@ def test_health_names_the_rollback_of_a_bad_model(cluster, page):
     run_rounds(cluster, devices, 3, error_percent=95, regression_percent=120)
     wait_for_text(page, "#health.critical", "'sparsefed rollback 0'")
     wait_for_text(page, "#summary .bad", "-20.0%")
+    cluster.read_output("rollback", 0)
+    wait_for_text(page, "#health.warning", "Version 4 has rolled back")
+    assert "sparsefed rollback" not in page.content() + cluster.read_output("status")
 
 
 def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
@@ -183,7 +132,7 @@ def test_refresh_keeps_the_input_and_the_scroll_position(cluster, page):
 def test_page_names_the_lost_nodes_and_recovers(tmp_path):
     with (
         run_operated_cluster(tmp_path / "cluster", node_count=3) as cluster,
-        open_dashboard(cluster, PHONE_WIDTH, expected_errors=("Failed to load resource",)) as page,
+        open_dashboard(cluster, PHONE_WIDTH, expected_errors=LOAD_ERRORS) as page,
     ):
         first, *others = cluster.cluster.nodes.values()
         for node in others:
@@ -227,16 +176,83 @@ def test_outage_is_first_of_900_sites_and_every_list_has_pages(cluster, page):
     assert "101 to 200 of 39,999" in page.locator("#devices .pager").inner_text()
 
 
+def test_sites_are_found_by_pause_settings_and_plain_letters(cluster, page):
+    names = {"istanbul": "İstanbul", "zurich": "Zürich", "sao paulo": "São Paulo", "lodz": "Łódź"}
+    sites = [*names.values(), *(f"site-{n}" for n in range(20))]
+    cluster.enroll([(f"{site} 1", site, 128) for site in sites])
+    cluster.read_output("configure", "--site", "site-9", "--pause")
+    cluster.read_output("configure", "--site", "Tromsø", "--daily-bytes", 5_000_000)
+
+    wait_for_text(page, "#sites tbody tr:first-child", "site-9 paused")
+    follow_link(page, "#health", "Training is paused at 1 site.")
+    assert list_row_names(page, "#settings") == ["site-9", "Tromsø"]
+    for text, name in names.items():
+        search_text(page, text)
+        assert list_row_names(page, "main") == [name, f"{name} 1"]
+    search_text(page, "tromso")
+    follow_link(page, "#sites", "Tromsø")
+    assert "5,000,000" in page.locator("#site").inner_text()
+    assert "5,000,000" in cluster.read_output("status", "--site", "Tromsø")
+    assert cluster.read_output("status", "--sites").splitlines()[1].endswith("paused")
+
+
+def list_word_positions(locator, words):
+    """Return the left edge of each word as it is rendered."""
+    script = """(element, words) => words.map(word => {
+        const walker = document.createTreeWalker(element, NodeFilter.SHOW_TEXT);
+        while (!walker.nextNode().data.includes(word));
+        const node = walker.currentNode, range = new Range();
+        range.setStart(node, node.data.indexOf(word));
+        range.setEnd(node, node.data.indexOf(word) + word.length);
+        return range.getBoundingClientRect().left;
+    })"""
+    return locator.evaluate(script, words)
+
+
+def test_long_and_right_to_left_names_stay_readable(cluster, page):
+    long_name, arabic_name = "W" * 79, "دبي"
+    devices = cluster.enroll([("a", long_name, 128), ("7", arabic_name, 256)])
+    cluster.start_next_round()
+    devices[1].check_in()
+    for _ in range(4):
+        devices[0].check_in()
+        cluster.start_next_round()
+
+    wait_for_text(page, "#sites", f"{arabic_name} outage")
+    is_uncovered = """link => {
+        link.scrollIntoView({block: "center"});
+        const box = link.getClientRects()[0];
+        return document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2) === link;
+    }"""
+    assert all(link.evaluate(is_uncovered) for link in page.locator("#sites td a").all())
+    assert page.locator("#sites .table").evaluate("table => table.scrollWidth <= table.clientWidth")
+    search_text(page, "7")
+    positions = list_word_positions(
+        page.locator("#device dd").first, ["7", arabic_name, "256", "MB"]
+    )
+    assert positions == sorted(positions)
+
+
+def test_refresh_keeps_the_focus_on_a_link(cluster, devices, page):
+    page.locator("#sites").get_by_role("link", name="Oslo").focus()
+    cluster.enroll([("d", "Accra", 128)])
+    wait_for_text(page, "#sites", "Accra")
+    with page.expect_navigation():
+        page.keyboard.press("Enter")
+    assert list_row_names(page, "#devices") == ["a", "b"]
+
+
 def test_invalid_query_is_refused_with_its_cause(cluster):
-    authorization = f"Bearer {cluster.config.load_operator_token()}"
-    for name, value in (("page", "0"), ("page", "x"), ("condition", "x"), ("view", "base")):
-        status, _, body = cluster.send_request("GET", f"/?{name}={value}", authorization)
-        assert status == 400
-        assert name in body.decode()
-    for query in ("search=x", "site=x", "condition=silent&page=9", "view=sites&page=9"):
-        status, _, body = cluster.send_request("GET", f"/?{query}", authorization)
-        assert status == 200
-        assert "No matches." in body.decode()
+    with open_dashboard(cluster, PHONE_WIDTH, expected_errors=LOAD_ERRORS) as page:
+        url = page.url
+        pages = [("page", value) for value in ("0", "-1", "x", "1.5", "9" * 30)]
+        for name, value in [*pages, ("condition", MARKUP), ("view", "base")]:
+            assert page.goto(f"{url}?{name}={value}").status == 400
+            wait_for_text(page, "#error", f"The {name} '{value}' is not")
+        follow_link(page, "#error", "Open the overview.")
+        for query in ("search=x", "site=x", "condition=silent&page=9", "view=sites&page=9"):
+            assert page.goto(f"{url}?{query}").status == 200
+            wait_for_text(page, "main", "No matches.")
 
 
 @given(st.integers(0, 10**6), st.integers(0, 10**6))

@@ -58,6 +58,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The version whose model and weights `replace-model --undo` would publish."""
     sites: dict[str, SiteSettings] = {}
     """Those that have their own settings."""
+    required_count: int = 0
+    """The devices that must take part for training to continue, while fewer do. Otherwise 0."""
     rollback_version: int | None = None
     """A rollback that is newer than the reports behind `is_worse_than_regression`."""
 
@@ -113,6 +115,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         plan=view.control.plan,
         model_version=head.model_version,
         previous_model_version=previous_model.version if previous_model else None,
+        required_count=view.control.participation_peak.required_count,
         sites=dict(view.sites),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,

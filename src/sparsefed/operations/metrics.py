@@ -102,6 +102,11 @@ def _create_round_metrics(status: ClusterStatus) -> Iterator[Metric]:
         ("paused", "Whether training is paused.", status.settings.paused),
         ("merging", "Whether a sealed version waits for publication.", status.is_sealed),
         ("staged_updates", "Acknowledged updates of the open version.", status.staged_update_count),
+        (
+            "backup_needed",
+            "Whether the last backup is outdated.",
+            bool(status.changes_since_backup),
+        ),
         ("quorum", "The fewest updates that a version is built from.", plan.quorum),
         ("cohort_size", "The mean number of devices selected per round.", plan.cohort_size),
         ("round_seconds", "The time from a round's start to its deadline.", plan.round_seconds),

@@ -1,12 +1,13 @@
 """The text that `sparsefed status` and the dashboard both show."""
 
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from rich.filesize import decimal as format_bytes
 
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
@@ -105,7 +106,8 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         if device.next_probe_time is not None:
             quarantine += f"; next probe from {format_time(device.next_probe_time)}"
     return {
-        "Device": f"{device.device_id} (site {device.site}, {device.tier} MB)",
+        "Device": f"{isolate_name(device.device_id)} (site {isolate_name(device.site)}, "
+        f"{device.tier} MB)",
         "State": device.state,
         "Diagnosis": device.diagnosis,
         "Software": device.agent_version or MISSING,
@@ -161,20 +163,42 @@ def tabulate_tiers(fleet: FleetSummary) -> TextTable:
     return _tabulate_groups("Tier", [*groups, ("All", fleet.total)])
 
 
-def sort_sites(fleet: FleetSummary) -> list[tuple[str, GroupSummary]]:
-    """Return outages first. Devices that were never seen count last: a rollout has many."""
+def sort_sites(
+    fleet: FleetSummary, settings: Mapping[str, SiteSettings]
+) -> list[tuple[str, GroupSummary]]:
+    """Return the sites that have devices or `settings`: outages first, then paused ones.
 
-    def rank_site(item: tuple[str, GroupSummary]) -> tuple[bool, int, int, str]:
+    Devices that were never seen count last, because a rollout has many.
+    """
+
+    def rank_site(item: tuple[str, GroupSummary]) -> tuple[bool, bool, int, int, str]:
         name, group = item
         count = group.states[DeviceState.SILENT] + group.states[DeviceState.QUARANTINED]
-        never_seen_count = group.states[DeviceState.NEVER_SEEN]
-        return not group.has_outage, -count - group.over_budget_count, -never_seen_count, name
+        return (
+            not group.has_outage,
+            not settings.get(name, DEFAULT_SITE_SETTINGS).paused,
+            -count - group.over_budget_count,
+            -group.states[DeviceState.NEVER_SEEN],
+            name,
+        )
 
-    return sorted(fleet.sites.items(), key=rank_site)
+    return sorted((dict.fromkeys(settings, GroupSummary()) | fleet.sites).items(), key=rank_site)
 
 
-def tabulate_sites(fleet: FleetSummary) -> TextTable:
-    return _tabulate_groups("Site", sort_sites(fleet))
+def list_site_marks(status: ClusterStatus, name: str, group: GroupSummary) -> list[str]:
+    marks = {
+        "outage": group.has_outage,
+        "paused": status.sites.get(name, DEFAULT_SITE_SETTINGS).paused,
+    }
+    return [mark for mark, is_set in marks.items() if is_set]
+
+
+def tabulate_sites(status: ClusterStatus, fleet: FleetSummary) -> TextTable:
+    sites = sort_sites(fleet, status.sites)
+    columns, rows = _tabulate_groups("Site", sites)
+    marks = [", ".join(list_site_marks(status, *site)) or MISSING for site in sites]
+    rows = [(*row, mark) for row, mark in zip(rows, marks, strict=True)]
+    return TextTable((*columns, "State"), rows)
 
 
 def tabulate_devices(devices: Iterable[DeviceStatus]) -> TextTable:
@@ -220,7 +244,9 @@ def tabulate_site_settings(status: ClusterStatus) -> TextTable:
             f"{site.training_hours} {site.time_zone}" if site.training_hours else "any",
             "yes" if site.paused else "no",
         )
-        for name, site in sorted(status.sites.items())
+        for name, site in sorted(
+            status.sites.items(), key=lambda item: (not item[1].paused, item[0])
+        )
     ]
     return TextTable(("Site", "Daily bytes", "Training hours", "Paused"), rows)
 

@@ -2,6 +2,7 @@
 
 import argparse
 from collections.abc import Callable
+from functools import partial
 from operator import attrgetter
 from typing import Any
 
@@ -36,14 +37,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     with connect_operator(arguments) as client:
         if arguments.device is not None:
             data, text = _describe_device(client, arguments.device)
-        elif arguments.silent or arguments.site is not None:
-            data, text = _list_devices(client, arguments.site)
+        elif arguments.silent:
+            data, text = _list_silent_devices(client)
+        elif arguments.site is not None:
+            data, text = _describe_site(client, arguments.site)
         elif arguments.quarantined:
             data, text = _list_quarantined_devices(client)
         elif arguments.sites:
             fleet = client.get_fleet()
             data = _convert_fleet(fleet)["sites"] if fleet else None
-            text = _format_totals(fleet, presentation.tabulate_sites)
+            text = _format_totals(fleet, partial(presentation.tabulate_sites, client.get_status()))
         else:
             data, text = _describe_cluster(client)
     print(msgspec.json.encode(data).decode() if arguments.json else text)
@@ -104,13 +107,23 @@ def _describe_device(client: OperatorClient, device_id: str) -> tuple[object, st
     return device, _format_fields(presentation.list_device_fields(device))
 
 
-def _list_devices(client: OperatorClient, site: str | None) -> tuple[object, str]:
-    if site is None:
-        devices = list(client.list_devices(states=[DeviceState.SILENT, DeviceState.NEVER_SEEN]))
-    elif not (devices := list(client.list_devices(site))):
-        raise InputError(f"no device is enrolled at the site {site!r}")
-    devices.sort(key=_DEVICE_ORDER)
+def _list_silent_devices(client: OperatorClient) -> tuple[object, str]:
+    states = [DeviceState.SILENT, DeviceState.NEVER_SEEN]
+    devices = sorted(client.list_devices(states=states), key=_DEVICE_ORDER)
     return devices, _format_table(presentation.tabulate_devices(devices))
+
+
+def _describe_site(client: OperatorClient, site: str) -> tuple[object, str]:
+    devices = sorted(client.list_devices(site), key=_DEVICE_ORDER)
+    fleet, status = client.get_fleet(), client.get_status()
+    if not devices and site not in status.sites:
+        raise InputError(f"no device is enrolled at the site {site!r}")
+    text = _format_table(presentation.tabulate_devices(devices))
+    group = (fleet.sites if fleet else {}).get(site, GroupSummary())
+    has_reports = group.errors.report_count or group.surges.device_days
+    if site in status.sites or group.has_outage or has_reports:
+        text += "\n\n" + _format_fields(presentation.list_site_fields(status, site, group))
+    return devices, text
 
 
 def _list_quarantined_devices(client: OperatorClient) -> tuple[object, str]:

@@ -136,8 +136,7 @@ class DeviceClassifier:
         is_ledger_current = ledger.day == day or (
             ledger.day == day - 1 and not self._is_overdue(record, contact, self._day_start)
         )
-        has_lost_state = ledger.is_meter_lost or ledger.unmetered_bytes > _DUPLICATE_CHECK_IN_BYTES
-        if is_ledger_current and has_lost_state:
+        if is_ledger_current and _has_lost_state(ledger):
             return Activity.STATE_LOST
         if self.is_connected(record):
             return self._find_obstacle(record, contact) or self._get_progress(record, contact)
@@ -191,7 +190,7 @@ def has_missed_update(record: DeviceRecord, schedule: Schedule, time: float) -> 
 
 
 def get_metered_bytes(ledger: Ledger) -> int:
-    return get_dated_bytes(ledger) + ledger.unmetered_bytes
+    return get_dated_bytes(ledger) + (ledger.unmetered_bytes if _has_lost_state(ledger) else 0)
 
 
 def get_held_version(record: DeviceRecord, contact: Contact) -> int:
@@ -201,6 +200,10 @@ def get_held_version(record: DeviceRecord, contact: Contact) -> int:
     """
     was_assigned = contact.reason == Reason.NONE
     return max(contact.version, record.receipt.base_version) if was_assigned else contact.version
+
+
+def _has_lost_state(ledger: Ledger) -> bool:
+    return ledger.is_meter_lost or ledger.unmetered_bytes > _DUPLICATE_CHECK_IN_BYTES
 
 
 def _get_used_bytes(ledger: Ledger) -> int:

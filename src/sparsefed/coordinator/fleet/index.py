@@ -3,6 +3,7 @@
 import unicodedata
 from array import array
 from collections import Counter
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,7 +52,12 @@ class DeviceIndex:
         self._conditions.append(bits)
         self._ids += _encode_text(record.device_id) + _SEPARATOR
 
-    def count_by_site(self, condition: str) -> Counter[str]:
+    @cached_property
+    def counts(self) -> dict[str, Counter[str]]:
+        """The devices by condition and site."""
+        return {condition: self._count_by_site(condition) for condition in CONDITIONS}
+
+    def _count_by_site(self, condition: str) -> Counter[str]:
         counts = np.bincount(np.asarray(self._sites)[self._match_condition(condition)])
         return Counter(dict(zip(self._site_numbers, counts.tolist(), strict=False)))
 

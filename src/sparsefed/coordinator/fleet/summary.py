@@ -110,12 +110,14 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices by the software version of their last check-in."""
     maximum_budget_share: float = 0.0
     """The largest share of its own budget that a device has used today."""
+    current_model_count: int = 0
+    """Devices that hold a version of the current model."""
 
 
 class FleetScan:
     def __init__(self, view: ClusterView, secret_generation: int) -> None:
         self._secret_generation = secret_generation
-        self._retired_secret_count = 0
+        self._retired_secret_count = self._current_model_count = 0
         self.view = view
         self._groups: defaultdict[tuple[str, int], GroupSummary] = defaultdict(GroupSummary)
         self._lag_counts = [0] * (len(LAG_BOUNDS) + 1)
@@ -157,6 +159,7 @@ class FleetScan:
         self._maximum_budget_share = max(self._maximum_budget_share, used_share)
         self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
         lag = view.head.version - get_held_version(record, contact)
+        self._current_model_count += lag <= view.head.version - view.head.model_version
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
         self._version_counts[record.agent_version] += 1
         if record.faults:
@@ -216,5 +219,6 @@ class FleetScan:
                 for code, count in sorted(self._version_counts.items())
             },
             maximum_budget_share=self._maximum_budget_share,
+            current_model_count=self._current_model_count,
             retired_secret_count=self._retired_secret_count,
         )

@@ -1,21 +1,16 @@
-"""The pages: the overview, the sites, a list of devices, and one device.
-
-The query selects the page, because a site or a device ID such as ".." cannot be part of a path.
-"""
+"""The pages: the overview, the sites, a list of devices, and one device."""
 
 import asyncio
 import secrets
 from collections.abc import Sequence
 from http import HTTPStatus
-from typing import Annotated, Any, Literal
-from urllib.parse import urlencode
+from typing import Any
 
 import jinja2
-import msgspec
 from aiohttp import web
 
 from sparsefed.coordinator.fleet.activity import DeviceClassifier
-from sparsefed.coordinator.fleet.index import CONDITIONS, DeviceIndex, fold_text
+from sparsefed.coordinator.fleet.index import DeviceIndex, fold_text
 from sparsefed.coordinator.fleet.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import VersionQuality, VersionRecord
@@ -30,8 +25,10 @@ from sparsefed.operations.dashboard.charts import (
     create_bar_chart,
     create_line_chart,
 )
+from sparsefed.operations.dashboard.query import Query, parse_query
 from sparsefed.operations.device_status import DeviceStatus, describe_device
 from sparsefed.operations.fleet import FleetMonitor
+from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
 from sparsefed.operations.health.unavailability import explain_unavailability
 from sparsefed.operations.node import NodeInterface
@@ -42,33 +39,11 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 
 _QUALITY_POINT_COUNT = 12
 _RECENT_VERSION_COUNT = 60
-_PAGE_ROW_COUNT = 100
 _POLICY = (
     "default-src 'none'; script-src 'nonce-{nonce}'; connect-src 'self'; "
     "style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; "
     "base-uri 'none'"
 )
-
-
-class _Query(msgspec.Struct, frozen=True, omit_defaults=True):
-    view: Literal["", "sites"] = ""
-    device: str = ""
-    site: str = ""
-    condition: str = ""
-    search: str = ""
-    page: Annotated[int, msgspec.Meta(ge=1, le=10**9)] = 1
-
-    def __post_init__(self) -> None:
-        if self.condition and self.condition not in CONDITIONS:
-            raise InputError(f"condition {self.condition!r} is not one of {', '.join(CONDITIONS)}")
-
-    @property
-    def rows(self) -> slice:
-        return slice((self.page - 1) * _PAGE_ROW_COUNT, self.page * _PAGE_ROW_COUNT)
-
-    def create_url(self, **changes: object) -> str:
-        fields = msgspec.to_builtins(self) | changes
-        return "?" + urlencode({name: value for name, value in fields.items() if value})
 
 
 class Dashboard:
@@ -87,13 +62,18 @@ class Dashboard:
             auto_reload=False,
         )
         self._environment.globals.update(
-            presentation=presentation, node_name=node.name, create_url=_Query().create_url
+            presentation=presentation,
+            activities=ACTIVITIES,
+            node_name=node.name,
+            create_url=Query().create_url,
         )
 
     async def get_page(self, request: web.Request) -> web.Response:
-        fields = {**request.query, "search": request.query.get("search", "").strip()}
-        query = msgspec.convert(fields, _Query, strict=False)
-        http_status = HTTPStatus.OK
+        http_status, message = HTTPStatus.OK, None
+        try:
+            query = parse_query(request.query)
+        except InputError as error:
+            http_status, message, query = HTTPStatus.BAD_REQUEST, str(error), Query(view="invalid")
         try:
             name, values = await self._read_page(query)
         except MetadataUnavailableError as error:
@@ -102,7 +82,7 @@ class Dashboard:
         nonce = secrets.token_urlsafe()
         severity = get_severity(values["findings"])
         template = self._environment.get_template(f"{name}.html")
-        page = template.render(values, query=query, severity=severity, nonce=nonce)
+        page = template.render(values, query=query, severity=severity, nonce=nonce, message=message)
         headers = {
             "Content-Security-Policy": _POLICY.format(nonce=nonce),
             "Cache-Control": "no-store",
@@ -111,7 +91,7 @@ class Dashboard:
             status=http_status, text=page, content_type="text/html", headers=headers
         )
 
-    async def _read_page(self, query: _Query) -> tuple[str, dict[str, Any]]:
+    async def _read_page(self, query: Query) -> tuple[str, dict[str, Any]]:
         """Return the name of a template and its values."""
         status, scan, device = await asyncio.gather(
             read_cluster_status(self._context, self._node),
@@ -124,18 +104,20 @@ class Dashboard:
             "fleet": fleet,
             "findings": remove_repetitions(list_findings(status, fleet)),
         }
-        is_site_name = fleet is not None and query.search in fleet.sites
-        if query.device or (device and not is_site_name):
+        sites = presentation.sort_sites(fleet, status.sites) if fleet else []
+        if query.device or (device and query.search not in dict(sites)):
             return "device", values | {"device": device}
+        if query.view in ("settings", "invalid"):
+            return query.view, values
         if scan is not None:
-            index, text = scan.index, fold_text(query.search)
-            values["counts"] = {name: index.count_by_site(name) for name in CONDITIONS}
-            sites = presentation.sort_sites(scan.summary)
+            text = fold_text(query.search)
+            values["counts"] = scan.index.counts
             values["sites"] = [(name, group) for name, group in sites if text in fold_text(name)]
+            values["site"] = dict(sites).get(query.site)
             if query.view:
                 return query.view, values
             if query.site or query.condition or query.search:
-                return "devices", values | await self._read_devices(index, query)
+                return "devices", values | await self._read_devices(scan.index, query)
         return "overview", values | await self._read_charts(status, fleet)
 
     async def _find_device(self, device_id: str) -> DeviceStatus | None:
@@ -145,7 +127,7 @@ class Dashboard:
         classifier = DeviceClassifier(await read_view(self._context))
         return describe_device(device, classifier) if device else None
 
-    async def _read_devices(self, index: DeviceIndex, query: _Query) -> dict[str, Any]:
+    async def _read_devices(self, index: DeviceIndex, query: Query) -> dict[str, Any]:
         numbers = index.find_numbers(query.site, query.condition, query.search)
         devices = await read_devices(self._context.metadata, numbers[query.rows].tolist())
         classifier = DeviceClassifier(await read_view(self._context))

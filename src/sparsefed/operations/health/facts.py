@@ -10,6 +10,7 @@ from sparsefed.operations.cluster_status import ClusterStatus
 
 # After a round that is sealed early, the next version is due within two rounds.
 _VERSION_ROUND_COUNT = 2
+_PLANNED = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS)
 _DISCONNECTED = {
     Activity.NEVER_SEEN,
     Activity.OUTDATED_AGENT,
@@ -71,6 +72,22 @@ class Facts:
             0 if activity is Activity.NEVER_SEEN else self.count_devices(Activity.NEVER_SEEN)
         )
         return self.count_devices(activity) / max(self.total.device_count - unseen_count, 1)
+
+    @property
+    def is_model_untrainable(self) -> bool:
+        """Whether at least half of the devices that were offered a new model have kept theirs."""
+        switched_count = self.fleet.current_model_count if self.fleet else 0
+        return self.status.model_version > 0 and (
+            self.count_devices(Activity.OTHER_MODEL) >= switched_count
+        )
+
+    @property
+    def is_model_protected(self) -> bool:
+        """Whether the automatic quorum stops a remnant, and no site setting is the cause."""
+        status = self.status
+        planned_count = sum(map(self.count_devices, (*READY, *_PLANNED)))
+        is_automatic = self.is_collecting and status.settings.quorum is None
+        return is_automatic and planned_count < status.required_count
 
     @property
     def is_version_late(self) -> bool:

@@ -121,7 +121,25 @@ CONDITIONS = (
         "The automatic quorum follows the fleet after a round. If this lasts, enroll more devices.",
         "SparsefedNoNewVersion",
     ),
+    Condition(
+        "model_untrainable",
+        CRITICAL,
+        lambda facts: facts.is_model_untrainable and facts.count_devices(Activity.OTHER_MODEL),
+        "The fleet cannot train the new model: {value:device} did not switch to it.",
+        "An agent's log names the cause, such as a missing telemetry column. "
+        "'sparsefed replace-model --undo' returns to the previous model.",
+        query={"condition": Activity.OTHER_MODEL},
+    ),
     *map(_create_stall_condition, Activity),
+    Condition(
+        "too_few_participants",
+        WARNING,
+        lambda facts: facts.is_model_protected,
+        "Training waits to protect the model: fewer than {status.required_count:,} of its devices "
+        "take part.",
+        "It continues when they return, when you revoke the missing ones, or by itself after days: "
+        "the requirement halves every week.",
+    ),
     Condition(
         "version_late",
         NOTICE,
@@ -156,6 +174,14 @@ CONDITIONS = (
         "If a few sites have a high error ratio, check their telemetry. If it rose at one "
         "version, run 'sparsefed rollback VERSION' with an earlier one.",
         "SparsefedModelWorseThanPersistence",
+    ),
+    Condition(
+        "backup_needed",
+        WARNING,
+        lambda facts: ", ".join(facts.status.changes_since_backup),
+        "A new backup is needed. Changed since the last backup: {value}.",
+        "Run 'sparsefed backup', and copy the configuration directory.",
+        "SparsefedBackupNeeded",
     ),
     # Nodes. SparsefedNodeDown follows the scrapes, because no node can report the loss of all.
     Condition(
