@@ -8,10 +8,10 @@ EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
-install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool \
-		$(BIN)/certutil
+install-development: install .venv/development.stamp $(BIN)/prometheus $(BIN)/promtool
 	@$(MAKE) --silent --jobs 2 $(EMULATED_PYTHONS)
 	@command -v chromium >/dev/null || scripts/install_system_packages.sh chromium fonts-dejavu-core
+	@command -v certutil >/dev/null || scripts/install_system_packages.sh libnss3-tools
 
 demo: install
 	$(BIN)/sparsefed simulate scenarios/demo.toml --output-directory output/demo
@@ -53,9 +53,6 @@ $(BIN)/prometheus: | $(BIN)/pip
 	scripts/unpack_debian_program.sh $@ prometheus
 
 # Debian 13 has a separate package for promtool.
-$(BIN)/certutil: | $(BIN)/pip
-	scripts/unpack_debian_program.sh $@ libnss3-tools
-
 $(BIN)/promtool: | $(BIN)/pip
 	scripts/unpack_debian_program.sh $@ promtool prometheus
 

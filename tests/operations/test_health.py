@@ -110,7 +110,7 @@ def test_spent_budget_is_not_exceeded(cluster, devices, page):
     assert "over budget" not in read_device_page(page, "a").lower()
     assert_health(cluster, page, HEALTHY, "1 device with the daily budget spent", "next UTC day")
     assert "94%" in page.locator("#summary strong").all_inner_texts()
-    assert "over budget" not in page.locator("main").inner_text().lower()
+    assert page.locator("#conditions a").all_inner_texts() == ["Active 3", "Budget spent 1"]
 
 
 def test_lowered_budget_and_reordered_check_ins_leave_the_true_use(cluster, devices, page):

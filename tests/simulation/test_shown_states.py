@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.simulation.devices import federated_device
@@ -21,15 +22,15 @@ from tests.support.simulations import write_scenario
 TIMEOUT_SECONDS = 120
 OUTAGE = {"at_day": 0.35, "kind": "outage", "site_share": 0.5, "duration_days": 0.4}
 FLEET = {
-    "device_count": 48,
+    "device_count": 36,
     "site_count": 6,
     "site_size_skew": 0.5,
     "availability": 1,
     "reboots_per_day": 0,
     "response_loss": 0.1,
-    "events": [OUTAGE, {"at_day": 0.3, "kind": "wipe", "site_share": 0.3}],
+    "events": [OUTAGE, {"at_day": 0.3, "kind": "wipe", "site_share": 0.4}],
 }
-OPERATOR_DAY = 0.33
+OPERATOR_DAY = 0.4
 
 
 class DeviceTruth(DeviceRecorder):
@@ -63,6 +64,14 @@ class DeviceTruth(DeviceRecorder):
         super().record_wipe(day)
         self.wipe_day = day
 
+    @property
+    def failure_count(self):
+        return self._totals.failure_count
+
+    def has_complete_count(self):
+        """The simulator records a connection's wire bytes when it closes."""
+        return not self._link.is_connected
+
     def is_overdue(self, time):
         return time > self.reply.next_check_in + 2 * math.ceil(self.reply.round_seconds)
 
@@ -84,10 +93,11 @@ def check_device(device, truth, quarantined_ids, counts):
     else:
         assert not (truth.has_reported_wipe and truth.wipe_day == day), device
 
-    if truth.wipe_day is None and not truth.has_unanswered_request:
-        # The meter is an upper bound of the wire bytes, and the coordinator learns it late.
+    if truth.wipe_day is None and truth.has_complete_count():
+        # The meter assumes retransmissions after a failure, and its count arrives a contact late.
         wire_bytes = truth.wire_bytes[day]
-        assert truth.reported_bytes[day] <= device.metered_bytes <= 1.5 * wire_bytes, device
+        maximum_bytes = 1.1 * wire_bytes + truth.failure_count * CONTACT_OVERHEAD_BYTES
+        assert truth.reported_bytes[day] <= device.metered_bytes <= maximum_bytes, device
         assert not device.is_over_budget or wire_bytes > device.daily_bytes, device
 
 
@@ -109,7 +119,8 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch, seed):
         "DeviceRecorder",
         lambda number, *arguments: truths.setdefault(number, DeviceTruth(number, *arguments)),
     )
-    training = {"daily_bytes": 10_000_000, "round_minutes": 20, "cohort_size": 8}
+    recipe = {"maximum_daily_contacts": 24, "shortest_round_seconds": 900, "step_count": 1}
+    training = {"daily_bytes": 10_000_000, "recipe": recipe}
     path = write_scenario(tmp_path, seed=seed, days=1.0, fleet=FLEET, training=training)
     setup = create_setup(load_scenario(path))
     cluster = LocalCluster.create(
@@ -134,7 +145,7 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch, seed):
             window = clock.join_run()
             while window.start < setup.end_time:
                 shard.run_window(window.start, window.end)
-                window = clock.finish_window(window, {})
+                window = clock.finish_window(window)
                 devices, fleet = list(client.list_devices()), client.get_fleet()
                 for device in devices:
                     check_device(device, truths[device.device_number], quarantined_ids, counts)
@@ -150,5 +161,5 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch, seed):
                         quarantined_ids.add(device.device_id)
             shard.write_output(observes_cluster=False)
 
-    assert all(counts[key] for key in ("active", "silent", "quarantined", "wiped", "outage"))
+    assert {"active", "silent", "quarantined", "wiped", "outage"} <= set(+counts)
     assert not any(site.has_outage for site in fleet.sites.values())

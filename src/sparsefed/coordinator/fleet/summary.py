@@ -62,7 +62,10 @@ class GroupSummary(msgspec.Struct):
 
     @property
     def has_outage(self) -> bool:
-        return Activity.UNREACHABLE in self.activities and self.connected_count == 0
+        """Whether no device checks in, and wire meters explain less than half of the silence."""
+        counts = Counter(self.activities)
+        stopped_count = counts[Activity.STATE_LOST] + counts[Activity.METER_STOPPED]
+        return self.connected_count == 0 and counts[Activity.UNREACHABLE] > stopped_count
 
     @property
     def device_count(self) -> int:
