@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 
 import pytest
 from msgspec.structs import replace
@@ -7,6 +8,7 @@ from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.records import encode_value, get_device_key
+from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.operations.fleet import FleetMonitor
@@ -45,6 +47,25 @@ async def test_callers_share_a_slow_scan_and_do_not_wait_for_it(context, monkeyp
     may_continue.set()
     assert (await monitor.get_summary()).total.device_count == len(DEVICE_IDS)
     assert scan_count == 1
+
+
+async def test_leader_does_not_wait_for_a_slow_scan_of_bounded_pages(context, monkeypatch):
+    read_range, key_ranges, may_continue = context.metadata.read_range, [], asyncio.Event()
+
+    async def read_range_slowly(*key_range):
+        key_ranges.append(key_range)
+        await may_continue.wait()
+        return await read_range(*key_range)
+
+    monkeypatch.setattr(context.metadata, "read_range", read_range_slowly)
+    scanner, view = FleetScanner(context), await read_view(context)
+    view = dataclasses.replace(view, clock=replace(view.clock, window=None))
+    assert await scanner.poll_scan(view) is None
+    may_continue.set()
+    while (scan := await scanner.poll_scan(view)) is None:
+        await asyncio.sleep(0.01)
+    assert scan.summary.total.device_count == len(DEVICE_IDS)
+    assert key_ranges == [(get_device_key(0), get_device_key(1024))]
 
 
 async def test_devices_are_read_in_the_requested_order(context):

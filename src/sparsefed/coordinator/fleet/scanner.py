@@ -11,6 +11,8 @@ from sparsefed.coordinator.state.view import ClusterView
 
 # A page occupies the event loop, which the leader shares, for about 15 ms.
 _PAGE_SIZE = 1024
+_POLL_WAIT_SECONDS = 2.0
+_POLL_EXPIRY_SECONDS = 60.0
 
 
 class FleetScanner:
@@ -19,9 +21,23 @@ class FleetScanner:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._lock = asyncio.Lock()
+        self._polled_task: asyncio.Task[FleetScan] | None = None
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
         """The monotonic times of `latest`."""
+
+    async def poll_scan(self, view: ClusterView) -> FleetScan | None:
+        """Like `scan`, but a long scan continues in the background, and a later call returns it."""
+        task = self._polled_task
+        has_expired = time.monotonic() > self.end_time + _POLL_EXPIRY_SECONDS
+        if task is None or (task.done() and not task.exception() and has_expired):
+            task = self._polled_task = asyncio.create_task(self.scan(view))
+            # A simulated clock waits for the leader, so that a run does not depend on real time.
+            await asyncio.wait([task], timeout=None if view.clock.window else _POLL_WAIT_SECONDS)
+        if not task.done():
+            return None
+        self._polled_task = None
+        return task.result()
 
     async def scan(self, view: ClusterView) -> FleetScan:
         """Read every record, and classify it at the time and with the settings of `view`."""

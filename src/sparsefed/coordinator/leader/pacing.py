@@ -63,7 +63,9 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         return None
     scan = fleet.latest
     if scan is None or now - scan.view.time > _SCAN_REUSE_SECONDS:
-        scan = await fleet.scan(dataclasses.replace(view, time=now))
+        scan = await fleet.poll_scan(dataclasses.replace(view, time=now))
+    if scan is None:
+        return None
     percents = [report.percent for report in scan.active_reports]
     contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     is_budget_limited = plan.pace == Pace.NORMAL and round(contact_count) < NORMAL_DAILY_CONTACTS

@@ -21,7 +21,7 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.segments import count_updates
 from sparsefed.coordinator.state.view import ClusterView
 
-# A scan takes about 10 microseconds per device, so scans take at most about 1% of the time.
+# A scan takes about 20 microseconds per device, so scans take at most about 2% of the time.
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
 _REGULAR_INTERVAL_ROUND_COUNT = 16
 _SURPLUS_FACTOR = 2
@@ -63,6 +63,9 @@ class ParticipationMonitor:
         is_reduced = view.control.participant_counts is not None
         requires_update = is_reduced or aborted_count >= _STALLED_ROUND_COUNT
         control = await self._count_participants(view, now, requires_update)
+        if control is None:
+            self._is_scan_deferred = True
+            return False
         is_changed = control != view.control
         if not is_changed or await self._write_plan(view, control, now):
             self._scan_time = now
@@ -89,9 +92,11 @@ class ParticipationMonitor:
 
     async def _count_participants(
         self, view: ClusterView, now: float, requires_update: bool
-    ) -> Control:
+    ) -> Control | None:
         """With `requires_update`, leave out the devices whose last assignment has failed."""
-        scan = await self._fleet.scan(dataclasses.replace(view, time=now))
+        scan = await self._fleet.poll_scan(dataclasses.replace(view, time=now))
+        if scan is None:
+            return None
         counts = scan.count_participants(requires_update)
         contributor_count, present_count = scan.count_contributors(requires_update)
         peak = update_peak(view.control.participation_peak, contributor_count, present_count, now)
