@@ -135,7 +135,8 @@ def test_device_trains_and_forecasts_although_its_output_and_log_pipe_is_unusabl
 ):
     read_descriptor, descriptor = os.pipe()
     forecast_path = telemetry_path.with_name("forecast.json")
-    command = [*command, "--forecast-file", forecast_path]
+    (link_path := forecast_path.with_name("link.json")).symlink_to(forecast_path)
+    command = [*command, "--forecast-file", link_path]
     with os.fdopen(read_descriptor, "rb") as reader, os.fdopen(descriptor, "wb", 0) as pipe:
         pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
         if problem == "closed":

@@ -17,9 +17,9 @@ from sparsefed.cluster.config.credential_files import read_certificate, read_sec
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.documents import read_text, read_toml
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.client import OperatorClient
+from sparsefed.process.output_files import write_output
 from sparsefed.protocol.addresses import ADDRESS_PATTERN
 from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
 
@@ -205,7 +205,7 @@ def save_config(config: ClusterConfig) -> None:
     fields = msgspec.to_builtins(config, enc_hook=str)
     del fields["directory"]
     content = msgspec.toml.encode(_omit_none(fields))
-    write_atomically(config.directory / CONFIG_FILE_NAME, [content], mode=0o644)
+    write_output(config.directory / CONFIG_FILE_NAME, [content])
 
 
 def save_nodes(config: ClusterConfig, members: Sequence[NodeConfig]) -> ClusterConfig:
