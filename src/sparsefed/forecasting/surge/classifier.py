@@ -12,7 +12,7 @@ from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
 
 LOCAL_PENALTY = 25.0
-CORRECTION_PENALTY = 250.0
+CORRECTION_PENALTY = 500.0
 """The ridge penalty with a shared network, which leaves less to learn."""
 
 _FOLD_COUNT = 5

@@ -29,10 +29,11 @@ from sparsefed.units import HOURS_PER_DAY
 
 EXAMPLE_ROW_COUNT = 4032  # Two weeks of 5-minute rows; bounds the memory and time of a fit.
 _CHANGE_WINDOW_LAGS = np.arange(5)
-_ANOMALY_WINDOW_LAGS = np.array([0, 1, 2, 3, 4, 6, 8, 10, 14])
+_ANOMALY_WINDOW_LAGS = np.array([*range(9), 10, 14])
 """A window's inputs are the means of each channel from one of these lags to before the next."""
 _ANOMALY_BASELINE_ROW_COUNT = 16
 _ANOMALY_SCALE_ROW_COUNT = 2016
+_ANOMALY_GAIN = 2.0  # Top-k then prefers their weights, and weight decay shrinks them less.
 _DISTANCE_GAIN = 0.4  # At their full scale, the distances overfit a small fleet.
 _LOAD_LIMIT = 1e4
 _DAY_COUNT = 14
@@ -108,7 +109,7 @@ def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
         limited = values.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
         anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
         scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
-        yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
+        yield _ANOMALY_GAIN * (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
 
 
 def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]:
