@@ -5,8 +5,13 @@ from datetime import UTC, datetime
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.local_cluster.launcher import LocalCluster
 from tests.support.dashboard import follow_link, open_dashboard, run_rounds
-from tests.support.operated_cluster import SETTINGS
+from tests.support.devices.replacing_agent import SAME_SIZE
+from tests.support.operated_cluster import SETTINGS, OperatedCluster
+from tests.support.polling import wait_until
+from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 
 HEALTHY, ATTENTION, UNHEALTHY = (
     f"Training {state}" for state in ("is healthy", "needs attention", "is not healthy")
@@ -160,3 +165,48 @@ def test_longer_rounds_do_not_make_a_silent_device_active(cluster, devices):
     check_in_for_rounds(cluster, [], 4)
     cluster.read_output("configure", "--round-seconds", 6 * SETTINGS.round_seconds)
     assert cluster.read_status("--device", "a")["state"] == "silent"
+
+
+def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, page, tmp_path):
+    run_rounds(cluster, devices, 1)
+    (tmp_path / "manifest.json").write_text(SAME_SIZE.to_json())
+    cluster.read_output("replace-model", "--manifest", tmp_path / "manifest.json")
+    cluster.cluster.wait_until_ready()
+    for device in devices:
+        assert device.check_in(fingerprint=1).model_offer
+    cause, advice = "cannot train the new model: 3 devices", "replace-model --undo"
+    assert_health(cluster, page, UNHEALTHY, cause, advice, "SparsefedNeedsAttention")
+    states = cluster.read_status()["fleet"]["total"]["states"]
+    assert (states["active"], states["behind"]) == (0, 3)
+
+
+def test_rotation_needs_a_new_backup(cluster, devices, page, tmp_path):
+    run_rounds(cluster, devices, 1)
+    cluster.read_output("backup", "--output", tmp_path / "backup")
+    cluster.read_output("rotate", "cluster-secret")
+    cause, advice = "last backup: cluster secret", "sparsefed backup"
+    assert_health(cluster, page, ATTENTION, cause, advice, "SparsefedBackupNeeded")
+
+
+def test_remnant_of_the_fleet_is_not_advised_to_lower_the_quorum(cluster):
+    cluster.read_output("configure", "--quorum", "auto")
+    devices = cluster.enroll([(f"ap-{n}", f"site-{n}", 128) for n in range(12)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 2)
+    check_in_for_rounds(cluster, devices[:2], 4)
+    output = cluster.read_output("status")
+    assert "protect the model: fewer than 6 of its devices" in output
+    assert "--quorum" not in output
+    assert any("revoke the missing" in advice for _, advice in list_alerts(cluster))
+
+
+def test_device_of_the_first_release_needs_an_upgrade(tmp_path):
+    extract_fixture("0.1.0/one_node", tmp_path)
+    move_to_free_ports(tmp_path)
+    cluster = LocalCluster(load_config(tmp_path / "cluster"))
+    with cluster, cluster.create_operator_client() as client:
+        wait_until(lambda: client.get_device("unsent").state == "silent")
+        with open_dashboard(OperatedCluster(cluster, client), 1280) as page:
+            text = read_device_page(page, "unsent")
+    assert "status 426. Upgrade the agent" in text
+    assert "it is off" not in text

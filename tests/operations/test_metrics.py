@@ -8,7 +8,10 @@ from pathlib import Path
 from urllib.parse import urlencode
 from urllib.request import urlopen
 
+from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.local_cluster.ports import reserve_port_block
+from sparsefed.operations.health.activities import ACTIVITIES
+from sparsefed.operations.health.table import CONDITIONS
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
@@ -90,6 +93,12 @@ def test_prometheus_scrapes_every_node_and_alerts_on_quorum_loss(tmp_path):
 
 def test_alerts_fire_on_failures_and_not_otherwise():
     run_promtool("test", "rules", Path(__file__).with_name("alert_cases.yml"))
+
+
+def test_health_table_and_alert_rules_name_the_same_alerts():
+    selected_names = set(re.findall(r'sparsefed_condition{alert="(\w+)"}', ALERT_RULES))
+    assert selected_names == {row.alert for row in CONDITIONS if row.alert and row.severity}
+    assert set(ACTIVITIES) == set(Activity)
 
 
 def test_every_alert_has_a_runbook_entry():
