@@ -180,6 +180,15 @@ def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, pag
     assert (states["active"], states["behind"]) == (0, 3)
 
 
+def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):
+    run_rounds(cluster, devices, 3, error_percent=120)
+    cause, alert = "exceeds that of persistence", "SparsefedModelWorseThanPersistence"
+    assert_health(cluster, page, ATTENTION, cause, "sparsefed rollback", alert)
+    cluster.read_output("rollback", 0)
+    assert "sparsefed rollback" not in cluster.read_output("status")
+    assert list_alerts(cluster) == []
+
+
 def test_rotation_needs_a_new_backup(cluster, devices, page, tmp_path):
     run_rounds(cluster, devices, 1)
     cluster.read_output("backup", "--output", tmp_path / "backup")

@@ -81,5 +81,7 @@ class FleetMonitor:
             for report in scan.active_reports
             if report.regression_percent is not None
         ]
+        # Earlier reports would make the first ones after a rollback look like another failure.
+        later = [item for item in comparisons if item.version >= scan.rollback_version]
         await store_quality(self._context.metadata, scan.reports)
-        await update_model_health(self._context.metadata, comparisons)
+        await update_model_health(self._context.metadata, later or comparisons)

@@ -6,7 +6,8 @@ import time
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import DeviceRecord, decode_value, get_device_key
+from sparsefed.coordinator.state.records import DeviceRecord, Head, decode_value, get_device_key
+from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView
 
 # A page occupies the event loop, which the leader shares, for about 15 ms.
@@ -22,6 +23,7 @@ class FleetScanner:
         self._context = context
         self._lock = asyncio.Lock()
         self._polled_task: asyncio.Task[FleetScan] | None = None
+        self._searched_version = self._rollback_version = 0
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
         """The monotonic times of `latest`."""
@@ -43,7 +45,8 @@ class FleetScanner:
         """Read every record, and classify it at the time and with the settings of `view`."""
         async with self._lock:
             start_time = time.monotonic()
-            scan = FleetScan(view, (await read_secrets(self._context)).generation)
+            generation = (await read_secrets(self._context)).generation
+            scan = FleetScan(view, generation, await self._find_rollback_version(view.head))
             for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
                 # A limit would not do: etcd visits every key up to the range's end to count them.
                 keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
@@ -51,3 +54,12 @@ class FleetScanner:
                     scan.add_device(decode_value(DeviceRecord, entry.value))
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
+
+    async def _find_rollback_version(self, head: Head) -> int:
+        """Return the version of the newest rollback, or 0."""
+        first_version = max(self._searched_version + 1, head.oldest_version)
+        for record in await read_versions(self._context.metadata, first_version, head.version):
+            if record.rollback_target is not None:
+                self._rollback_version = record.version
+        self._searched_version = head.version
+        return self._rollback_version

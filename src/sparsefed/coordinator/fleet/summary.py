@@ -118,7 +118,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class FleetScan:
-    def __init__(self, view: ClusterView, secret_generation: int) -> None:
+    def __init__(self, view: ClusterView, secret_generation: int, rollback_version: int) -> None:
+        self.rollback_version = rollback_version
         self._secret_generation = secret_generation
         self._retired_secret_count = self._current_model_count = 0
         self.view = view
@@ -169,18 +170,19 @@ class FleetScan:
             self._fault_counts.update(list_fault_names(record.faults))
         group.surges.add_report(record.surge_report, view.clock.day)
         self.alarm_sums.add_report(record.surge_report, view.clock.day)
-        report = record.error_report
-        if report and report.version < view.head.model_version:
-            report = None  # It is about a model that has been replaced.
-        if report:
-            self.reports[report.version][record.tier].add(report.percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
-            if report:
-                self.active_reports.append(report)
-                group.errors.add(report.percent)
-                group.error_age_sum += view.head.version - report.version
-            if report and report.regression_percent is not None:
+        if (report := record.error_report) and report.version >= view.head.model_version:
+            self.reports[report.version][record.tier].add(report.percent)
+            if state is DeviceState.ACTIVE:
+                self._add_active_report(group, report)
+
+    def _add_active_report(self, group: GroupSummary, report: ErrorReport) -> None:
+        self.active_reports.append(report)
+        if report.version >= self.rollback_version:
+            group.errors.add(report.percent)
+            group.error_age_sum += self.view.head.version - report.version
+            if report.regression_percent is not None:
                 group.regression_errors.add(report.regression_percent)
 
     def count_participants(self, requires_update: bool) -> dict[int, int]:

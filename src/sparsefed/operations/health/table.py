@@ -79,7 +79,8 @@ CONDITIONS = (
         CRITICAL,
         lambda facts: facts.status.device_count == 0,
         "No device is enrolled.",
-        "Run 'sparsefed enroll' or 'sparsefed provision'.",
+        "Run 'sparsefed enroll' or 'sparsefed provision'. If the cluster has lost its disks, run "
+        "'sparsefed restore' instead.",
         alert="",
     ),
     Condition(
