@@ -29,3 +29,36 @@ in the first hours of each UTC day, so such a device skips slots.
 
 A busy device made no contact, and so kept a bad model just while its forecasts mattered most. It now defers a
 contact by two rounds, and then downloads without training.
+
+## Undo (0.3.0)
+
+One misspelled column discarded every trained version. Only the chosen options were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is kept | The old versions' blobs: watermarks only increase, so nothing later could be collected. Only the lattice: it lacks unpublished updates and the optimizer | One checkpoint, under a blob kind with its own watermark |
+| Where | A key of its own: a 0.2.0 leader that replaces the model would leave it stale | A field of the model's record, so backups read both at once |
+| The first version | An empty version and a rollback in one transaction: 0.2.0 could serve that, but would replay with the wrong age | One version whose moves start at version 0, once every node has 0.3.0 |
+| Schedules | Start again: the first versions' large rate would hit trained weights | `Head.model_age` continues |
+| A typo, then a correction | Keep the last model: the untrained one would displace the trained one | A model of age 0 displaces no trained one |
+| Settings | Restore all: a budget lowered since would rise again | Revert only what the replacement changed |
+| A pretrained version 0 that a device lacks | Download it: 65 MB is a week of its budget | It needs the file, as for any pretrained model |
+
+Recognizing the digest of the device's own files was not enough after a restore: a unit with a newer image has
+no files of the first model. Gateways now offer the manifest in every epoch but the first, for about 800 bytes
+per device and restore.
+
+## The smallest site budget (0.3.0)
+
+The minimum was 1.5 times a contact without its download. With 162,500 parameters and 100,000 bytes for the
+fleet, 4,400 bytes left 1,057 a day for a download, and the differences on a device's route had 1,182 to 1,538
+bytes. Those devices made one update in 5 simulated days. The minimum now includes the planner's estimate for
+a day's versions of the inner shell, which gives 9,136. At that budget, 8 of 8 devices made 7 to 9 updates
+and held versions 335 to 390 of 431 (one run, real training, generated traffic).
+
+## A test that counted a correct refusal
+
+`test_every_device_trains_again_and_no_update_is_applied_twice[3]` failed in 1 of 5 runs of 0.2.0 that shared
+2 cores. The first guess was a slow first merge; it took 20 ms. The backup has a quorum of 2 and one staged
+update. The agents started at the end of a round, which aborted as it must, so the staged device got
+`already_contributed` twice. The test now starts that device once the version has its quorum. Its bound is the same.
