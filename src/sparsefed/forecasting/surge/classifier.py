@@ -108,9 +108,12 @@ def _gather_design(
     network: SurgeNetwork | None, examples: Examples, rows: Rows
 ) -> tuple[Floats, Floats]:
     """Return the regression's inputs, of which the last is the intercept, and its offsets."""
-    inputs, outputs = examples.gather_inputs(rows), np.zeros(len(rows), np.float32)
     if network:  # One device has too few onsets to improve on the fleet's use of the other inputs.
+        inputs = examples.gather_inputs(rows)
         inputs, outputs = inputs[: len(examples.onset_inputs)], network.compute_outputs(inputs)
+    else:
+        inputs = examples.gather_inputs(rows, anomaly_gain=1)  # A larger one overfits a device.
+        outputs = np.zeros(len(rows), np.float32)
     calibration_inputs = _CALIBRATION_GAIN * np.array([outputs, np.ones_like(outputs)])
     return np.vstack([inputs, calibration_inputs]), outputs + PRIOR_LOGIT
 

@@ -55,18 +55,18 @@ class Examples:
     def recent_rows(self) -> Rows:
         return self.labelled_rows[-EXAMPLE_ROW_COUNT:]
 
-    def gather_inputs(self, rows: Rows) -> Floats:
+    def gather_inputs(self, rows: Rows, anomaly_gain: float = _ANOMALY_GAIN) -> Floats:
         """Return `inputs[input, sample]`: the onset inputs, the forecast's context and a window."""
-        series, lags = self.series, _CHANGE_WINDOW_LAGS
+        series, lags, gain = self.series, _CHANGE_WINDOW_LAGS, 1.0
         context = series.context.take(rows, axis=1)
         if series.design.has_surge_anomalies:
             context[: series.distance_count] *= _DISTANCE_GAIN
-            lags = _ANOMALY_WINDOW_LAGS
+            lags, gain = _ANOMALY_WINDOW_LAGS, anomaly_gain
         else:
             context = context[series.distance_count :]
         window_rows = rows - np.arange(lags[-1])[:, None]
         windows = self.window_channels.take(window_rows, axis=1, mode="clip")
-        pooling = np.repeat(np.diag(1 / np.diff(lags)), np.diff(lags), axis=1).astype(np.float32)
+        pooling = np.repeat(np.diag(gain / np.diff(lags)), np.diff(lags), axis=1).astype(np.float32)
         return np.vstack([self.onset_inputs.take(rows, axis=1), context, *(pooling @ windows)])
 
 
@@ -109,7 +109,7 @@ def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
         limited = values.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
         anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
         scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
-        yield _ANOMALY_GAIN * (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
+        yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
 
 
 def _generate_load_inputs(loads: Floats, thresholds: Floats) -> Iterator[Floats]:
