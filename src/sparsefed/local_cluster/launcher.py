@@ -89,11 +89,12 @@ class LocalCluster:
 
     def start(self) -> None:
         """Start every node that is not running."""
-        if self._proxy is None and self.config.nodes[0].peer_listen_port is not None:
+        proxied_nodes = [node for node in self.config.nodes if node.peer_listen_port]
+        if self._proxy is None and proxied_nodes:
             self._proxy = PartitionProxy(
                 lambda: {name: node.get_process_ids() for name, node in self.nodes.items()}
             )
-            for node_config in self.config.nodes:
+            for node_config in proxied_nodes:
                 self._proxy.add_node(node_config)
         for node in self.nodes.values():
             node.start()

@@ -13,7 +13,7 @@ from sparsefed.protocol.messages import CheckIn, ShellProgress
 
 _SITE = "metered"
 _DAILY_BYTES = 100_000
-_MAXIMUM_REQUEST_COUNT = 100
+_MAXIMUM_REQUEST_COUNT = 200
 
 
 class GreedyDevice:
@@ -45,6 +45,6 @@ class GreedyDevice:
             if (size := max(self._received_bytes[key], reply.charged_bytes)) > _DAILY_BYTES:
                 yield f"P2: a device with a budget of {_DAILY_BYTES} bytes has used {size}"
                 return
-            if not reply.parts:
-                self.refusal_count += reply.reason.name == "OVER_BUDGET"
+            if not reply.parts and 2 * reply.charged_bytes > _DAILY_BYTES:
+                self.refusal_count += 1
                 return

@@ -2,16 +2,21 @@
 
 import re
 import shutil
+import time
+from collections.abc import Iterable
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 
-from sparsefed.campaign.recording.probes import send_request
+from sparsefed.campaign.recording.probes import TIMEOUT_SECONDS, send_request, wait_until_resolved
 from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, load_config
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 
 _STATE_NAMES = ("data", "logs", "snapshots")
 _REMEDY_PATTERN = re.compile(r"copy .*(configuration directory|cluster\.toml)", re.IGNORECASE)
+# A starting node names a remedy too, until the others answer.
+_REMEDY_DELAY_SECONDS = 5.0
 
 Files = dict[Path, bytes]
 
@@ -26,6 +31,7 @@ class SeparateNodes(LocalCluster):
         self.leaving_names: set[str] = set()
         self.remedy_count = 0
         self._python = python
+        self._remedy_times: dict[str, float] = {}
         for node in config.nodes:
             self.deploy_node(node.name)
 
@@ -43,13 +49,20 @@ class SeparateNodes(LocalCluster):
         status, content = send_request(self.addresses[name].operator_address, "/readyz")
         return None if status == HTTPStatus.OK else content.decode()
 
+    def wait_until_ready(
+        self, timeout_seconds: float = TIMEOUT_SECONDS, names: Iterable[str] | None = None
+    ) -> None:
+        """It polls slowly, because the handshakes would compete with the nodes' start."""
+        for name in names or self.nodes:
+            wait_until_resolved(partial(self.get_unready_reason, name), timeout_seconds)
+
     def repair_nodes(self) -> dict[str, str]:
         """Start each node that has exited, and return the unready nodes' reasons.
 
         A node gets the operator's files only if it asks for them, and has other certificates or
         other members: it must catch up with anything else by itself.
         """
-        reasons = {}
+        reasons, remedy_times, self._remedy_times = {}, self._remedy_times, {}
         for name, node in self.nodes.items():
             if name in self.leaving_names:
                 continue
@@ -61,7 +74,9 @@ class SeparateNodes(LocalCluster):
                 continue
             reasons[name] = reason
             if _REMEDY_PATTERN.search(reason):
-                self._replace_outdated_files(node)
+                self._remedy_times[name] = remedy_times.get(name, time.monotonic())
+                if time.monotonic() > self._remedy_times[name] + _REMEDY_DELAY_SECONDS:
+                    self._replace_outdated_files(node)
             node.start()
         return reasons
 
