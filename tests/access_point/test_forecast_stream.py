@@ -29,6 +29,7 @@ class Feed:
     def __init__(self, initial_weights=VERSION_0):
         telemetry = generate_telemetry(0, 1, 1, day_count=14).select_columns(CONFIG.columns)
         self.telemetry = dataclasses.replace(telemetry, values=np.nan_to_num(telemetry.values))
+        self.surge_count = 0
         self.model = model = LocalModel(MANIFEST, 1, MemoryStorage(), Observer(), initial_weights)
         self.stream = ForecastStream(CONFIG, model, Forecaster(MANIFEST, self.read), self.read)
 
@@ -51,15 +52,16 @@ class Feed:
         self.poll(start)
         step = CONFIG.horizon_steps
         forecasts = [f for count in range(start + step, stop, step) for f in self.poll(count)]
+        self.surge_count += sum(forecast.surge for forecast in forecasts)
         target, rows = self.telemetry.values[:, 0], start + np.arange(len(forecasts))
         values = [[forecast.forecast for forecast in forecasts], target[rows]]
         return np.sqrt(np.square(np.log1p(values) - np.log1p(target[rows + step])).mean(axis=1))
 
 
 @pytest.fixture(scope="module")
-def clean_error():
+def clean_result():
     feed = Feed(initial_weights=None)
-    return feed.measure_errors(*RECOVERY_ROWS)[0]
+    return feed.measure_errors(*RECOVERY_ROWS)[0], feed.surge_count
 
 
 def test_each_observed_row_is_forecast_once_from_the_first_rows_on():
@@ -121,11 +123,13 @@ def test_nearly_idle_link_that_gets_busy_is_no_worse_than_persistence():
         ("gigabits", 0),
     ],
 )
-def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_error):
+def test_forecasts_recover_within_a_day_of_a_fault(name, start, clean_result):
     feed = Feed(initial_weights=None)
     inject_fault(feed.telemetry.values, name, slice(start, 2_688))
     error, persistence_error = feed.measure_errors(*RECOVERY_ROWS)
+    clean_error, clean_surge_count = clean_result
     assert error < min(persistence_error, 1.1 * clean_error)
+    assert feed.surge_count == pytest.approx(clean_surge_count, rel=0.25, abs=2)
 
 
 @pytest.mark.parametrize("index", [1, 4])

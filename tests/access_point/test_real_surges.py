@@ -9,10 +9,11 @@ from hypothesis import strategies as st
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
-from sparsefed.forecasting.designs import DESIGNS
+from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS
 from tools.cleaning_cost import ROWS_PER_DAY, add_events, generate_office, replay_rows
 
-MANIFESTS = [create_manifest(ForecasterConfig(15_000, forecaster_format=n)) for n in DESIGNS]
+MANIFESTS = {n: create_manifest(ForecasterConfig(15_000, forecaster_format=n)) for n in DESIGNS}
+MANIFEST = MANIFESTS[DEFAULT_FORMAT]
 HORIZON_STEPS = 3
 UNIT_FACTORS = (1e-3, 1, 1e3, 1e6)
 
@@ -41,11 +42,11 @@ def assert_unchanged(telemetry, row_counts):
 def test_scheduled_surge_on_a_quiet_link_is_flagged(name, hour):
     row = 21 * ROWS_PER_DAY + 12 * hour - HORIZON_STEPS
     telemetry = add_events(generate_office(1, 22), name)
-    forecasts, faults = replay_rows(MANIFESTS[-1], telemetry, range(row, row + 2))
+    forecasts, faults = replay_rows(MANIFEST, telemetry, range(row, row + 2))
     assert ([forecast.surge for forecast in forecasts], faults) == ([True, True], set())
 
 
-@pytest.mark.parametrize("manifest", MANIFESTS, ids=DESIGNS)
+@pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
 def test_forecasts_follow_a_sudden_crowd_from_its_first_row_to_its_end(manifest):
     telemetry = generate_office(1, 10)
     telemetry.values[2_700:2_712] = np.random.default_rng(0).normal([200, 40], 1, (12, 2))
@@ -74,7 +75,7 @@ def test_outputs_do_not_depend_on_the_unit(factor):
     telemetry.values[1_000:1_004, 0] = 9_000
     outputs = []
     for unit in (1, factor):
-        forecasts, faults = replay_rows(MANIFESTS[-1], convert_unit(telemetry, unit), rows)
+        forecasts, faults = replay_rows(MANIFEST, convert_unit(telemetry, unit), rows)
         assert faults == set()
         outputs.append(
             [(f.forecast / unit, f.upper_forecast / unit, f.surge_probability) for f in forecasts]
@@ -82,26 +83,26 @@ def test_outputs_do_not_depend_on_the_unit(factor):
     np.testing.assert_allclose(*outputs, rtol=0.01, atol=1e-4)
 
 
-@settings(max_examples=40)
+@settings(max_examples=30)
 @given(
     seed=st.integers(0, 100),
-    manifest=st.sampled_from(MANIFESTS),
+    forecaster_format=st.sampled_from([*DESIGNS]),
     factor=st.sampled_from(UNIT_FACTORS),
     weight_scale=st.sampled_from([None, 0.1, 10]),
     start=st.integers(1, 2_200),
     idle_row_count=st.integers(0, 1_000),
     burst=st.lists(st.sampled_from([0, 1e-4, 1, 300, 1e5]), max_size=12),
 )
-@example(1, MANIFESTS[1], 1e6, None, 7 * ROWS_PER_DAY + 90, 0, [])  # A Monday morning.
+@example(1, 2, 1e6, None, 7 * ROWS_PER_DAY + 90, 0, [])  # A Monday morning.
 def test_outputs_are_at_most_ten_times_the_highest_row_so_far(
-    seed, manifest, factor, weight_scale, start, idle_row_count, burst
+    seed, forecaster_format, factor, weight_scale, start, idle_row_count, burst
 ):
-    telemetry = create_office_with_idle_nights(seed, 8)
+    manifest, telemetry = MANIFESTS[forecaster_format], create_office_with_idle_nights(seed, 8)
     telemetry.values[max(start - idle_row_count, 0) : start] = 0
     telemetry.values[start : start + len(burst), 0] = burst
     telemetry = convert_unit(telemetry, factor)
     noise = np.random.default_rng(seed).standard_normal(manifest.parameter_count, np.float32)
-    rows, weights = range(start - 1, start + 16, 4), weight_scale and weight_scale * noise
+    rows, weights = range(start - 1, start + 14), weight_scale and weight_scale * noise
     forecasts, _ = replay_rows(manifest, telemetry, rows, weights=weights)
     peaks = np.maximum.accumulate(telemetry.values[:, 0])[rows.start : rows.stop]
     for forecast, peak in zip(forecasts, peaks, strict=True):
@@ -110,7 +111,7 @@ def test_outputs_are_at_most_ten_times_the_highest_row_so_far(
 
 def test_upper_forecast_covers_nine_tenths_of_the_rows_that_are_not_idle():
     telemetry, start = generate_office(1, 19, 0, 20), 7 * ROWS_PER_DAY
-    forecasts, _ = replay_rows(MANIFESTS[-1], telemetry, range(start, 5_460, 36))
+    forecasts, _ = replay_rows(MANIFEST, telemetry, range(start, 5_460, 36))
     outcomes = telemetry.values[start + HORIZON_STEPS :, 0][: len(forecasts)]
     is_covered = outcomes <= [forecast.upper_forecast for forecast in forecasts]
     assert is_covered[outcomes > 0].mean() == pytest.approx(0.9, abs=0.03)

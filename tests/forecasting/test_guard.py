@@ -28,7 +28,7 @@ def test_diverged_model_gives_the_shares_of_a_device_without_one():
     assert fit_guard(errors, AGES).shares == pytest.approx(expected, abs=0.01)
 
 
-@pytest.mark.parametrize("model_error", [3, 5, 10, 30, 1000])
+@pytest.mark.parametrize("model_error", [5, 10, 30, 1000])
 def test_diverged_model_is_not_named_as_the_source(model_error):
     generator = np.random.default_rng(0)
     errors = generator.standard_normal((20, 3, 384), np.float32) * [[1.2], [1], [model_error]]

@@ -93,3 +93,20 @@ def test_invalid_input_is_named(tmp_path, targets, capsys):
     assert "custom model" in read_error()
     assert "--test-share must be between 0 and 1" in read_error("--test-share", "nan")
     assert "is not a directory" in read_error("--telemetry", str(tmp_path / "absent"))
+
+
+def test_gain_does_not_depend_on_the_unit_of_the_files(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()), index_limit=0)
+    results = []
+    for _ in range(3):
+        assert run_evaluate(tmp_path, "--json") == 0
+        results.append(json.loads(capsys.readouterr().out))
+        for path in (tmp_path / "telemetry").iterdir():
+            rows = np.loadtxt(path, delimiter=",", skiprows=1) * [1, 1000, 1]
+            header = ",".join(["timestamp", *COLUMNS])
+            np.savetxt(path, rows, "%.10g", ",", header=header, comments="")
+    gains = [result["quality"][0]["gain"] for result in results]
+    assert gains == pytest.approx(3 * gains[:1], abs=1e-3)
+    assert [result["gain_scale"] for result in results] == [1, 1e3, 1e6]
+    errors = [result["baselines"]["regression"]["log_rmse"] for result in results]
+    assert errors[0] < 0.9 * errors[1]  # It stays the error of log1p(target).

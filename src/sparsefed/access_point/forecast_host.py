@@ -96,6 +96,11 @@ class ForecastHost(Host):
             if not np.isfinite(follower.start().get_column(columns[0])).any():
                 raise InputError(f"{path} has no value in the column {columns[0]!r}")
 
+    def get_interval_seconds(self) -> int:
+        # The first rows of a file do not show its interval reliably.
+        interval_seconds = max(round(self.source.get_telemetry().interval_seconds), 1)
+        return interval_seconds if self.forecaster.has_training_data() else 0
+
     def get_faults(self) -> int:
         return int(self._fault_log.get_faults())
 

@@ -34,6 +34,10 @@ class Host:
         """Return the `DeviceFault` bits for the next check-in."""
         return 0
 
+    def get_interval_seconds(self) -> int:
+        """Return the time between two rows, or 0. Only devices with the fleet's interval train."""
+        return 0
+
     def get_surge_counts(self) -> SurgeCounts | None:
         """Return the newest counts. The agent sends them if they have changed."""
         return None

@@ -32,6 +32,7 @@ class Reporter:
             check_in,
             can_train=self._host.has_training_data() and not is_busy,
             faults=self._host.get_faults() | (DeviceFault.BUSY.value if is_busy else 0),
+            interval_seconds=self._host.get_interval_seconds(),
             error_percent=error_percent,
             regression_percent=regression_percent,
             surge_counts=None if surge_counts == self._sent_surge_counts else surge_counts,

@@ -14,6 +14,7 @@ from sparsefed.forecasting.bounds import compute_change_shares, limit_forecasts
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
 from sparsefed.forecasting.guard import (
     LOCAL_CANDIDATE_COUNT,
+    SOURCE_SHARE,
     Guard,
     Source,
     fit_cold_start_guard,
@@ -111,10 +112,11 @@ class Forecaster:
         series, start = inputs
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
-        changes = guard.mix_candidates(candidates) - candidates[0]
-        changes *= compute_change_shares(series)[origin_rows - start]
+        shares = compute_change_shares(series)[origin_rows - start]
+        changes = shares * (guard.mix_candidates(candidates) - candidates[0])
         forecasts = series.scaling.restore_target(candidates[0] + changes)
-        return limit_forecasts(forecasts, target, origin_rows), guard.get_source(len(candidates))
+        source = guard.get_source(len(candidates) if shares.max() > SOURCE_SHARE else 1)
+        return limit_forecasts(forecasts, target, origin_rows), source
 
     def fit_surge_classifier(
         self, model: ModelSlice | None, margin: float | None = None

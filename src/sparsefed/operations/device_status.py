@@ -16,7 +16,7 @@ from sparsefed.operations.health.activities import (
     REPEATED_CHECK_IN_NOTE,
 )
 from sparsefed.operations.registry import StoredDevice
-from sparsefed.protocol.faults import list_fault_names
+from sparsefed.protocol.faults import DeviceFault, is_other_interval, list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.version import format_version_code
 
@@ -71,6 +71,13 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
     activity, daily_bytes = classifier.get_activity(record), classifier.get_daily_bytes(record)
     ledger = record.ledger if record.ledger.day == view.clock.day else Ledger()
     next_check_in = contact.next_check_in if contact and not record.revoked else None
+    faults, diagnosis = record.faults, _diagnose_device(record, activity)
+    if is_other_interval(record.interval_seconds, view.control.interval_seconds):
+        faults |= DeviceFault.OTHER_INTERVAL
+        diagnosis += (
+            f" Its rows are {record.interval_seconds} s apart, so it gets no assignment: write one"
+            f" every {view.control.interval_seconds} s, as the fleet does."
+        )
     return DeviceStatus(
         time=view.convert_to_utc(view.time),
         device_id=record.device_id,
@@ -79,7 +86,7 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         tier=record.tier,
         state=classifier.get_state(record),
         activity=activity,
-        diagnosis=_diagnose_device(record, activity),
+        diagnosis=diagnosis,
         version=get_held_version(record, contact) if contact else None,
         shell_count=contact.shell_count if contact else None,
         head_version=view.head.version,
@@ -94,7 +101,7 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         last_verdict_reason=_get_name(receipt.reason),
         last_verdict_version=receipt.base_version if receipt.verdict else None,
         regression_percent=record.error_report.regression_percent if record.error_report else None,
-        faults=list_fault_names(record.faults),
+        faults=list_fault_names(faults),
         error_version=record.error_report.version if record.error_report else None,
         is_over_budget=not record.revoked and classifier.get_used_bytes(record) > daily_bytes,
         agent_version=format_version_code(record.agent_version) if contact else None,

@@ -2,6 +2,8 @@
 
 from enum import IntFlag
 
+_INTERVAL_TOLERANCE_FACTOR = 1.4
+
 
 class DeviceFault(IntFlag):
     """The bits of `CheckIn.faults`. A device reports each until a day after it has ended."""
@@ -27,6 +29,14 @@ class DeviceFault(IntFlag):
     """Forecasts could not be computed or written."""
     BUSY = 1 << 10
     """The busy signal is set. Unlike the others, this bit ends with its cause."""
+    OTHER_INTERVAL = 1 << 11
+    """Its row interval, and so its horizon, is not the fleet's. The coordinator sets this bit."""
+
+
+def is_other_interval(seconds: int, fleet_seconds: int) -> bool:
+    """Return whether two row intervals differ by more than jitter. 0 is unknown."""
+    shorter, longer = sorted([seconds, fleet_seconds])
+    return 0 < _INTERVAL_TOLERANCE_FACTOR * shorter < longer
 
 
 def list_fault_names(faults: int) -> list[str]:

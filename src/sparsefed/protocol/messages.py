@@ -145,6 +145,8 @@ class CheckIn:
     """`version.VERSION_CODE`."""
     surge_counts: SurgeCounts | None = None
     """Sent after each change, until a reply arrives."""
+    interval_seconds: int = 0
+    """Between two telemetry rows. 0: unknown."""
 
 
 @dataclass(frozen=True, slots=True)

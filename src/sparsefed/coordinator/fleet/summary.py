@@ -1,6 +1,7 @@
 """The aggregates of one scan of all device records."""
 
 import bisect
+import statistics
 from collections import Counter, defaultdict
 from functools import cached_property
 from typing import Any
@@ -132,6 +133,7 @@ class FleetScan:
         self._maximum_budget_share = 0.0
         self._contributor_counts: Counter[Activity] = Counter()
         self._first_version = view.head.version - view.head.model_age
+        self._interval_counts: Counter[int] = Counter()
         self.index = DeviceIndex()
         self.alarm_sums = AlarmSums()
         self.active_reports: list[ErrorReport] = []
@@ -166,6 +168,8 @@ class FleetScan:
         self._current_model_count += lag <= view.head.version - view.head.model_version
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
         self._version_counts[record.agent_version] += 1
+        if record.interval_seconds > 0:
+            self._interval_counts[record.interval_seconds] += 1
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
         group.surges.add_report(record.surge_report, view.clock.day)
@@ -202,6 +206,10 @@ class FleetScan:
         excluded = ABSENT | FAILED if requires_update else ABSENT
         count = self._contributor_counts.total()
         return count, count - sum(self._contributor_counts[activity] for activity in excluded)
+
+    def compute_median_interval(self) -> int:
+        """Return the fleet's row interval in seconds, or 0 if no device has reported one."""
+        return statistics.median_low([*self._interval_counts.elements()] or [0])
 
     @cached_property
     def summary(self) -> FleetSummary:

@@ -17,6 +17,7 @@ from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
 from sparsefed.coordinator.state.surges import compute_threshold, update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
+from sparsefed.protocol.faults import DeviceFault, is_other_interval
 from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compress_manifest
 from sparsefed.protocol.messages import (
     MAXIMUM_ERROR_PERCENT,
@@ -39,6 +40,9 @@ async def decide_check_in(
     read_difference: DifferenceReader,
 ) -> Decision:
     """Decide on an authenticated check-in that names at least one shell."""
+    if is_other_interval(check_in.interval_seconds, context.view.control.interval_seconds):
+        faults = check_in.faults | DeviceFault.OTHER_INTERVAL.value
+        check_in = dataclasses.replace(check_in, can_train=False, faults=faults)
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
     metered = replace(metered, surge_report=report)
@@ -95,6 +99,7 @@ async def _decide_reply(
         contact=contact,
         error_report=error_report,
         faults=check_in.faults,
+        interval_seconds=check_in.interval_seconds,
         agent_version=check_in.agent_version,
     )
     return Decision(reply, changed_record)

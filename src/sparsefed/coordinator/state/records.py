@@ -232,6 +232,8 @@ class Control(Record, frozen=True):
     participation_peak: ParticipationPeak = msgspec.field(default_factory=ParticipationPeak)
     alarm_curve: tuple[float, ...] = ()
     """From `surges.AlarmSums.compute_curve`. Empty while too few devices report."""
+    interval_seconds: int = 0
+    """The median of the devices' row intervals. 0: none has reported one."""
 
 
 class Window(Record, frozen=True):
@@ -400,6 +402,8 @@ class DeviceRecord(Record, frozen=True):
     agent_version: int = 0
     """`CheckIn.agent_version` of the last check-in."""
     surge_report: SurgeReport | None = None
+    interval_seconds: int = 0
+    """`CheckIn.interval_seconds` of the last check-in."""
 
 
 class DeviceNumber(Record, frozen=True):

@@ -50,7 +50,7 @@ def _find_highest_episodes(
     for peak in np.maximum(peaks[len(peaks) // 2 :], minimum_peak)[::-1].tolist():
         if not 0 < peak < peaks[-1] / _CREDIBLE_FACTOR:
             continue
-        rows = np.flatnonzero(magnitudes > peak)
+        rows = np.flatnonzero(magnitudes > _BOUND_FACTOR * peak)
         is_separate = np.diff(rows) > _SEPARATION_DAY_SHARE * rows_per_day
         episodes = np.split(rows, np.flatnonzero(is_separate) + 1)
         count = sum(1 if len(episode) > 1 else 0.5 for episode in episodes)
