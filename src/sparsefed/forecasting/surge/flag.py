@@ -92,9 +92,9 @@ def _replay_flags(
     tail_shares[logits[start:] < minimum_logit] = np.inf
     flags, log_factor = np.zeros(len(logits), np.bool_), 0.0
     for index, tail_share in enumerate(tail_shares.tolist(), start):
-        if index >= horizon and is_quiet[index - horizon]:
-            excess = bool(flags[index - horizon]) - row_budget
-            log_factor = min(decay * log_factor - gain * excess, math.log(_MAXIMUM_RATE_FACTOR))
+        is_false_alarm = index >= horizon and flags[index - horizon] and is_quiet[index - horizon]
+        excess = bool(is_false_alarm) - row_budget  # The budget is per day, also during a gap.
+        log_factor = min(decay * log_factor - gain * excess, math.log(_MAXIMUM_RATE_FACTOR))
         flags[index] = tail_share < row_budget * math.exp(log_factor)
     return flags
 
