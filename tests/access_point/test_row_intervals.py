@@ -5,7 +5,7 @@ from contextlib import ExitStack
 import numpy as np
 
 from sparsefed.coordinator.fleet.scanner import FleetScanner
-from sparsefed.coordinator.leader.participation import ParticipationMonitor
+from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import Action
@@ -21,16 +21,14 @@ from tests.support.polling import wait_until
 
 async def test_only_devices_with_the_interval_of_the_majority_train(tmp_path):
     harness = await CoordinatorHarness.create(tmp_path, (128,) * 4)
-    monitor = ParticipationMonitor(harness.context, FleetScanner(harness.context))
 
     async def list_trainers(intervals):
         for _ in range(3):
             pairs = zip(harness.devices, intervals, strict=True)
             replies = [await device.check_in(interval_seconds=value) for device, value in pairs]
-            deadline = (await harness.read_view()).head.deadline
-            await harness.set_time(deadline)
-            await monitor.update_plan(await harness.read_view(), harness.publisher, deadline)
-            await harness.advance_time(0)
+            context, view = harness.context, await harness.read_view()
+            await update_fleet_values(context, view, FleetScanner(context))
+            await harness.advance_time()
         return [reply.action == Action.TRAIN for reply in replies]
 
     # An agent of 0.2.0 reports no interval.

@@ -207,8 +207,9 @@ class FleetScan:
         count = self._contributor_counts.total()
         return count, count - sum(self._contributor_counts[activity] for activity in excluded)
 
-    def compute_median_interval(self) -> int:
-        """Return the fleet's row interval in seconds, or 0 if no device has reported one."""
+    @cached_property
+    def median_interval_seconds(self) -> int:
+        """The fleet's row interval, or 0 if no device has reported one."""
         return statistics.median_low([*self._interval_counts.elements()] or [0])
 
     @cached_property

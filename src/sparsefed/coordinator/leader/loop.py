@@ -9,7 +9,7 @@ import structlog
 
 from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.fleet.scanner import FleetScanner
-from sparsefed.coordinator.leader.alarm_curve import update_alarm_curve
+from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
@@ -84,7 +84,7 @@ class Leader:
         if time is not None and (
             await self._participation.update_plan(view, publisher, time.now)
             or await update_pace(self._context, self.fleet, view, time.now)
-            or await update_alarm_curve(self._context, view, self.fleet.latest)
+            or await update_fleet_values(self._context, view, self.fleet)
             or await advance_round(self._context, publisher, view, *time)
         ):
             return

@@ -29,8 +29,6 @@ _SURPLUS_FACTOR = 2
 _STALLED_ROUND_COUNT = 2
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
-# Devices with another row interval are found before they can train the first version.
-_FIRST_VERSION_INTERVAL_SECONDS = 5.0
 # A plan tolerates this relative error, because its quorum is far below its cohort.
 _TOLERATED_SHARE = 0.4
 # With fewer absent devices than this, the plan is again that of all enrolled ones.
@@ -79,9 +77,6 @@ class ParticipationMonitor:
         minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
         if head.sealed or control.settings.paused or elapsed_seconds < minimum_seconds:
             return False
-        lacks_interval = head.model_age == 0 and not control.interval_seconds
-        if lacks_interval and elapsed_seconds >= _FIRST_VERSION_INTERVAL_SECONDS:
-            return True
         can_shorten_round = control.participant_counts and control.settings.round_seconds is None
         if can_shorten_round and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
             return True
@@ -109,7 +104,6 @@ class ParticipationMonitor:
             view.control,
             participant_counts=choose_participant_counts(view.control, counts),
             participation_peak=peak,
-            interval_seconds=scan.compute_median_interval(),
         )
 
     async def _write_plan(self, view: ClusterView, control: Control, now: float) -> bool:
