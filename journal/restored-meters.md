@@ -18,8 +18,9 @@ Only the last was built.
 | **Two anchors in turn** | The meter names the spare one, and then the old one is touched. After a crash at any point the saved meter names a valid anchor |
 
 The anchors switch only when the saved count rises, and at the first save after a start: a copy that counts
-at least as many bytes is harmless. Each switch is one `fsync` of an inode. Its cost at the block device was not
-measured. A copy that is made and outdated within one tick of the file system's clock is not noticed.
+at least as many bytes is harmless. Each switch is one `fsync` of an inode. On the second day of
+`experiments.device.flash_writes --tier 128 --days 2`, the agent wrote 16.9 MB, and 0.2.0 wrote 15.9 MB (one run each).
+A copy that is made and outdated within one tick of the file system's clock is not noticed.
 
 ## Related decisions
 
