@@ -59,6 +59,13 @@ def test_threshold_holds_the_rate_and_matches_one_chosen_afterwards(rate, test_l
     assert onsets["flag"].mean() > np.mean(onsets["probability"] > pooled_threshold) - 0.02
 
 
+@pytest.mark.parametrize("rate", [1, 2, 20])
+def test_rate_is_within_5_percent_on_stationary_traffic(rate):
+    rows = replay_rows([create_rows(seed, 0) for seed in range(100)], rate)
+    false_alarms = rows["flag"] & ~rows["is_onset"]
+    assert ROWS_PER_DAY * false_alarms.mean() == pytest.approx(rate, rel=0.05)
+
+
 def test_flags_depend_on_no_later_outcome():
     tables = [create_rows(seed, 0) for seed in range(10)]
     expected = replay_rows(tables)

@@ -1,6 +1,6 @@
 """Failures that users have reported for other federated learning systems.
 
-docs/guarantees.md lists all the reports, also those that tests of single packages cover.
+journal/reported-failures.md lists all reports, also those that tests of single packages cover.
 """
 
 import time
