@@ -6,6 +6,9 @@ import numpy as np
 import safetensors.numpy
 from msgspec.structs import replace
 
+from sparsefed.budget.pace import Pace
+from sparsefed.budget.settings import Settings
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.layout import flatten_slice
 from sparsefed.operations.changes.requests import replace_model
@@ -111,3 +114,21 @@ def test_unit_with_a_newer_image_trains_after_a_restore_of_the_first_model(tmp_p
         agent.train_once()
         assert agent.retirement_count == 1
         agent.check_export(cluster)
+
+
+def test_pace_follows_the_age_of_the_current_model(tmp_path):
+    manifest, settings = create_manifest(ForecasterConfig(15_000)), Settings(daily_bytes=10**7)
+    with run_separate_nodes(create_config(tmp_path, manifest, settings, 1)) as cluster:
+        client = cluster.client
+        cluster.enroll([("ap", "site", 128)])
+
+        def publish_version():
+            """Return the pace, which the leader has decided before it published the version."""
+            client.rollback(0)
+            return client.get_status().plan.pace
+
+        wait_until(lambda: publish_version() is not Pace.FAST)
+        cluster.read_output("replace-model", "--seed=1")
+        assert [publish_version() for _ in range(3)] == [Pace.FAST] * 3
+        undo_replacement(cluster)
+        wait_until(lambda: client.get_status().plan.pace is not Pace.FAST)
