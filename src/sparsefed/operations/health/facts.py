@@ -10,6 +10,8 @@ from sparsefed.operations.cluster_status import ClusterStatus
 
 # After a round that is sealed early, the next version is due within two rounds.
 _VERSION_ROUND_COUNT = 2
+_MINIMUM_REPORT_COUNT = 5
+_MAXIMUM_SCAN_AGE_SECONDS = 1800
 _PLANNED = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS)
 _DISCONNECTED = {
     Activity.NEVER_SEEN,
@@ -42,9 +44,18 @@ class Facts:
         status = self.status
         if self.fleet is None or status.is_worse_than_regression:
             return []
+        minimum_count = 1 if (self.total.errors.mean_ratio or 0) > 1 else _MINIMUM_REPORT_COUNT
         return [
-            tier for tier, group in self.fleet.tiers.items() if (group.errors.mean_ratio or 0) > 1
+            tier
+            for tier, group in self.fleet.tiers.items()
+            if group.errors.report_count >= minimum_count and (group.errors.mean_ratio or 0) > 1
         ]
+
+    @property
+    def lacks_recent_scan(self) -> bool:
+        """A node of release 0.2.0 reports no activities."""
+        is_recent = self.fleet and self.status.time - self.fleet.time < _MAXIMUM_SCAN_AGE_SECONDS
+        return self.status.device_count > 0 and not (is_recent and self.total.activities)
 
     @property
     def device_count(self) -> int:

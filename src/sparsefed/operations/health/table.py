@@ -226,6 +226,14 @@ CONDITIONS = (
     ),
     # Sites and devices
     Condition(
+        "devices_unknown",
+        WARNING,
+        lambda facts: facts.lacks_recent_scan,
+        "The current state of the devices is not known yet.",
+        "This node is still scanning them, or has release 0.2.0. Look again in a minute.",
+        alert="",
+    ),
+    Condition(
         "site_outage",
         NOTICE,
         lambda facts: len(facts.outages) == 1 and facts.outages,

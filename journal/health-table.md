@@ -1,0 +1,59 @@
+# One scan, and one table of states and advice
+
+## The problem
+
+In a browser, 0.2.0 said "healthy" with every device revoked, called intact devices wiped, and advised longer
+rounds whatever had stopped training. The dashboard, `status --device` and the alert rules each had their own
+logic. Three scans defined an active device as within two rounds of its check-in, within 240 s of it, or seen within
+a day. One read an unbounded key range.
+
+## The design
+
+`coordinator/fleet/activity.py` gives each record one *activity*: the first thing that keeps the device from
+training. One scan counts activities. The leader's participants, a device's diagnosis and the cause of a stall are
+all functions of them. The 240 s rule became the activity `late_check_in`. `operations/health/` has one row for each
+activity and each cluster condition.
+
+| Option for the alerts | Result |
+|---|---|
+| Keep PromQL over raw gauges, generated from the table | Not built: each row would state its rule twice, and PromQL cannot see training hours |
+| One rule over a condition metric | Not built: it loses the released alert names, which people route by |
+| **A condition metric, and a trivial rule for each name** | Chosen. The advice is a label, so it may hold no changing count. Rules that need all nodes or a history stay in PromQL |
+
+The cost: decoding and classifying a record takes 14.6 to 19.0 microseconds, against 8.7 to 10.8 for the status scan
+of 0.2.0 (100,000 generated records, three alternating runs on a loaded machine). A million devices thus take about
+20 s, so the leader waits 2 s for a scan and then drives rounds while it continues.
+
+## Bytes and lost state
+
+A check-in has two counts. Both include the meter's reserve, 231 kB of a 10 MB budget. 0.2.0 showed the first count
+as use, and took a second one above the budget for a lost meter. With a budget lowered to 200 kB, both were wrong.
+
+| Option | Result |
+|---|---|
+| The agent reports its reserve | Costs bytes, and does not help released agents |
+| The coordinator computes the reserve | It does not know which budget the meter has: a reply can be lost |
+| **The difference of the two counts** | Chosen. It is the meter's dated bytes at any budget. Undated bytes appear one contact later |
+
+A reordered check-in and a restored meter look the same. Only what follows tells them apart: an intact meter
+grows again. So growth clears the suspicion, and only five check-ins without it, or a meter that reports its
+whole budget twice, mean lost state. A single restore is therefore named only as a possibility.
+
+The old reserve also made the gateway refuse a device for the rest of the day. It now answers such a check-in with
+the new budget, and asks again. The first attempt did so for every device. One that had really spent the new budget
+could not answer, and looked silent.
+
+The meter errs high. With 150 simulated devices, lossy links and reboots, `status` showed at most 91.6 kB where the
+wire carried at most 61.5 kB. That count is the one which stops a device, so it is shown as it is.
+
+## What else was wrong
+
+- Longer rounds made silent devices active again. A contact now stores the round length that the device was told.
+- The comparison with the simulator found a wiped site shown as an outage: most of its devices were waiting for the
+  next day. Wire meters must now explain less than half of the silence.
+- Ignoring all reports from before a rollback kept an alert that newer reports on the same old version had ended. They
+  are now ignored from the first later report on.
+- A page's own request got a Basic challenge, to which a browser responds with a login dialog instead of
+  returning status 401 to the script.
+- An outage could be shown before every device of a site is overdue. Two devices that are switched off would then be
+  a false outage, so this was not built.
