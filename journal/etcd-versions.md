@@ -32,6 +32,16 @@ files. A comment there announces their removal in 3.7, and `etcd/log.py` reads t
 3.6.5 is the minimum, because earlier releases can fail to replay a promotion, or corrupt data when a
 snapshot arrives during a defragmentation.
 
+For 0.3.0, 3.6.18 was built from its tag with Debian's Go libraries, without the gRPC proxy. Reading the
+source had missed two faults:
+
+- A 3.6 member in a 3.4 cluster makes the others panic. The node now compares its series with the cluster's
+  before every start: from a peer when it joins, and otherwise from its own database, because a cold start has no peer.
+- With a damaged `consistent_index`, 3.4 answers with old data, which the comparison finds. 3.6 never opens
+  its client port. A timeout would also hit a large database that starts slowly, so the index is compared with the log.
+
+A rolling upgrade from 3.4.23 through 3.5.30 to 3.6.18 kept every version.
+
 ## The quota
 
 At its quota etcd raises an alarm that refuses writes and survives restarts, while reads succeed.
