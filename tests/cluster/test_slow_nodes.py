@@ -5,6 +5,7 @@ import socket
 import pytest
 
 from sparsefed.cluster.health.comparison import Sample, SampleWindow
+from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
@@ -108,3 +109,12 @@ def test_slow_node_serves_again_when_another_fails(cluster):
     delay_node(cluster, "node0")
     cluster.nodes["node1"].kill()
     wait_until(lambda: is_port_open(cluster.config.get_node("node0")))
+
+
+def test_certificates_rotate_beside_a_distant_node(cluster):
+    delay_node(cluster, "node2")
+    lines = []
+
+    rotate_certificates(cluster.config, lines.append, is_preparation=True)
+
+    assert lines[-1] == "node2 trusts the old and the new authorities."

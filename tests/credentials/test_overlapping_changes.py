@@ -9,7 +9,7 @@ from sparsefed.cli.operations import rotate
 from sparsefed.cluster.config.cluster_config import PeerService, load_config
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.local_cluster.ports import reserve_port_block
-from tests.support.etcd import create_local_cluster, wait_for_reason
+from tests.support.etcd import wait_for_reason
 from tests.support.peer_requests import is_answered
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 from tests.support.simulations import run_sparsefed
@@ -94,17 +94,6 @@ def test_node_that_is_added_during_a_rotation_joins(tmp_path):
         output = cluster.read_output("rotate", "certificates")
         assert "spare trusts only the new authorities" in output
         assert "the old and the new" not in output
-
-
-def test_certificates_rotate_beside_a_distant_node(tmp_path):
-    with create_local_cluster(tmp_path, partitionable=True) as cluster:
-        cluster.set_delays({("node2", other): 0.3 for other in ("node0", "node1")})
-        wait_for_reason(cluster, "node2", "the node is slow")
-        lines = []
-
-        rotate_certificates(cluster.config, lines.append, is_preparation=True)
-
-        assert lines[-1] == "node2 trusts the old and the new authorities."
 
 
 def test_health_check_of_the_shipped_load_balancer_needs_no_authority():
