@@ -19,6 +19,8 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.version import UNREPORTED_VERSION, VERSION
 
 _MAXIMUM_ROUND_TRIP_SECONDS = 1.5
+# A request on a new connection takes three round trips, and a node may be 0.3 s away.
+_STATUS_TIMEOUT_SECONDS = 2.0
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -45,13 +47,15 @@ def get_local_status(node: Node) -> PeerStatus:
     )
 
 
-async def fetch_status(node: Node, stores: Stores, member: NodeConfig) -> PeerStatus | None:
+async def fetch_status(
+    node: Node, stores: Stores, member: NodeConfig, timeout_seconds: float = _STATUS_TIMEOUT_SECONDS
+) -> PeerStatus | None:
     """Return None if `member` is unreachable."""
     if not isinstance(stores, ReplicatedStores) or member.name == node.name:
         return get_local_status(node)
     try:
         request = Frame(FrameType.STATUS)
-        response = await stores.blob_client.request(member.blob_address, request, TIMEOUT_SECONDS)
+        response = await stores.blob_client.request(member.blob_address, request, timeout_seconds)
     except BlobUnavailableError:
         return None
     return msgspec.json.decode(response, type=PeerStatus)
@@ -84,7 +88,7 @@ async def read_node_clocks(node: Node, stores: Stores) -> dict[str, ClockReading
 
     async def read_member(member: NodeConfig) -> None:
         start = time.monotonic()
-        status = await fetch_status(node, stores, member)
+        status = await fetch_status(node, stores, member, TIMEOUT_SECONDS)
         # A slow response has an unknown age, for example if this process was paused meanwhile.
         if status and (end := time.monotonic()) - start <= _MAXIMUM_ROUND_TRIP_SECONDS:
             arrivals[member.name] = status, end
