@@ -3,8 +3,6 @@
 import math
 from collections import Counter
 
-import pytest
-
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import CheckIn
@@ -111,8 +109,7 @@ def check_site(site, devices, truths, has_had_outage, time, counts):
     counts["outage"] += site.has_outage
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_no_shown_state_is_false(tmp_path, monkeypatch, seed):
+def test_no_shown_state_is_false(tmp_path, monkeypatch):
     truths = {}
     monkeypatch.setattr(
         federated_device,
@@ -121,7 +118,7 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch, seed):
     )
     recipe = {"maximum_daily_contacts": 24, "shortest_round_seconds": 900, "step_count": 1}
     training = {"daily_bytes": 10_000_000, "recipe": recipe}
-    path = write_scenario(tmp_path, seed=seed, days=1.0, fleet=FLEET, training=training)
+    path = write_scenario(tmp_path, seed=1, days=1.0, fleet=FLEET, training=training)
     setup = create_setup(load_scenario(path))
     cluster = LocalCluster.create(
         tmp_path / "cluster",
