@@ -220,3 +220,9 @@ def test_reboot_that_erases_the_file_loses_less_than_an_hour_of_rows(firmware):
     assert (telemetry.start_time, telemetry.end_time) == (expected.start_time, firmware.time)
     np.testing.assert_array_equal(telemetry.values[:119], expected.values[:119])
     assert firmware.get_report() == (True, 0)
+
+
+def test_smallest_tier_fits_to_its_newest_rows_only(tmp_path):
+    firmware = Firmware(tmp_path, row_count=8_200)
+    assert firmware.host.source.get_telemetry().row_count == 8_064
+    assert 5 < firmware.get_current_forecast() < 60

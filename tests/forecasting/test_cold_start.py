@@ -3,7 +3,8 @@ from dataclasses import replace
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster, fit_history, select_inputs
+from sparsefed.forecasting.fitted_history import fit_history, select_inputs
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tools.learning.cold_start import measure_block, summarize_gains

@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster, fit_history, select_inputs
+from sparsefed.forecasting.fitted_history import fit_history, select_inputs
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import Guard
 from sparsefed.forecasting.training import compute_corrections
 from sparsefed.model.manifest import Manifest, TensorSpec

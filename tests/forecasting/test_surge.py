@@ -5,7 +5,8 @@ import pytest
 
 from sparsefed.forecasting import upper_forecast
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster, fit_history
+from sparsefed.forecasting.fitted_history import fit_history
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork

@@ -17,7 +17,8 @@ import numpy as np
 
 from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster, ModelSlice, select_inputs
+from sparsefed.forecasting.fitted_history import select_inputs
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights

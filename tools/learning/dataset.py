@@ -6,12 +6,12 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.forecaster import (
+from sparsefed.forecasting.candidates import (
     compute_candidates,
-    fit_history,
     fit_sample_guard,
     select_guard_samples,
 )
+from sparsefed.forecasting.fitted_history import fit_history
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import Series, TrainingSet, create_series
 from sparsefed.forecasting.surge.classifier import fit_classifier

@@ -12,7 +12,8 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.forecaster import Forecaster, fit_history
+from sparsefed.forecasting.fitted_history import fit_history
+from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.series import TrainingSet, create_series
 from sparsefed.simulation.evaluation.device_evaluation import DeviceEvaluation
 from sparsefed.simulation.evaluation.quality import (

@@ -25,6 +25,7 @@ from sparsefed.compression import change
 from sparsefed.forecasting import (
     architecture,
     autoregression,
+    candidates,
     features,
     forecaster,
     guard,
@@ -62,6 +63,7 @@ MODULES = (
     signals,
     architecture,
     autoregression,
+    candidates,
     features,
     forecaster,
     guard,

@@ -14,7 +14,7 @@ import numpy as np
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
-from sparsefed.access_point.heap import trim_heap
+from sparsefed.access_point.heap import compute_row_limit, trim_heap
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.telemetry_source import TelemetrySource
@@ -57,7 +57,13 @@ class ForecastHost(Host):
         config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
         self.source = source = TelemetrySource(
-            telemetry_path, config.columns, read_options, agent.storage, self, self._fault_log
+            telemetry_path,
+            config.columns,
+            read_options,
+            agent.storage,
+            self,
+            self._fault_log,
+            compute_row_limit(agent.credential.tier, len(config.columns)),
         )
         self.forecaster = Forecaster(agent.manifest, source.get_telemetry)
         self.stream = ForecastStream(

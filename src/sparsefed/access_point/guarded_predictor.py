@@ -39,8 +39,9 @@ class GuardedPredictor:
         self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
     ) -> tuple[Values, Source, Surges]:
         """Return the result of `predict` and the surges, from the same weights and inputs."""
+        self._fit_missing_classifier()  # The fit needs the memory of the weights.
         model = self._get_model_slice()
-        with self._forecaster.share_series():
+        with self._forecaster.history.share_series():
             forecasts, source = self._predict(model, telemetry, rows)
             surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
         return forecasts, source, surges
@@ -48,6 +49,7 @@ class GuardedPredictor:
     def predict_surges(
         self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
     ) -> Surges:
+        self._fit_missing_classifier()
         return self._predict_surges(self._get_model_slice(), telemetry, rows, false_alarms_per_day)
 
     def _predict(
@@ -71,7 +73,6 @@ class GuardedPredictor:
         false_alarms_per_day: float,
     ) -> Surges:
         try:
-            self._classifier = self._classifier or self._forecaster.fit_surge_classifier(model)
             return self._forecaster.predict_surges(
                 model, self._classifier, telemetry, rows, false_alarms_per_day
             )
@@ -90,6 +91,13 @@ class GuardedPredictor:
         for guard in self._forecaster.generate_guard_steps(self._get_model_slice):
             self._guard = guard or self._guard
             yield True
+
+    def _fit_missing_classifier(self) -> None:
+        try:
+            if self._classifier is None:
+                self.refit_surge_classifier()
+        except Exception as error:
+            self._log_error("the prior surge probability", error)
 
     def _get_model_slice(self) -> ModelSlice | None:
         model = self._model

@@ -1,11 +1,14 @@
-"""The allocator settings of an agent's process."""
+"""What keeps an agent's process within the memory of its tier."""
 
 import ctypes
 
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.tiers import TIERS
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
 _MMAP_THRESHOLD_BYTES = 128 << 10
+_SMALLEST_TIER_CELL_COUNT = 48_384
+_TARGET_COST_COLUMN_COUNT = 4  # The target's own inputs take as much memory as this many columns.
 _C_LIBRARY = ctypes.CDLL(None)
 
 
@@ -16,6 +19,13 @@ def limit_heap_growth(tier: int) -> None:
     """
     if tier == TIERS[0] and (set_option := getattr(_C_LIBRARY, "mallopt", None)):
         set_option(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
+
+
+def compute_row_limit(tier: int, column_count: int) -> int:
+    """Return how many rows a fit may use. In the smallest tier, 8,064 with two columns."""
+    if tier != TIERS[0]:
+        return HISTORY_ROW_COUNT
+    return _SMALLEST_TIER_CELL_COUNT // (column_count + _TARGET_COST_COLUMN_COUNT)
 
 
 def trim_heap() -> None:

@@ -36,7 +36,9 @@ class TelemetrySource:
         storage: StateStorage,
         host: Host,
         fault_log: FaultLog,
+        row_limit: int,
     ) -> None:
+        self._row_limit = row_limit
         self._path = path
         self._fault_log = fault_log
         self._follower = TelemetryFollower(path, columns, read_options)
@@ -85,10 +87,14 @@ class TelemetrySource:
     def _adopt_rows(self, rows: Telemetry) -> None:
         self._file_rows = rows
         self.freshness.record_telemetry(rows)
-        if (excess_count := rows.row_count - HISTORY_ROW_COUNT) > 0:  # No fit uses older rows.
-            start_time = rows.start_time + excess_count * rows.interval_seconds
-            rows = replace(rows, start_time=start_time, values=rows.values[excess_count:])
-        self._recent_rows = rows
-        self._cleaned = clean_telemetry(self._history.add_stored_rows(rows))
+        self._recent_rows = rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
+        all_rows = self._history.add_stored_rows(rows)
+        self._cleaned = clean_telemetry(_select_newest_rows(all_rows, self._row_limit))
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)
+
+
+def _select_newest_rows(rows: Telemetry, row_count: int) -> Telemetry:
+    start = max(rows.row_count - row_count, 0)
+    start_time = rows.start_time + start * rows.interval_seconds
+    return replace(rows, start_time=start_time, values=rows.values[start:])

@@ -1,9 +1,9 @@
 """The built-in trainer and predictor: a shared network that corrects a local linear forecast."""
 
+import copy
 import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
@@ -11,30 +11,29 @@ from numpy.typing import NDArray
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.bounds import compute_change_shares, limit_forecasts
+from sparsefed.forecasting.candidates import (
+    compute_candidates,
+    fit_sample_guard,
+    select_guard_samples,
+    split_batches,
+)
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
+from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.guard import (
-    LOCAL_CANDIDATE_COUNT,
     SOURCE_SHARE,
     Guard,
     Source,
-    fit_cold_start_guard,
-    fit_guard,
 )
 from sparsefed.forecasting.network import Batch, Network
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
-    LocalStatistics,
-    Series,
     TrainingSet,
-    create_series,
-    create_training_set,
-    fit_series,
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import BATCH_SIZE, apply_steps, draw_steps, gather_batch
+from sparsefed.forecasting.training import apply_steps, draw_steps, gather_batch
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
@@ -42,10 +41,7 @@ from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 ModelSlice = tuple[Floats, int]
 """The flat weights of a slice, and its shell count."""
 
-GUARD_ROW_COUNT = 384
 ERROR_RATIO_ROW_COUNT = 128
-OUTPUT_LIMIT = 20.0
-"""In scales. A diverged model must not give the firmware an arbitrary value."""
 
 
 class Forecaster:
@@ -55,18 +51,8 @@ class Forecaster:
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
-        self._last_fit: tuple[weakref.ref[Telemetry], LocalStatistics] | None = None
+        self.history = FittedHistory(self._config, get_telemetry)
         self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
-        self._shared_series: list[tuple[Series, int] | None] | None = None
-
-    @contextmanager
-    def share_series(self) -> Iterator[None]:
-        """Build one series for the predictions inside, which must all be for the same rows."""
-        self._shared_series = []
-        try:
-            yield
-        finally:
-            self._shared_series = None
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
@@ -84,7 +70,7 @@ class Forecaster:
         should_continue: Callable[[], bool],
     ) -> bool:
         """Train the flat slice `weights` in place. Return False if there is no usable data."""
-        data = self._create_training_set()
+        data = self.history.create_training_set()
         if data is None:
             return False
         network = self._create_network(weights, shell_count)
@@ -107,7 +93,7 @@ class Forecaster:
         With too little history to fit the statistics, the forecast is persistence.
         """
         target = telemetry.get_column(self._config.target_column)
-        if (inputs := self._get_series(telemetry, origin_rows)) is None:
+        if (inputs := self.history.get_series(telemetry, origin_rows)) is None:
             return fill_forward(target)[origin_rows], "persistence"
         series, start = inputs
         network = self._create_network(*model) if model else None
@@ -122,12 +108,14 @@ class Forecaster:
         self, model: ModelSlice | None, margin: float | None = None
     ) -> SurgeClassifier | None:
         """Return the classifier for `model`, or None if there are too few rows."""
-        data = self._create_training_set()
+        network = copy.deepcopy(self._create_surge_network(model))
+        del model  # The fit needs the memory of the other weights.
+        data = self.history.create_training_set()
         if data is None:
             return None
         series = data.series
         del data
-        return fit_classifier(self._create_surge_network(model), create_examples(series, margin))
+        return fit_classifier(network, create_examples(series, margin))
 
     def predict_surges(
         self,
@@ -138,7 +126,10 @@ class Forecaster:
         false_alarms_per_day: float,
     ) -> Surges:
         """Return the probability of an onset `horizon_steps` after each origin, and the flag."""
-        if classifier is None or (inputs := self._get_series(telemetry, origin_rows)) is None:
+        if (
+            classifier is None
+            or (inputs := self.history.get_series(telemetry, origin_rows)) is None
+        ):
             return Surges.from_prior(len(origin_rows))
         series, start = inputs
         examples = create_examples(series, classifier.margin)
@@ -149,7 +140,7 @@ class Forecaster:
         self, get_model: Callable[[], ModelSlice | None], row_count: int = HISTORY_ROW_COUNT
     ) -> Iterator[Guard | None]:
         """Yield None after each short step, and then the guard for the model of `get_model`."""
-        data = self._create_training_set()
+        data = self.history.create_training_set()
         if data is None:
             yield Guard()
             return
@@ -158,7 +149,7 @@ class Forecaster:
         if not has_model:
             yield fit_sample_guard(data, samples, self._measure_errors(None, data, samples))
             return
-        parts, series = _split_batches(samples), data.series
+        parts, series = split_batches(samples), data.series
         batches = [gather_batch(series.cold_start or series, data.rows[part]) for part in parts]
         # A forecast between two steps needs the memory of the other rows' inputs.
         series = replace(series, context=series.context[:0].copy())
@@ -195,7 +186,7 @@ class Forecaster:
         )
         if last and last[0]() is telemetry and last[1] == checksum:
             return last[2]
-        data = self._create_training_set()
+        data = self.history.create_training_set()
         if data is None:
             return None
         samples = np.flatnonzero(data.is_held_out)[-ERROR_RATIO_ROW_COUNT:]
@@ -223,103 +214,3 @@ class Forecaster:
 
     def _create_surge_network(self, model: ModelSlice | None) -> SurgeNetwork | None:
         return SurgeNetwork.from_tensors(unflatten_slice(self._manifest, *model)) if model else None
-
-    def _get_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
-        shared = [] if self._shared_series is None else self._shared_series
-        if not shared:
-            shared.append(self._create_series(telemetry, origin_rows))
-        return shared[0]
-
-    def _release_shared_series(self) -> None:
-        """Free it before other large arrays are built. The smallest tier has no room for both."""
-        if self._shared_series:
-            self._shared_series.clear()
-
-    def _create_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
-        """Return the series that `origin_rows` need, and its first row in `telemetry`."""
-        if len(origin_rows) == 0:
-            return None
-        config, start = self._config, max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
-        inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
-        is_whole = inputs.row_count == telemetry.row_count <= HISTORY_ROW_COUNT
-        if is_whole and telemetry is self._get_telemetry():
-            fit = fit_series(config.design, inputs, config.horizon_steps)
-            self._last_fit = (weakref.ref(telemetry), fit[0]) if fit else None
-            return (fit[1], start) if fit else None
-        if (statistics := self._fit_statistics()) is None:
-            return None
-        return create_series(config.design, inputs, statistics, config.horizon_steps), start
-
-    def _fit_statistics(self) -> LocalStatistics | None:
-        if self._last_fit and self._last_fit[0]() is self._get_telemetry():
-            return self._last_fit[1]
-        data = self._create_training_set()
-        return data.statistics if data else None
-
-    def _create_training_set(self) -> TrainingSet | None:
-        telemetry = self._get_telemetry()
-        self._release_shared_series()
-        data = fit_history(self._config, telemetry)
-        self._last_fit = (weakref.ref(telemetry), data.statistics) if data else None
-        return data
-
-
-def select_inputs(
-    config: ForecasterConfig, telemetry: Telemetry, start: int, stop: int
-) -> Telemetry:
-    """Return the rows from `start` to `stop` of the forecaster's columns, the target first."""
-    start_time = telemetry.start_time + start * telemetry.interval_seconds
-    rows = replace(telemetry, start_time=start_time, values=telemetry.values[start:stop])
-    return rows.select_columns(config.columns)
-
-
-def fit_history(config: ForecasterConfig, telemetry: Telemetry) -> TrainingSet | None:
-    """Return the training set of the newest rows of `telemetry`, or None if it has too few."""
-    if telemetry.row_count == 0:
-        return None
-    start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
-    history = select_inputs(config, telemetry, start, telemetry.row_count)
-    return create_training_set(config.design, history, config.horizon_steps)
-
-
-def select_guard_samples(data: TrainingSet, has_model: bool) -> Rows:
-    """Return the newest indices of `data.rows` that no candidate was fitted on.
-
-    A new device has had little influence on the model, so it uses all of its rows.
-    """
-    # Without a model all rows are free, and fewer could be one idle weekend.
-    if not has_model or data.statistics.is_cold:
-        return np.arange(len(data.rows))
-    return np.flatnonzero(data.is_held_out)[-GUARD_ROW_COUNT:]
-
-
-def fit_sample_guard(data: TrainingSet, samples: Rows, errors: Floats) -> Guard:
-    """Return the guard for `errors[candidate, sample]`."""
-    if data.statistics.is_cold and len(errors) > LOCAL_CANDIDATE_COUNT:
-        return fit_cold_start_guard(errors, data.is_held_out[samples])
-    local_errors = compute_candidates(None, data.series, data.rows) - data.targets
-    return fit_guard(errors, data.rows[-1] - data.rows[samples], local_errors)
-
-
-def compute_candidates(
-    network: Network | None, series: Series, origin_rows: Rows, batches: Iterable[Batch] = ()
-) -> Floats:
-    """Return the standardized forecasts of persistence, the regression and each width.
-
-    `batches` are the network's inputs for `origin_rows`, if they were gathered before.
-    """
-    candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
-    if network is not None:
-        series = series.cold_start or series
-        batches = batches or (gather_batch(series, rows) for rows in _split_batches(origin_rows))
-        outputs = np.hstack([network.compute_outputs(batch) for batch in batches])
-        outputs = np.nan_to_num(outputs).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
-        widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
-        candidates = np.vstack([candidates, widths])
-    clamped: Floats = np.maximum(candidates, series.floors[origin_rows])
-    return clamped
-
-
-def _split_batches(rows: Rows) -> list[Rows]:
-    """Return parts that are small enough for the memory of a device."""
-    return np.split(rows, range(BATCH_SIZE, len(rows), BATCH_SIZE))

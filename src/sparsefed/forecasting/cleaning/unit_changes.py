@@ -28,7 +28,10 @@ def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Spa
     if len(values) < 2 * _MINIMUM_VALUE_COUNT:
         return None
     logs = np.log(np.abs(values))
-    logs -= select_quantiles(logs, [0.5])
+    lowest, median, highest = select_quantiles(logs, [0, 0.5, 1])
+    if highest - lowest < max(_MINIMUM_SHIFTS.values()):
+        return None
+    logs -= median
 
     def is_long(span_rows: Rows) -> bool:
         minimum_row_count = _MINIMUM_DAY_SHARE * rows_per_day

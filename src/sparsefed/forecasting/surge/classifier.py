@@ -23,7 +23,7 @@ _MAXIMUM_ITERATION_COUNT = 12
 _MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
 _LOGIT_TOLERANCE = 0.5
 _TOLERATED_LOG_LOSS = 30.0  # In total, so that a few surprising rows do not discard the network.
-_BATCH_SIZE = 512  # Bounds the memory of temporary arrays.
+_BATCH_SIZE = 192  # Bounds the memory of temporary arrays.
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.designs import REFERENCE_FORMAT
 from sparsefed.forecasting.features import compute_floors
-from sparsefed.forecasting.forecaster import fit_history, select_inputs
+from sparsefed.forecasting.fitted_history import fit_history, select_inputs
 from sparsefed.forecasting.series import create_series
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
