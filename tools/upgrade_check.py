@@ -63,7 +63,7 @@ class Upgrade:
             self._inject_fault("wipe", [last])
             self._let_node_lead(last)
         assert not list(self._greedy_device.spend_budget())
-        assert self._greedy_device.refusal_count == 2
+        assert self._greedy_device.refusal_count == 2, "the budget was not exhausted"
         assert not any(map(has_active_release, self._nodes)), "the release is active too early"
 
     def finish_upgrade(self) -> None:

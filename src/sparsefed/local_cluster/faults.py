@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -119,7 +120,7 @@ class FaultInjector:
         for node in victims:
             pattern = self._generator.choice(_CORRUPTED_PATTERNS)
             mode = self._generator.choice(["empty", "truncate", "zero", "randomize", "flip"])
-            print(f"{node.name}: {mode} {pattern}", flush=True)
+            print(f"{node.name}: {mode} {pattern}", file=sys.stderr, flush=True)
             for path in filter(Path.is_file, sorted(node.data_directory.glob(pattern))):
                 self._overwrite_file(path, mode)
 

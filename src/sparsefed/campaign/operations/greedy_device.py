@@ -12,7 +12,7 @@ from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import CheckIn, ShellProgress
 
 _SITE = "metered"
-_DAILY_BYTES = 100_000
+_DAILY_BYTES = 20_000
 _MAXIMUM_REQUEST_COUNT = 200
 
 
