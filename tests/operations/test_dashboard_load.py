@@ -1,7 +1,7 @@
 """The pages while every device of a full fleet checks in."""
 
 import asyncio
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import aiohttp
 
@@ -12,6 +12,7 @@ from tests.support.dashboard import follow_link, open_dashboard, search_text, wa
 
 DEVICE_COUNT = 40_000
 CONNECTION_COUNT = 200
+VISIT_INTERVAL_SECONDS = 3
 
 
 async def check_in_all(credentials):
@@ -50,6 +51,7 @@ def test_pages_work_while_40_000_devices_check_in(cluster):
             follow_link(page, "header", "Overview")
             assert "of 40,000 at 900 sites" in page.locator("#summary").inner_text()
             visit_count += 1
+            wait([check_ins], VISIT_INTERVAL_SECONDS)
         check_ins.result()
         assert visit_count > 0
         wait_for_text(page, "#conditions", "Active 40,000")
