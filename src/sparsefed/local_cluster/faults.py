@@ -60,9 +60,6 @@ class FaultInjector:
         names = {node.name for node in self._cluster.config.nodes if node.voter}
         return [node for node in self._nodes if node.name in names]
 
-    def _choose_snapshot(self, node: LocalNode) -> int:
-        return self._generator.randrange(self._snapshot_counts[node])
-
     def _hold(self) -> None:
         time.sleep(self._generator.uniform(0.5, _MAXIMUM_HOLD_SECONDS))
 
@@ -110,7 +107,7 @@ class FaultInjector:
 
     def _restore_old_disk(self, victims: Nodes) -> None:
         for node in victims:
-            node.restore_disk(str(self._choose_snapshot(node)))
+            node.restore_disk(str(self._generator.randrange(self._snapshot_counts[node])))
 
     def _corrupt_files(self, victims: Nodes) -> None:
         self._kill(victims)

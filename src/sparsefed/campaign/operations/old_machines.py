@@ -25,8 +25,9 @@ class MachineFaultInjector(FaultInjector):
     def _restore_old_configuration(self, victims: Nodes) -> None:
         for node in victims:
             node.kill()
-            files = self._configurations[node][self._choose_snapshot(node)]
-            write_configuration(node.config_directory, files)
+            current = read_configuration(node.config_directory, node.name)
+            if earlier := [files for files in self._configurations[node] if files != current]:
+                write_configuration(node.config_directory, self._generator.choice(earlier))
 
     def _restore_old_machine(self, victims: Nodes) -> None:
         """The disk and the configuration directory may come from different times."""

@@ -115,7 +115,7 @@ def draw_schedule(seed: int) -> Schedule:
         (fault,) = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
         is_late = kinds & _LONG_KINDS and generator.random() < 0.5
         limit = _MAXIMUM_LONG_DELAY_SECONDS if is_late else 2 * _MAXIMUM_DELAY_SECONDS
-        steps.append(Step(actions, fault, generator.uniform(0.5, limit), generator.random() < 0.5))
+        steps.append(Step(actions, fault, generator.uniform(0.5, limit), generator.random() < 0.75))
     return Schedule(seed, node_count, steps)
 
 

@@ -1,0 +1,35 @@
+import json
+from itertools import combinations
+
+from sparsefed.campaign.operations.actions import ACTION_TYPES
+from sparsefed.campaign.operations.old_machines import MachineFaultInjector
+from sparsefed.campaign.operations.schedule import FAULT_WEIGHTS, draw_schedule
+from tests.support.simulations import run_sparsefed
+
+
+def test_schedules_overlap_every_pair_of_actions_and_interrupt_each():
+    steps = [step for seed in range(1, 201) for step in draw_schedule(seed).steps]
+    pairs = {pair for step in steps for pair in combinations([a.kind for a in step.actions], 2)}
+    killed = {a.kind for step in steps for a in step.actions if a.disturbance == "kill"}
+
+    assert pairs >= set(combinations(sorted(ACTION_TYPES.keys() - {"restore"}), 2))
+    assert killed == ACTION_TYPES.keys()
+    assert {step.fault for step in steps} == FAULT_WEIGHTS.keys()
+    assert all(hasattr(MachineFaultInjector, f"_{name}") for name in FAULT_WEIGHTS)
+
+
+def test_campaign_draws_operator_actions_by_default(tmp_path):
+    options = ["--first-seed=23", "--schedule-count=1", "--output-directory", tmp_path]
+    status, output, errors = run_sparsefed("campaign", *options)
+
+    assert status == 0, output + errors
+    summary = json.loads((tmp_path / "campaign.json").read_text())
+    assert summary["event_counts"].keys() >= {"restore", "replace_model", "rotate_operator_token"}
+    assert summary["acknowledged_count"] > 0
+
+
+def test_missing_installation_is_an_input_error(tmp_path):
+    options = ["--python", tmp_path / "python", "--output-directory", tmp_path]
+    status, _, errors = run_sparsefed("campaign", *options)
+    assert status == 1
+    assert "is not an executable" in errors
