@@ -20,9 +20,8 @@ SNAPSHOT_INTERVAL = 64
 
 _DIFFERENCE_CACHE_BYTES = 24 << 20
 _MOVES_CACHE_BYTES = 24 << 20
-_RECORD_CACHE_COUNT = 2048
-# Far above the true overhead, so that a small model does not keep thousands of obsolete entries.
-_CACHE_ENTRY_OVERHEAD_BYTES = 12 << 10
+# Just above the number of retained versions, so that a small model's caches stop growing there.
+_MAXIMUM_ENTRY_COUNT = 1152
 # For smaller shells, recomputing a difference is cheaper than sharing it through a file.
 _MINIMUM_SHARED_SHELL_SIZE = 1 << 18
 # Sorting one move costs about as much as scanning this many elements of a dense shell.
@@ -58,12 +57,10 @@ class DifferenceStore:
         self._zero_version = max(context.model_version - 1, 0)
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
-        self._records: LRUCache[int, VersionRecord] = LRUCache(_RECORD_CACHE_COUNT)
+        self._records: LRUCache[int, VersionRecord] = LRUCache(_MAXIMUM_ENTRY_COUNT)
         self._moves = TaskCache(self._load_moves, _MOVES_CACHE_BYTES, _measure_moves)
         self._differences = TaskCache(
-            self._load_difference,
-            _DIFFERENCE_CACHE_BYTES,
-            lambda difference: len(difference.payload) + _CACHE_ENTRY_OVERHEAD_BYTES,
+            self._load_difference, _DIFFERENCE_CACHE_BYTES, _measure_difference
         )
 
     async def read_difference(self, key: DifferenceKey) -> Difference:
@@ -180,6 +177,9 @@ def _encode_sorted_sum(moves: Sequence[_ShellMoves]) -> bytes:
 
 
 def _measure_moves(shells: list[_ShellMoves]) -> int:
-    return _CACHE_ENTRY_OVERHEAD_BYTES + sum(
-        len(item.payload) + item.indices.nbytes + item.values.nbytes for item in shells
-    )
+    size = sum(len(item.payload) + item.indices.nbytes + item.values.nbytes for item in shells)
+    return max(size, _MOVES_CACHE_BYTES // _MAXIMUM_ENTRY_COUNT)
+
+
+def _measure_difference(difference: Difference) -> int:
+    return max(len(difference.payload), _DIFFERENCE_CACHE_BYTES // _MAXIMUM_ENTRY_COUNT)
