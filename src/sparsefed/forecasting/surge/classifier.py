@@ -11,9 +11,9 @@ from sparsefed.forecasting.surge.examples import Examples
 from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
 
-LOCAL_PENALTY = 25.0
-CORRECTION_PENALTY = 500.0
-"""The ridge penalty with a shared network, which leaves less to learn."""
+LOCAL_PENALTIES = (25.0,)
+CORRECTION_PENALTIES = (500.0, 40.0)
+"""The ridge penalties with a shared network. The lower one suits a device unlike the fleet."""
 
 _FOLD_COUNT = 5
 _FOLD_BLOCK_ROW_COUNT = 36
@@ -22,6 +22,7 @@ _CALIBRATION_GAIN = 3.0
 _MAXIMUM_ITERATION_COUNT = 12
 _MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
 _LOGIT_TOLERANCE = 0.5
+_PARAMETER_COST = 2.0  # In log loss. Twice Akaike's, because consecutive rows are correlated.
 _TOLERATED_LOG_LOSS = 30.0  # In total, so that a few surprising rows do not discard the network.
 _BATCH_SIZE = 192  # Bounds the memory of temporary arrays.
 
@@ -59,19 +60,17 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     # One array for each fold keeps the temporary arrays small.
     fold_rows = [rows[folds == fold] for fold in range(_FOLD_COUNT)]
     designs = [_gather_design(network, examples, part) for part in fold_rows]
-    if network and _is_worse_than_prior(
-        np.hstack([offsets for _, offsets in designs]), examples.is_onset[np.hstack(fold_rows)]
-    ):
+    is_onset = examples.is_onset[np.hstack(fold_rows)]
+    shared_loss = _compute_log_loss(np.hstack([offsets for _, offsets in designs]), is_onset)
+    if network and shared_loss > _compute_log_loss(PRIOR_LOGIT, is_onset) + _TOLERATED_LOG_LOSS:
         del designs
         return fit_classifier(None, examples)
     means = np.sum([inputs.sum(axis=1, keepdims=True) for inputs, _ in designs], axis=0) / len(rows)
     means[-1] = 0
     for inputs, _ in designs:
         inputs -= means
-    penalty = CORRECTION_PENALTY if network else LOCAL_PENALTY
-    coefficients = np.zeros(len(means), np.float32)
 
-    def generate_derivatives() -> Iterator[Floats]:
+    def generate_derivatives(coefficients: Floats) -> Iterator[Floats]:
         """Yield the Hessian of each fold's log loss, with the gradient as one more column."""
         for (inputs, offsets), part in zip(designs, fold_rows, strict=True):
             probabilities = apply_sigmoid(coefficients @ inputs + offsets)
@@ -79,29 +78,38 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
             gradient = inputs @ (probabilities - examples.is_onset[part])
             yield np.column_stack([weighted @ weighted.T, gradient])
 
-    def solve_step(derivatives: Floats) -> Floats:
-        hessian = derivatives[:, :-1] + penalty * np.eye(len(means), dtype=np.float32)
-        step = np.linalg.solve(hessian, -derivatives[:, -1] - penalty * coefficients)
-        return step.astype(np.float32)
+    def fit_penalty(penalty: float) -> tuple[float, Floats]:
+        """Return an estimate of the log loss on new rows, and the coefficients of each fold."""
+        coefficients = np.zeros(len(means), np.float32)
+        ridge = penalty * np.eye(len(means), dtype=np.float32)
 
-    for _ in range(_MAXIMUM_ITERATION_COUNT):
-        step = solve_step(reduce(np.add, generate_derivatives()))
-        largest_change = max(float(np.abs(step @ inputs).max(initial=0)) for inputs, _ in designs)
-        coefficients += step * (_MAXIMUM_LOGIT_STEP / max(largest_change, _MAXIMUM_LOGIT_STEP))
-        if largest_change < _LOGIT_TOLERANCE:
-            break
-    # One Newton step from the fit to all rows approximates the fit without a fold.
-    total = reduce(np.add, generate_derivatives())
-    steps = np.array([solve_step(total - derivatives) for derivatives in generate_derivatives()])
-    has_onsets = bool(examples.is_onset[rows].any())
-    return SurgeClassifier(examples.margin, means, coefficients + steps, has_onsets, bool(network))
+        def solve_step(derivatives: Floats) -> Floats:
+            gradient = derivatives[:, -1] + penalty * coefficients
+            return np.linalg.solve(derivatives[:, :-1] + ridge, -gradient).astype(np.float32)
+
+        for _ in range(_MAXIMUM_ITERATION_COUNT):
+            step = solve_step(reduce(np.add, generate_derivatives(coefficients)))
+            change = max(float(np.abs(step @ inputs).max(initial=0)) for inputs, _ in designs)
+            coefficients += step * (_MAXIMUM_LOGIT_STEP / max(change, _MAXIMUM_LOGIT_STEP))
+            if change < _LOGIT_TOLERANCE:
+                break
+        # One Newton step from the fit to all rows approximates the fit without a fold.
+        total = reduce(np.add, generate_derivatives(coefficients))
+        steps = np.array([solve_step(total - part) for part in generate_derivatives(coefficients)])
+        logits = np.hstack([coefficients @ inputs + offsets for inputs, offsets in designs])
+        parameter_count = np.trace(np.linalg.solve(total[:, :-1] + ridge, total[:, :-1]))
+        loss = _compute_log_loss(logits, is_onset) + _PARAMETER_COST * parameter_count
+        return loss, coefficients + steps
+
+    penalties = CORRECTION_PENALTIES if network else LOCAL_PENALTIES
+    _, coefficients = min(map(fit_penalty, penalties), key=lambda fit: fit[0])
+    return SurgeClassifier(
+        examples.margin, means, coefficients, bool(is_onset.any()), bool(network)
+    )
 
 
-def _is_worse_than_prior(logits: Floats, is_onset: Mask) -> bool:
-    """Compare the log loss of `logits` with that of the constant `PRIOR_LOGIT`."""
-    signs = np.where(is_onset, -1, 1)
-    excess_losses = np.logaddexp(0, signs * logits) - np.logaddexp(0, signs * PRIOR_LOGIT)
-    return bool(excess_losses.sum() > _TOLERATED_LOG_LOSS)
+def _compute_log_loss(logits: Floats | float, is_onset: Mask) -> float:
+    return float(np.logaddexp(0, np.where(is_onset, -logits, logits)).sum())
 
 
 def _gather_design(
