@@ -53,7 +53,7 @@ class LagNetwork(nn.Module):
     def forward(self, windows: torch.Tensor) -> torch.Tensor:
         latest = windows[:, -1:]
         inputs = torch.cat([windows[:, :-1] - latest, latest - self.mean], dim=1) / self.deviation
-        correction: torch.Tensor = self.output(self.hidden(self.input(inputs).tanh()).tanh())
+        correction: torch.Tensor = self.output(self.hidden(self.input(inputs).relu()).relu())
         return windows[:, -1] + self.deviation * correction[:, 0]
 
 

@@ -67,7 +67,7 @@ def test_pytorch_example_learns_in_an_audited_simulation(tmp_path):
     persistence_error = report["baselines"]["persistence"]["log_rmse"]
     assert report["baselines"]["alone"]["log_rmse"] == persistence_error
     first, *_, last = (point["log_rmse"] for point in report["quality"])
-    assert last < min(first, 0.98 * persistence_error)
+    assert last < min(first, 0.95 * persistence_error)
     assert report["surges"]["onset_recall"] > 0
     assert 1 < report["surges"]["false_alarms_per_day"] < 3
 
