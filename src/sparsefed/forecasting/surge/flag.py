@@ -25,6 +25,7 @@ EXCESS_HALF_LIFE_DAYS = 5.0
 _REPLAY_ROW_COUNT = 2016
 _SORT_INTERVAL_ROW_COUNT = 24
 _MAXIMUM_RATE_FACTOR = 4.0  # Limits the alarms after a long quiet period.
+_MINIMUM_RATE_FACTOR = 0.35  # One burst of false alarms must not silence the next days.
 _TAIL_SCALE = 0.6
 """The rise of the threshold that divides the false alarms by about e."""
 _MINIMUM_LOGIT = -7.0
@@ -95,6 +96,7 @@ def _replay_flags(
         is_false_alarm = index >= horizon and flags[index - horizon] and is_quiet[index - horizon]
         excess = bool(is_false_alarm) - row_budget  # The budget is per day, also during a gap.
         log_factor = min(decay * log_factor - gain * excess, math.log(_MAXIMUM_RATE_FACTOR))
+        log_factor = max(log_factor, math.log(_MINIMUM_RATE_FACTOR))
         flags[index] = tail_share < row_budget * math.exp(log_factor)
     return flags
 
