@@ -36,7 +36,8 @@ def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Spa
     def is_long(span_rows: Rows) -> bool:
         minimum_row_count = _MINIMUM_DAY_SHARE * rows_per_day
         return (
-            len(span_rows) >= _MINIMUM_VALUE_COUNT and int(np.ptp(span_rows)) >= minimum_row_count
+            len(span_rows) >= _MINIMUM_VALUE_COUNT
+            and int(span_rows[-1] - span_rows[0]) >= minimum_row_count
         )
 
     for penalty, sign in itertools.product(_RETURN_PENALTIES, (1, -1)):
@@ -60,17 +61,23 @@ def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Spa
 def _find_highest_span(logs: Floats, penalty: float) -> Span:
     """Return the span between two jumps, or ends, that is most clearly in a smaller unit."""
     threshold = jump = _PREFIX_SHIFT / 2
-    steps = np.diff(logs, prepend=-np.inf, append=-np.inf)
+    steps = logs[1:] - logs[:-1]
+    jump_indices = np.flatnonzero(np.abs(steps) > jump)
+    bounds = np.concatenate([[0], jump_indices + 1, [len(logs)]])
+    is_start = np.concatenate([[True], steps[jump_indices] > 0, [False]])
     for _ in range(2):  # The second pass has the threshold midway between the two units.
         scores = logs - threshold
-        sums = np.concatenate([[0], np.cumsum(np.minimum(scores, penalty * scores))])
-        start_sums = np.where(steps > jump, sums, np.inf)
-        stop = (np.where(steps < -jump, sums, -np.inf) - np.fmin.accumulate(start_sums)).argmax()
-        start = start_sums[:stop].argmin()
-        inside_sum, inside_count = logs[start:stop].sum(), stop - start
-        outside_mean = (logs.sum() - inside_sum) / max(len(logs) - inside_count, 1)
+        parts = np.add.reduceat(np.minimum(scores, penalty * scores), bounds[:-1])
+        sums = np.concatenate([[0], parts.cumsum()])
+        start_sums = np.where(is_start, sums, np.inf)
+        last = (np.where(is_start, -np.inf, sums) - np.fmin.accumulate(start_sums)).argmax()
+        start, stop = int(bounds[start_sums[:last].argmin()]), int(bounds[last])
+        if not _MINIMUM_VALUE_COUNT <= stop - start < len(logs):
+            break
+        inside_sum, inside_count = float(logs[start:stop].sum()), stop - start
+        outside_mean = (float(logs.sum()) - inside_sum) / (len(logs) - inside_count)
         threshold = (inside_sum / inside_count + outside_mean) / 2
-    return int(start), int(stop)
+    return start, stop
 
 
 def _round_to_unit(shift: float) -> float:
