@@ -152,6 +152,12 @@ def test_status_metrics_and_dashboard_agree_with_the_agents_output(fleet):
         assert f"{figures['false_alarms_per_day']:.2f}" in page
 
 
+def test_gain_is_that_of_the_middle_agent(fleet):
+    records = fleet.cluster.client.get_device_records(list(range(len(SITES))))
+    percent = np.median([record.error_report.regression_percent for record in records])
+    assert fleet.cluster.read_status()["gain"] == pytest.approx(1 - percent / 100)
+
+
 def test_agents_share_one_threshold(fleet):
     rows = range(LAST_MIDNIGHT_ROW - ROWS_PER_DAY + 1, LAST_MIDNIGHT_ROW - BATCH_ROW_COUNT)
     lines = [agent.lines[row] for agent in fleet.agents for row in rows]
