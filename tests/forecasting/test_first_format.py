@@ -1,4 +1,4 @@
-"""The expected values are forecasts of release 0.1.0, and must never change."""
+"""The expected values are forecasts of the releases 0.1.0 and 0.2.0, and must never change."""
 
 from dataclasses import replace
 
@@ -36,10 +36,16 @@ def test_the_reference_regression_keeps_its_definition():
     assert predict(ROWS) == pytest.approx(expected, abs=3e-4)
 
 
-def test_weights_of_format_1_keep_their_meaning():
-    manifest = create_manifest(ForecasterConfig(15_000, forecaster_format=1))
+@pytest.mark.parametrize(
+    ("forecaster_format", "expected"),
+    [
+        (1, [0.4893, 0.8434, 2.5281, 2.4121, 1.4278, 0.4681, 0.7665, 2.2922, 2.3916]),
+        (2, [0.4992, 1.0594, 2.6126, 2.2664, 1.2998, 0.6149, 0.3763, 2.2107, 2.415]),
+    ],
+)
+def test_released_weights_keep_their_meaning(forecaster_format, expected):
+    manifest = create_manifest(ForecasterConfig(15_000, forecaster_format=forecaster_format))
     forecaster = Forecaster(manifest, lambda: HISTORY)
     model, guard = (create_weights(manifest), 3), Guard((0, 0, 0, 0, 1))
     forecasts, _ = forecaster.predict_target(model, guard, TELEMETRY, ROWS)
-    expected = [0.4893, 0.8434, 2.5281, 2.4121, 1.4278, 0.4681, 0.7665, 2.2922, 2.3916]
     assert np.log1p(forecasts) == pytest.approx(expected, abs=3e-4)

@@ -1,6 +1,7 @@
 """The options that describe a new cluster, shared by `init` and `cluster up`."""
 
 import argparse
+import dataclasses
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -116,7 +117,7 @@ def list_conflicts(arguments: argparse.Namespace, config: ClusterConfig) -> list
     conflicts = [name for name, value in expected.items() if actual[name] != value]
     manifest = config.load_manifest()
     model_options = _select_options(arguments, *_FORECASTER_OPTIONS, "seed", *_MODEL_FILE_OPTIONS)
-    if model_options and _create_model(arguments).manifest.to_json() != manifest.to_json():
+    if model_options and not _is_same_model(_create_model(arguments).manifest, manifest):
         conflicts += model_options
     if arguments.initial_weights is not None:
         weights = read_initial_weights(arguments.initial_weights, manifest)
@@ -198,6 +199,21 @@ def _create_model(arguments: argparse.Namespace) -> _Model:
     config = ForecasterConfig(**forecaster_options)
     daily_bytes = get_default_daily_bytes(config.parameter_count)
     return _Model(create_manifest(config, seed), Settings(daily_bytes=daily_bytes))
+
+
+def _is_same_model(manifest: Manifest, stored: Manifest) -> bool:
+    """Ignore `forecaster_format`: a cluster of an earlier release keeps its own."""
+    if "forecaster" not in manifest.attributes or "forecaster" not in stored.attributes:
+        return manifest.to_json() == stored.to_json()
+    config, stored_config = map(ForecasterConfig.from_manifest, (manifest, stored))
+    config = dataclasses.replace(config, forecaster_format=stored_config.forecaster_format)
+    if config.design == stored_config.design:
+        config = dataclasses.replace(config, target_scale=stored_config.target_scale)
+    return (config, manifest.seed, manifest.index_limit) == (
+        stored_config,
+        stored.seed,
+        stored.index_limit,
+    )
 
 
 def _select_forecaster_options(arguments: argparse.Namespace, *file_options: str) -> dict[str, Any]:

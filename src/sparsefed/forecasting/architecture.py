@@ -102,8 +102,11 @@ class ForecasterConfig:
     def from_manifest(cls, manifest: Manifest) -> "ForecasterConfig":
         if "forecaster" not in manifest.attributes:
             raise InputError("the manifest describes a custom model, not the built-in forecaster")
-        forecaster_format = manifest.attributes.get("forecaster_format", 0)
-        return cls(**manifest.attributes["forecaster"], forecaster_format=forecaster_format)
+        return cls(
+            **manifest.attributes["forecaster"],
+            forecaster_format=manifest.attributes.get("forecaster_format", 0),
+            target_scale=manifest.attributes.get("target_scale"),
+        )
 
 
 def create_manifest(
@@ -125,15 +128,18 @@ def create_manifest(
         "feature_columns": [*config.feature_columns],
         "multipliers": [*config.multipliers],
     }
+    # An earlier agent fails on an unknown key in "forecaster" before it can refuse the format.
+    outer_attributes = {
+        name: value
+        for name in ("forecaster_format", "target_scale")
+        if (value := attributes.pop(name))
+    }
     return Manifest(
         tensors=(*tensors, *surge_tensors),
         widths=WIDTHS,
         seed=seed,
         index_limit=31 if factor == 1 else 127 * factor,
-        attributes={
-            "forecaster_format": attributes.pop("forecaster_format"),
-            "forecaster": {name: value for name, value in attributes.items() if value is not None},
-        },
+        attributes=outer_attributes | {"forecaster": attributes},
     )
 
 
