@@ -5,6 +5,7 @@ import random
 import re
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -56,6 +57,7 @@ class Action:
         self.plan = plan
         self.is_done = False
         self.output = ""
+        self.trigger = threading.Event()
         self._state = state
         self._deployment = state.deployment
         self._recorder = state.deployment.recorder
@@ -87,7 +89,7 @@ class Action:
             text=True,
         )
         self._state.processes.append(process)
-        self.output, _ = process.communicate()
+        self._read_output(process)
         self._state.write_log(
             f"exit {process.returncode} of {self.plan.kind}: {self.output[-999:]!r}"
         )
@@ -96,6 +98,15 @@ class Action:
         self.is_done = process.returncode == 0 or bool(re.search(self.final_refusal, self.output))
         if self.is_done:
             self.record_success()
+
+    def _read_output(self, process: subprocess.Popen[str]) -> None:
+        self.output = ""
+        with process:
+            for line in process.stdout or ():
+                self.output += line
+                if line == "stalled\n":
+                    self.trigger.set()
+        self.trigger.set()
 
     def prepare_action(self) -> None:
         """Run before the step's fault and its first command."""
@@ -248,8 +259,6 @@ class _AddNode(Action):
 
 
 class _RemoveNode(Action):
-    final_refusal = "has no node"
-
     def prepare_action(self) -> None:
         self._state.nodes.leaving_names.add(self.plan.node_name)
 

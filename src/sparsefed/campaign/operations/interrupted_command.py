@@ -29,6 +29,7 @@ def _run_commands(disturbance: str, point_index: int, commands: list[list[str]])
             if disturbance == "kill":
                 os.kill(os.getpid(), signal.SIGKILL)
             elif disturbance == "stall":
+                print("stalled", flush=True)
                 time.sleep(_STALL_SECONDS)
 
     def get_disturbed_response(connection: HTTPConnection) -> HTTPResponse:

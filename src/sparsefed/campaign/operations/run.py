@@ -100,7 +100,11 @@ class ScheduleRun:
         actions = [ACTION_TYPES[plan.kind](self._state, plan) for plan in step.actions]
         attempts = [self._executor.submit(action.run_plan) for action in actions]
         if step.fault:
-            time.sleep(step.fault_delay_seconds)
+            triggers = {action.plan.kind: action.trigger for action in actions}
+            if step.trigger_kind:
+                triggers[step.trigger_kind].wait(TIMEOUT_SECONDS)
+            else:
+                time.sleep(step.fault_delay_seconds)
             self._state.write_log(f"start of the fault {step.fault}")
             self._deployment.restart_some_agents()
             injector.inject_fault(step.fault, victims)

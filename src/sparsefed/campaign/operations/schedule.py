@@ -68,6 +68,8 @@ class Step(msgspec.Struct, frozen=True):
     fault_delay_seconds: float = 0.0
     has_old_configuration: bool = False
     """Whether some nodes start the restore with an earlier configuration directory."""
+    trigger_kind: str | None = None
+    """If set, the fault has no delay, and starts when this action is disturbed or has ended."""
 
     def describe(self) -> str:
         return f"{', '.join(action.kind for action in self.actions)} with the fault {self.fault}"
@@ -116,7 +118,12 @@ def draw_schedule(seed: int) -> Schedule:
         is_late = kinds & _LONG_KINDS and generator.random() < 0.5
         limit = _MAXIMUM_LONG_DELAY_SECONDS if is_late else 2 * _MAXIMUM_DELAY_SECONDS
         steps.append(Step(actions, fault, generator.uniform(0.5, limit), generator.random() < 0.75))
-    return Schedule(seed, node_count, steps)
+    return Schedule(seed, node_count, [_draw_trigger(generator, step) for step in steps])
+
+
+def _draw_trigger(generator: random.Random, step: Step) -> Step:
+    kind = generator.choice([None, generator.choice(step.actions).kind])
+    return msgspec.structs.replace(step, trigger_kind=kind)
 
 
 def _draw_kinds(generator: random.Random, earlier_kinds: set[str]) -> set[str]:
