@@ -1,5 +1,7 @@
 # Cleaning telemetry, and forecasts that outlive faults
 
+`bounded-influence.md` describes what replaced these detectors, and why.
+
 ## Problem
 
 A device fits its statistics to 28 days of rows, so one bad day spoiled four weeks. With the released
