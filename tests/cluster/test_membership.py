@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.cli.main import main
-from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.cluster_config import load_config, save_config
 from sparsefed.cluster.etcd.administration import add_node, remove_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership
 from sparsefed.errors import InputError
@@ -18,9 +18,10 @@ from sparsefed.operations.client import OperatorClient
 from sparsefed.simulation.run import local_run as run
 from sparsefed.simulation.run.clock_gate import ClockGate
 from sparsefed.simulation.scenario.definition import load_scenario
-from tests.support.etcd import create_local_cluster
+from tests.support.etcd import create_local_cluster, wait_for_reason
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
+from tests.support.separate_nodes import create_config, run_separate_nodes
 
 SCENARIO = """
 days = 0.1
@@ -119,6 +120,34 @@ def test_voter_that_never_started_replaces_no_other_and_can_be_removed(tmp_path)
             remove_node(config, "node1", TIMEOUT_SECONDS, print)
 
         assert remove_node(config, "spare", TIMEOUT_SECONDS, print).nodes == cluster.config.nodes
+
+
+def test_power_loss_after_an_interrupted_addition_has_both_remedies(tmp_path, monkeypatch):
+    send_request, spare = OperatorClient.request, create_local_node("spare")
+
+    def lose_response(*arguments):
+        send_request(*arguments)
+        raise KeyboardInterrupt
+
+    with run_separate_nodes(create_config(tmp_path)) as operated:
+        cluster, config = operated.cluster, operated.config
+        monkeypatch.setattr(OperatorClient, "request", lose_response)
+        with pytest.raises(KeyboardInterrupt):
+            add_node(config, spare)
+        monkeypatch.undo()
+        assert spare in load_config(config.directory).nodes
+
+        wait_until(
+            lambda: (
+                "spare" in (cluster.nodes["node0"].data_directory / "membership.json").read_text()
+            )
+        )
+        save_config(config)
+        cluster.stop()
+        cluster.start()
+        for name in cluster.nodes:
+            wait_for_reason(cluster, name, "waiting for spare.")
+        operated.read_output("cluster", "recover", "--missing-node=spare", "--accept-data-loss")
 
 
 def test_shard_finds_a_leader_that_its_configuration_does_not_list(tmp_path):

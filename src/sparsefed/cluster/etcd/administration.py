@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from sparsefed.cluster.config.certificates import check_authority_keys
 from sparsefed.cluster.config.cluster_config import (
     ClusterConfig,
@@ -16,10 +18,11 @@ from sparsefed.cluster.config.cluster_config import (
     check_nodes,
     create_operator_client,
     load_config,
+    save_config,
     save_nodes,
 )
 from sparsefed.cluster.etcd.report_exchange import EXCLUSIONS_PATH, REPORT_PATH
-from sparsefed.cluster.etcd.reports import Report
+from sparsefed.cluster.etcd.reports import Report, select_membership
 from sparsefed.cluster.node.membership import (
     ADD_NODE_PATH,
     MEMBERSHIP_PATH,
@@ -76,8 +79,14 @@ def add_node(config: ClusterConfig, node: NodeConfig) -> ClusterConfig:
     if node not in config.nodes:
         check_nodes([*config.nodes, node])
         issue_current_certificates(config, node)
-    with create_operator_client(config) as client:
-        membership = client.request("POST", ADD_NODE_PATH, node, Membership)
+        # A cold start waits for a new voter, so it must be able to start after an interruption.
+        save_nodes(config, [*config.nodes, node])
+    try:
+        with create_operator_client(config) as client:
+            membership = client.request("POST", ADD_NODE_PATH, node, Membership)
+    except InputError:
+        save_config(config)
+        raise
     return save_nodes(config, membership.nodes)
 
 
@@ -105,18 +114,25 @@ def remove_node(
 async def start_without_voters(config: ClusterConfig, missing_names: Collection[str]) -> None:
     """Let the other voters make a cold start without the logs of `missing_names`."""
     _check_uses_etcd(config)
-    voters = [node for node in config.nodes if node.voter]
-    missing_nodes = [config.get_node(name) for name in missing_names]
-    present_voters = [node for node in voters if node not in missing_nodes]
-    if 2 * len(present_voters) <= len(voters):
-        raise InputError(f"{len(present_voters)} of {len(voters)} voters are not a majority")
     async with create_peer_session(config, _find_local_node_name(config)) as session:
 
         async def call_voter(node: NodeConfig, path: str, body: object = None) -> Report | None:
             return await call_peer(session, node, PeerService.COLD_START, path, Report, body)
 
-        reports = await asyncio.gather(*(call_voter(node, REPORT_PATH) for node in voters))
-        for node, report in zip(voters, reports, strict=True):
+        # cluster.toml differs from the voters' membership after an interrupted change.
+        reports = await asyncio.gather(*(call_voter(node, REPORT_PATH) for node in config.nodes))
+        answers = {
+            node.name: item for node, item in zip(config.nodes, reports, strict=True) if item
+        }
+        if answers:
+            config = replace(config, nodes=select_membership(answers).nodes)
+        voters = [node for node in config.nodes if node.voter]
+        missing_nodes = [config.get_node(name) for name in missing_names]
+        present_voters = [node for node in voters if node not in missing_nodes]
+        if 2 * len(present_voters) <= len(voters):
+            raise InputError(f"{len(present_voters)} of {len(voters)} voters are not a majority")
+        for node in voters:
+            report = answers.get(node.name) or await call_voter(node, REPORT_PATH)
             if report is None and node in present_voters:
                 raise InputError(f"{node.name} does not answer; start it, or name it as missing")
             if report is not None and node not in present_voters:
