@@ -29,10 +29,13 @@ The change share matters most, because it needs no diagnosis. The table has the 
 | 0.5 | 1.055 | 0.9297, 0.7536, 0.7272 |
 | 0.25 | 1.048 | 0.9361, 0.8040, 0.7606 |
 
-We chose 1.3 with a squared share, which costs nothing measurable on the generator. Removing the
-detectors did not by itself fix a crowd of 200 Mbit/s: the median forecast of 25 `wifi` devices was 19 to 86, because
-the regression reverts to its mean. Persistence above 10 times every earlier day fixed that, and gained
-0.2% on clean `wifi`.
+We chose 1.3 with a squared share. Frozen for a test period, that still cost 0.6 points of gain on the
+generator, where a flat weekend precedes Monday's surges. Adding the squared level to the target's variance
+leaves 0.1, and 0.25 on the second generator.
+
+Removing the detectors did not by itself fix a crowd of 200 Mbit/s: the median forecast of 25 `wifi` devices
+was 19 to 86, because the regression reverts to its mean. Persistence above a multiple of every earlier day
+fixes that. A multiple of 10 cost 0.3 points on `wifi`'s test period, and 20 costs nothing.
 
 ## What failed
 

@@ -13,7 +13,7 @@ PEAK_FACTOR = 3.0
 _WINDOW_DAY_SHARE = 0.9  # Below a day, so that a nightly job has its precedent outside the window.
 _MINIMUM_WINDOW_ROW_COUNT = 24
 _MAXIMUM_VARIANCE_RATIO = 1.3
-_UNPRECEDENTED_FACTOR = 10.0
+_UNPRECEDENTED_FACTOR = 20.0
 
 
 def compute_change_shares(series: Series) -> Floats:
@@ -24,11 +24,16 @@ def compute_change_shares(series: Series) -> Floats:
     """
     row_count = max(round(_WINDOW_DAY_SHARE * series.rows_per_day), _MINIMUM_WINDOW_ROW_COUNT)
     latest = series.latest_values
-    changes = [compute_changes(latest, series.horizon_steps), series.linear_forecasts - latest]
-    actual, predicted = compute_rolling_means(np.square(changes), row_count) + 1e-30
+    levels = latest - series.scaling.standardize_target(np.zeros(1))
+    # Without the level, the small changes of a usual weekend would mute Monday's first forecasts.
+    squares = np.square(compute_changes(latest, series.horizon_steps)) + np.square(levels)
+    predicted_squares = np.square(series.linear_forecasts - latest)
+    actual, predicted = (
+        compute_rolling_means(s, row_count) + 1e-30 for s in (squares, predicted_squares)
+    )
     shares: Floats = np.square(np.minimum(_MAXIMUM_VARIANCE_RATIO * actual, predicted) / predicted)
     loads = np.abs(fill_forward(series.telemetry.values[:, 0]))
-    earlier_peaks = np.maximum.accumulate(loads)[:-row_count]
+    earlier_peaks = np.maximum.accumulate(loads)[:-row_count].clip(min=series.scaling.units[0])
     shares[row_count:] *= loads[row_count:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
     return shares
 
