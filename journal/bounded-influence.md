@@ -47,6 +47,8 @@ fixes that. A multiple of 10 cost 0.3 points on `wifi`'s test period, and 20 cos
 - **Naming a unit change if another column stays as usual.** It named 50% of the days in kbit/s on `wifi`,
   but also 14 of 100 clean files: one silent client looks the same. Naming every long outlier above
   50,000 times still hit 3. So on a link that is often idle, such faults are corrected without a name.
+- **The 10% quantile as the lowest.** With idle nights, a weekend of rare background traffic was a new
+  unit, and the next morning lost two forecasts. A column that is often idle must also move its 1% quantile.
 - **A run of zeros that is longer than usual** named 10 `cesnet` hosts that were off. A column must now
   have hardly any other zeros.
 

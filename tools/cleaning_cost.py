@@ -36,7 +36,8 @@ def generate_office(seed: int, day_count: int, idle_mbps=0.05, busy_mbps=0.1) ->
     """Return 5-minute rows from a Monday on. Weekdays are busy from 08:00 to 18:00."""
     generator = np.random.default_rng(seed)
     days = np.arange(day_count * ROWS_PER_DAY) / ROWS_PER_DAY
-    occupancy = np.interp(24 * (days % 1), [7.5, 9, 17, 18.5], [0, 1, 1, 0]) * (days % 7 < 5)
+    hours = np.round(24 * (days % 1), 6)
+    occupancy = np.interp(hours, [7.5, 9, 17, 18.5], [0, 1, 1, 0]) * (days % 7 < 5)
     noise = np.convolve(generator.normal(0, 0.3, len(days)), 0.8 ** np.arange(30))[: len(days)]
     load = (idle_mbps + busy_mbps * occupancy) * np.exp(noise)
     values = np.column_stack([load, generator.poisson(1 + 15 * occupancy)]).astype(np.float32)

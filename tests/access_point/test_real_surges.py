@@ -69,6 +69,12 @@ def test_sixfold_rise_changes_no_row(seed):
     assert_unchanged(telemetry, range(16 * ROWS_PER_DAY, telemetry.row_count, 50))
 
 
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_weekend_with_only_background_traffic_changes_no_row(seed):
+    telemetry = create_office_with_idle_nights(seed, 16)
+    assert_unchanged(telemetry, range(0, telemetry.row_count, 20))
+
+
 @pytest.mark.parametrize("factor", [1e-3, 1e3, 1e6])
 def test_outputs_do_not_depend_on_the_unit(factor):
     telemetry, rows = create_office_with_idle_nights(1, 9), range(2_380, 2_440, 6)

@@ -115,9 +115,10 @@ def _remove_counter_runs(column: Floats) -> _Findings:
 
 def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
     """Convert the rows before a lasting change of unit, and remove those of a temporary one."""
+    is_dense = _is_dense(column)
     for _ in range(_MAXIMUM_UNIT_CHANGE_COUNT):
         rows, values = _select_nonzero(column)
-        if (change := find_unit_change(values, rows, rows_per_day)) is None:
+        if (change := find_unit_change(values, rows, rows_per_day, is_dense)) is None:
             return
         (start, stop), factor = change
         if stop == len(rows):
@@ -126,7 +127,7 @@ def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
             rows, factor = rows[start:stop], np.nan if start else 1 / factor
         products = column[rows] * np.float64(factor)
         column[rows] = np.where(np.abs(products) < np.finfo(np.float32).max, products, np.nan)
-        if _is_dense(column):  # Otherwise, a day with one silent client has the same shape.
+        if is_dense:  # Otherwise, a day with one silent client has the same shape.
             yield DeviceFault.UNIT_CHANGE, rows
 
 

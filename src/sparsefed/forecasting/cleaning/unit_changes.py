@@ -16,6 +16,8 @@ from sparsefed.forecasting.features import Floats, Rows
 _PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
 _MINIMUM_SHIFTS = {0.1: math.log(350), 0.5: math.log(150), 0.9: math.log(20)}
 """By quantile. A weekend in the span, or outside it, hides a part of the higher ones' shift."""
+_MINIMUM_SPARSE_SHIFTS = {0.01: math.log(20)}
+"""The nights of a link that is often idle have too few nonzero values for the other quantiles."""
 _MINIMUM_DAY_SHARE = 0.75  # Such a span includes a night.
 _MINIMUM_VALUE_COUNT = 18
 _EXTREME_MARGIN = math.log(100)
@@ -23,7 +25,9 @@ _RETURN_PENALTIES = (1, 4)
 """On a span's usual values. The higher one separates two spans that follow each other closely."""
 
 
-def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Span, float] | None:
+def find_unit_change(
+    values: Floats, rows: Rows, rows_per_day: int, is_dense: bool
+) -> tuple[Span, float] | None:
     """Return a span of the nonzero `values`, at `rows`, and its factor relative to the others."""
     if len(values) < 2 * _MINIMUM_VALUE_COUNT:
         return None
@@ -32,6 +36,7 @@ def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Spa
     if highest - lowest < max(_MINIMUM_SHIFTS.values()):
         return None
     logs -= median
+    minimum_shifts = _MINIMUM_SHIFTS if is_dense else _MINIMUM_SHIFTS | _MINIMUM_SPARSE_SHIFTS
 
     def is_long(span_rows: Rows) -> bool:
         minimum_row_count = _MINIMUM_DAY_SHARE * rows_per_day
@@ -49,12 +54,12 @@ def find_unit_change(values: Floats, rows: Rows, rows_per_day: int) -> tuple[Spa
         if not (is_long(rows[start:stop]) and is_long(np.delete(rows, slice(start, stop)))):
             continue
         inside, outside = (
-            select_quantiles(part, [*_MINIMUM_SHIFTS])
+            select_quantiles(part, [*minimum_shifts])
             for part in (logs[start:stop], np.delete(logs, slice(start, stop)))
         )
         shifts = sign * (inside - outside)
-        if (shifts > [*_MINIMUM_SHIFTS.values()]).all():
-            return (start, stop), math.exp(sign * _round_to_unit(float(shifts[0])))
+        if (shifts > [*minimum_shifts.values()]).all():
+            return (start, stop), math.exp(sign * _round_to_unit(shifts, is_dense))
     return None
 
 
@@ -80,8 +85,9 @@ def _find_highest_span(logs: Floats, penalty: float) -> Span:
     return start, stop
 
 
-def _round_to_unit(shift: float) -> float:
+def _round_to_unit(shifts: Floats, is_dense: bool) -> float:
     """Return the nearest ratio of bits or bytes with SI prefixes. Prefixes alone are likelier."""
+    shift = float(shifts[0] if is_dense else shifts.mean())
     nearest = _PREFIX_SHIFT * round(shift / _PREFIX_SHIFT)
-    is_near = abs(shift - nearest) < 0.75 * _BYTE_SHIFT
+    is_near = not is_dense or abs(shift - nearest) < 0.75 * _BYTE_SHIFT
     return nearest if is_near else nearest + math.copysign(_BYTE_SHIFT, shift - nearest)
