@@ -77,6 +77,7 @@ class Upgrade:
             first.python = self._previous_python
             first.start()
             wait_until_resolved(lambda: first.is_running and "the previous release runs")
+            assert "incompatible release" in first.log_path.read_text().splitlines()[-1]
             self._install_release(first, sys.executable)
         with self._check_step("all crash, and one returns with its disk from before the upgrade"):
             self._inject_fault("restore_old_disk_and_kill_all", [first])

@@ -254,8 +254,7 @@ class _AddNode(Action):
         return [["cluster", "add-node", f"{self.plan.node_name}={self._address}", *options]]
 
     def record_success(self) -> None:
-        if self.plan.node_name not in self._state.nodes.nodes:
-            self._state.nodes.deploy_node(self.plan.node_name, should_start=True)
+        self._state.nodes.start_new_node(self.plan.node_name)
 
 
 class _RemoveNode(Action):

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import threading
 import time
 from collections.abc import Iterable
 from functools import partial
@@ -31,19 +32,16 @@ class SeparateNodes(LocalCluster):
         self.leaving_names: set[str] = set()
         self.remedy_count = 0
         self._python = python
+        self._deployment_lock = threading.Lock()
         self._remedy_times: dict[str, float] = {}
         for node in config.nodes:
-            self.deploy_node(node.name)
+            self.nodes[node.name] = self._deploy_node(node.name)
 
-    def deploy_node(self, name: str, should_start: bool = False) -> None:
-        directory = self.config.directory.with_name(name)
-        write_configuration(directory, read_configuration(self.config.directory, name))
-        config = load_config(directory)
-        node, self.addresses[name] = LocalNode(config, name), config.get_node(name)
-        node.python = self._python
-        if should_start:
-            node.start()
-        self.nodes = self.nodes | {name: node}  # Another thread may iterate over the old dict.
+    def start_new_node(self, name: str) -> None:
+        with self._deployment_lock:
+            if name not in self.addresses:
+                (node := self._deploy_node(name)).start()
+                self.nodes = self.nodes | {name: node}  # Another thread may iterate over the dict.
 
     def get_unready_reason(self, name: str) -> str | None:
         status, content = send_request(self.addresses[name].operator_address, "/readyz")
@@ -78,7 +76,21 @@ class SeparateNodes(LocalCluster):
                 if time.monotonic() > self._remedy_times[name] + _REMEDY_DELAY_SECONDS:
                     self._replace_outdated_files(node)
             node.start()
+        # After an interrupted add-node, a cold start waits for a voter that has never run.
+        for member in load_config(self.config.directory).nodes:
+            if any(
+                re.search(rf"waiting for [^.]*{member.name}", item) for item in reasons.values()
+            ):
+                self.start_new_node(member.name)
         return reasons
+
+    def _deploy_node(self, name: str) -> LocalNode:
+        directory = self.config.directory.with_name(name)
+        write_configuration(directory, read_configuration(self.config.directory, name))
+        config = load_config(directory)
+        node, self.addresses[name] = LocalNode(config, name), config.get_node(name)
+        node.python = self._python
+        return node
 
     def _replace_outdated_files(self, node: LocalNode) -> None:
         current = read_configuration(self.config.directory, node.name)

@@ -1,0 +1,39 @@
+# A campaign of overlapping operations
+
+## Problem
+
+0.2.0 passed 200 simulated fault schedules and a check that ran an operator's commands in sequence. It
+still lost published versions when a disk from before a restore returned, wrote backups that restored a
+dead cluster, and revived rotated tokens. Each needs two things at once, or a node with its own files.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More fault kinds in the simulator | Not built. Its clock stands still during a restore, its nodes share one directory, and its devices run in the checker's process, so it cannot test another release |
+| The promise check's agents and faults, with drawn commands | Chosen. Its record knew one restore and one new model. It is now a tree of branches, and a rule says for each update and branch whether the branch must, may or must not hold it |
+
+Both the campaign and the promise check now use `local_cluster/faults.py`. The simulator's injector stays
+separate, because it stops the leader in a phase of a round and holds the simulated clock.
+
+## What made it find faults
+
+| Change | Why, and what it found |
+|---|---|
+| Old disks from any step | On 0.2.0, seeds 3, 9 and 19 hang after a restore. |
+| 100 site changes in one process | A command needs 0.4 s to start and milliseconds to work. On 0.2.0, one of the 5 backups of seed 11 had `control` and `sites` from two snapshots, and restored a dead cluster |
+| Only old directories that differ from the current one | Seed 23 passed on 0.2.0 before, because it drew a directory with the current token. Seeds 23 and 231 then both saw the rotated token accepted |
+| Interruptions before a rename or a response, and faults that start there | 52 seeds passed on 0.3.0 with timed faults. With this change, seeds 1093 and 1947 killed `add-node` after its request and cut the power: the cold start waited for a voter that the operator's directory did not list. They were chosen after reading had suggested that fault |
+
+The first two rows were measured before the last change, which keeps a seed's actions and faults but moves
+the faults' times. Three planted defects (dropped updates, lost refused mass, a wrong rollback) were all
+reported by seed 39.
+
+## Wrong turns
+
+- The first runs against 0.2.0 started its agents, but the current nodes. The process list showed it.
+- 6 of 58 seeds failed because the restarted partition proxy took the ports of an added node.
+- The check of P2 was empty: a young model's whole difference has about 250 bytes, so 200 downloads never
+  reached a budget of 100,000 bytes. It now has 20,000, and the summary counts the refusals.
+- With seven seeds at once on 4 cores, those with 3 nodes took 315 to 614 s. A waiting cluster costs
+  processor time too, so more jobs than cores lower the throughput.
