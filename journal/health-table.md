@@ -53,6 +53,8 @@ wire carried at most 61.5 kB. That count is the one which stops a device, so it 
   next day. Wire meters must now explain less than half of the silence.
 - Ignoring all reports from before a rollback kept an alert that newer reports on the same old version had ended. They
   are now ignored from the first later report on.
+- Twenty real agents got the advice to roll back in their tenth minute, from a few reports worse than persistence,
+  while the gain was 2.5%. A tier with a positive gain now raises no such finding.
 - A page's own request got a Basic challenge, to which a browser responds with a login dialog instead of
   returning status 401 to the script.
 - An outage could be shown before every device of a site is overdue. Two devices that are switched off would then be

@@ -181,6 +181,8 @@ def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, pag
 
 
 def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):
+    run_rounds(cluster, devices, 2, error_percent=105, regression_percent=95)
+    assert list_alerts(cluster) == []
     run_rounds(cluster, devices, 3, error_percent=120)
     cause, alert = "exceeds that of persistence", "SparsefedModelWorseThanPersistence"
     assert_health(cluster, page, ATTENTION, cause, "sparsefed rollback", alert)

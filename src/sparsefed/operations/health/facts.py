@@ -44,11 +44,11 @@ class Facts:
         status = self.status
         if self.fleet is None or status.is_worse_than_regression:
             return []
-        minimum_count = 1 if (self.total.errors.mean_ratio or 0) > 1 else _MINIMUM_REPORT_COUNT
+        minimum_count = 1 if _is_worse_than_persistence(self.total) else _MINIMUM_REPORT_COUNT
         return [
             tier
             for tier, group in self.fleet.tiers.items()
-            if group.errors.report_count >= minimum_count and (group.errors.mean_ratio or 0) > 1
+            if group.errors.report_count >= minimum_count and _is_worse_than_persistence(group)
         ]
 
     @property
@@ -127,3 +127,8 @@ class Facts:
         if ready_count < plan.quorum <= ready_count + connected.total():
             counts = connected
         return max(+counts, key=counts.__getitem__, default=None)
+
+
+def _is_worse_than_persistence(group: GroupSummary) -> bool:
+    """If the model beats the devices' regressions, the cause is their traffic, not the model."""
+    return (group.errors.mean_ratio or 0) > 1 and (group.gain or 0) <= 0
