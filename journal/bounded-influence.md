@@ -15,7 +15,7 @@ counted samples and mean error, which hid all of this. That design is in commit 
 | Outlier bound | None. It keeps the onset, and yields to the newest row and to recurrence | Spikes, recurrent bursts, extreme days |
 | Unit change | The *low* quantile moves by 350, at a jump, for 18 hours | A level-shift search with a daily profile and five checks |
 | Overflow | A negative value, or 3,000,000 times a busy column's peak | Holding back any newest row above 100 times |
-| Change share | The regression varied more than the target for a day, or the load has no precedent | Nothing |
+| Change share | A day's predicted changes exceeded its load, or the load has no precedent | Nothing |
 
 The package went from 550 to 378 lines. A call takes 2.3 ms instead of 0.9 for a month of two columns.
 
@@ -30,8 +30,12 @@ The change share matters most, because it needs no diagnosis. The table has the 
 | 0.25 | 1.048 | 0.9361, 0.8040, 0.7606 |
 
 We chose 1.3 with a squared share. Frozen for a test period, that still cost 0.6 points of gain on the
-generator, where a flat weekend precedes Monday's surges. Adding the squared level to the target's variance
-leaves 0.1, and 0.25 on the second generator.
+generator, where a flat weekend precedes Monday's surges. It also muted the forecast of a nightly
+backup. The final rule compares the changes that were predicted for the last whole day with that day's
+*load*, with a ratio of 2. It costs nothing on the generator or on `wifi`. With the default scale, a day below
+0.3% of the scale gets persistence; adding that took the error after earlier rows in kbit/s from 1.001 to
+0.972 of persistence's. After a wholly idle day the forecast is 0, even before a weekly job. The surge flag
+does not depend on this rule.
 
 Removing the detectors did not by itself fix a crowd of 200 Mbit/s: the median forecast of 25 `wifi` devices
 was 19 to 86, because the regression reverts to its mean. Persistence above a multiple of every earlier day
@@ -53,6 +57,8 @@ fixes that. A multiple of 10 cost 0.3 points on `wifi`'s test period, and 20 cos
   have hardly any other zeros.
 
 ## Results
+
+These runs preceded the final form of the change share.
 
 `python -m tools.cleaning_cost`, without a version, without and with cleaning:
 

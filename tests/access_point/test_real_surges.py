@@ -7,6 +7,7 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from sparsefed.forecasting import forecaster
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS
@@ -44,6 +45,19 @@ def test_scheduled_surge_on_a_quiet_link_is_flagged(name, hour):
     telemetry = add_events(generate_office(1, 22), name)
     forecasts, faults = replay_rows(MANIFEST, telemetry, range(row, row + 2))
     assert ([forecast.surge for forecast in forecasts], faults) == ([True, True], set())
+
+
+@pytest.mark.parametrize("idle_mbps", [0, 0.05])
+@pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
+def test_quiet_day_does_not_mute_the_forecast_of_a_nightly_backup(manifest, idle_mbps, monkeypatch):
+    telemetry = add_events(generate_office(1, 22, idle_mbps, idle_mbps), "nightly_backup")
+    row = 21 * ROWS_PER_DAY + 24 - HORIZON_STEPS
+    [actual], _ = replay_rows(manifest, telemetry, range(row, row + 1))
+    monkeypatch.setattr(
+        forecaster, "compute_change_shares", lambda series: np.ones_like(series.scales)
+    )
+    [expected], _ = replay_rows(manifest, telemetry, range(row, row + 1))
+    assert actual.forecast == expected.forecast > 2 * idle_mbps
 
 
 @pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)

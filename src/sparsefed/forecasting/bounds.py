@@ -10,31 +10,33 @@ from sparsefed.forecasting.series import Series
 PEAK_FACTOR = 3.0
 """No output exceeds this multiple of the highest row so far."""
 
-_WINDOW_DAY_SHARE = 0.9  # Below a day, so that a nightly job has its precedent outside the window.
 _MINIMUM_WINDOW_ROW_COUNT = 24
-_MAXIMUM_VARIANCE_RATIO = 1.3
+_MAXIMUM_SQUARE_RATIO = 2.0
+_IDLE_LEVEL = 0.003  # In target scales.
 _UNPRECEDENTED_FACTOR = 20.0
 
 
 def compute_change_shares(series: Series) -> Floats:
     """Return the share of each row's predicted change to apply. A share of 0 is persistence.
 
-    A calibrated forecast varies less than its target. If it has varied more during the last day,
-    it follows a level that has gone. And no fit describes a load far above all earlier days'.
+    If the last day's predicted changes were larger than its load, they follow a level that has
+    gone. And no fit describes a load far above all earlier ones.
     """
-    row_count = max(round(_WINDOW_DAY_SHARE * series.rows_per_day), _MINIMUM_WINDOW_ROW_COUNT)
-    latest = series.latest_values
-    levels = latest - series.scaling.standardize_target(np.zeros(1))
-    # Without the level, the small changes of a usual weekend would mute Monday's first forecasts.
-    squares = np.square(compute_changes(latest, series.horizon_steps)) + np.square(levels)
-    predicted_squares = np.square(series.linear_forecasts - latest)
+    # A whole day includes the previous run of a nightly job.
+    row_count = max(round(series.rows_per_day), _MINIMUM_WINDOW_ROW_COUNT)
+    latest, scaling = series.latest_values, series.scaling
+    levels = latest - scaling.standardize_target(np.zeros(1))
+    changes = np.maximum(series.linear_forecasts, series.floors) - latest
+    changes -= compute_changes(changes, series.horizon_steps)  # At the rows of their outcomes.
     actual, predicted = (
-        compute_rolling_means(s, row_count) + 1e-30 for s in (squares, predicted_squares)
+        compute_rolling_means(np.square(values), row_count) + 1e-30 for values in (levels, changes)
     )
-    shares: Floats = np.square(np.minimum(_MAXIMUM_VARIANCE_RATIO * actual, predicted) / predicted)
-    loads = np.abs(fill_forward(series.telemetry.values[:, 0]))
-    earlier_peaks = np.maximum.accumulate(loads)[:-row_count].clip(min=series.scaling.units[0])
-    shares[row_count:] *= loads[row_count:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
+    shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
+    if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
+        shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
+    loads, lag = np.abs(fill_forward(series.telemetry.values[:, 0])), row_count * 3 // 4
+    earlier_peaks = np.maximum.accumulate(loads)[:-lag].clip(min=scaling.units[0])
+    shares[lag:] *= loads[lag:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
     return shares
 
 
