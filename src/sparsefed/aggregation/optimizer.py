@@ -2,12 +2,13 @@
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.curvature import Block, count_factor_elements, update_factors
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.model.manifest import Manifest
@@ -15,6 +16,13 @@ from sparsefed.model.manifest import Manifest
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
 """A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
+MOMENTUM = 0.75
+GAP_DECAY = 0.15
+"""The share of `master - published` that a full-rate version of the Kronecker optimizer discards.
+
+Devices compute their updates at the published weights, so they send an unpublished step again.
+"""
+GROUP_DAMPING = 0.5
 _LARGE_COHORT_SIZE = 200
 _LARGE_COHORT_RATE_FLOOR = 0.35
 
@@ -30,9 +38,14 @@ class ModelState:
     """The published weights."""
     step_counts: NDArray[np.int64]
     """Per shell, the versions that have contributed to `second_moment`."""
+    first_moment: NDArray[np.float32]
+    """Of shell 0. Only the Kronecker optimizer uses this and the next two."""
+    curvature_factors: NDArray[np.float32]
+    blocks: list[Block] = field(default_factory=list)
+    """The decomposition of `curvature_factors` in the last step. It is not stored."""
 
     def get_arrays(self) -> dict[str, NDArray[Any]]:
-        return dict(vars(self))
+        return {name: value for name, value in vars(self).items() if name != "blocks"}
 
 
 def create_state(manifest: Manifest) -> ModelState:
@@ -43,14 +56,17 @@ def create_state(manifest: Manifest) -> ModelState:
         second_moment=np.full(size, 0, "<f4"),
         lattice=np.zeros(size, manifest.index_dtype),
         step_counts=np.zeros(manifest.shell_count, "<i8"),
+        first_moment=np.full(manifest.shell_bounds[1], 0, "<f4"),
+        curvature_factors=np.full(count_factor_elements(manifest), 0, "<f4"),
     )
 
 
 def reset_optimizer(state: ModelState) -> None:
     """Set the master weights to the published ones, and clear the optimizer's statistics."""
     state.master[:] = state.lattice
-    state.second_moment.fill(0)
-    state.step_counts.fill(0)
+    statistics = state.first_moment, state.second_moment, state.curvature_factors, state.step_counts
+    for array in statistics:
+        array.fill(0)
 
 
 def apply_sums(
@@ -62,12 +78,16 @@ def apply_sums(
     update_counts: Sequence[int],
 ) -> None:
     """Apply the sum of the updates to `version`. A shell without updates does not change."""
+    state.blocks.clear()
     for shell, update_count in enumerate(update_counts):
         if update_count == 0:
             continue
         rate = compute_rate(recipe, version, update_count)
         mean_factor = 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
-        if recipe.server_optimizer == ServerOptimizer.RMS:
+        if recipe.server_optimizer == ServerOptimizer.KRONECKER and shell == 0:
+            means = sums[: manifest.shell_bounds[1]].astype(np.float32) * mean_factor
+            _apply_kronecker_step(state, manifest, recipe, means, rate)
+        elif recipe.server_optimizer != ServerOptimizer.SGD:
             _apply_rms_step(state, manifest, recipe, shell, sums, mean_factor, rate)
         else:
             for chunk, lattice_step in _iterate_chunks(manifest, shell):
@@ -123,6 +143,39 @@ def _apply_rms_step(
         steps /= np.sqrt(state.second_moment[chunk]) + damping
         steps -= shrinkage * state.master[chunk]
         _move_master(state.master[chunk], steps, manifest.index_limit)
+
+
+def _apply_kronecker_step(
+    state: ModelState, manifest: Manifest, recipe: Recipe, means: NDArray[np.float32], rate: float
+) -> None:
+    """Take shell 0's RMS step, with Nesterov momentum, in the eigenbasis of each block.
+
+    The plain RMS step moves correlated weights together, and so overshoots in their common
+    direction. journal/server-optimizer.md has the measurements.
+    """
+    shell = slice(len(means))
+    state.first_moment[:] += (1 - MOMENTUM) * (means - state.first_moment) + 1e-25
+    steps = MOMENTUM * state.first_moment + (1 - MOMENTUM) * means
+    moment = state.second_moment[shell]
+    moment += (1 - recipe.second_moment_decay) * (np.square(means) - moment) + 1e-30
+    state.step_counts[0] += 1
+    roots = np.sqrt(moment / (1 - recipe.second_moment_decay ** int(state.step_counts[0])))
+    state.blocks.extend(update_factors(manifest, state.curvature_factors, means))
+    group_means = np.empty_like(roots)
+    for chunk, _ in _iterate_chunks(manifest, 0):
+        group_means[chunk] = roots[chunk].mean()
+    for indices, left, right in state.blocks:
+        block_roots = np.sqrt(np.outer(left.values, right.values))
+        block_roots *= np.sqrt(np.square(roots[indices]).mean())
+        roots[indices], group_means[indices] = block_roots, block_roots.mean()
+        steps[indices] = left.vectors.T @ steps[indices] @ right.vectors
+    steps *= rate / (roots + recipe.damping * roots.mean() ** (1 - GROUP_DAMPING) * group_means**GROUP_DAMPING)
+    for indices, left, right in state.blocks:
+        steps[indices] = left.vectors @ steps[indices] @ right.vectors.T
+    master, rate_share = state.master[shell], rate / recipe.server_rate
+    steps -= (recipe.weight_decay or 0) * rate_share * master
+    _move_master(master, steps, manifest.index_limit)
+    master -= GAP_DECAY * rate_share * (master - state.lattice[shell])
 
 
 def _move_master(master: NDArray[np.float32], steps: NDArray[np.float32], limit: int) -> None:

@@ -1,15 +1,17 @@
 """Chooses the bounded part of `master - published` that a version publishes.
 
 What is not published stays in that difference, so the downlink does not depend on the cohort's
-size and nothing is lost.
+size.
 """
 
+import math
 from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.curvature import Block, Spectrum
 from sparsefed.aggregation.optimizer import ModelState
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
@@ -17,10 +19,15 @@ from sparsefed.compression.codec import encode_dense, encode_sparse
 from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
 
+# The factors are noisy estimates, so the metric is only a weak power of them.
+METRIC_POWER = 0.3
+METRIC_DAMPING = 0.3
+PASS_COUNT = 8
+
 
 def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int) -> list[bytes]:
     """Return each shell's encoded delta, indexed from the shell's start. `state` is unchanged."""
-    payloads = []
+    payloads, dead_zone = [], plan.recipe.dead_zone
     for shell, (start, stop) in enumerate(pairwise(manifest.shell_bounds)):
         if (move_limit := plan.compute_move_limit(shell, version)) == 0:
             payloads.append(b"")
@@ -28,8 +35,11 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
         lattice = state.lattice[start:stop]
         gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
         match plan.recipe.downlink:
+            case Downlink.LATTICE if shell == 0 and state.blocks:
+                moves = _select_weighted_moves(gaps, state.blocks, move_limit, dead_zone)
+                payloads.append(encode_dense(moves))
             case Downlink.LATTICE:
-                payloads.append(_encode_unit_moves(gaps, move_limit, plan.recipe.dead_zone))
+                payloads.append(_encode_unit_moves(gaps, move_limit, dead_zone))
             case Downlink.TERNARY:
                 payloads.append(_encode_ternary(gaps, lattice, move_limit, manifest, shell))
             case Downlink.EXACT:
@@ -45,6 +55,37 @@ def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: fl
     indices = select_top_k(gaps, move_limit)
     indices = indices[np.abs(gaps[indices]) > dead_zone]
     return encode_sparse(indices, np.sign(gaps[indices]).astype(np.int8))
+
+
+def _select_weighted_moves(
+    gaps: NDArray[np.float32], blocks: list[Block], move_limit: int, dead_zone: float
+) -> NDArray[np.int8]:
+    """Return unit moves that greedily lower `gaps` in the norm that the curvature defines.
+
+    Each pass makes some of the moves, and the next one compensates for their rounding errors.
+    """
+    metrics = [(b.indices, _compute_metric(b.left), _compute_metric(b.right)) for b in blocks]
+    moves, thresholds = np.zeros(len(gaps), np.int8), np.full_like(gaps, dead_zone)
+    for indices, left, right in metrics:
+        thresholds[indices] *= np.outer(left.diagonal(), right.diagonal())
+    for remaining_pass_count in range(PASS_COUNT, 0, -1):
+        slopes = gaps - moves
+        for indices, left, right in metrics:
+            slopes[indices] = left @ slopes[indices] @ right
+        benefits = np.maximum(np.abs(slopes) - thresholds, 0)
+        count = min(move_limit, int(np.count_nonzero(benefits)))
+        selected = select_top_k(benefits, math.ceil(count / remaining_pass_count))
+        moves[selected], thresholds[selected] = np.sign(slopes[selected]), np.inf
+        move_limit -= len(selected)
+    return moves
+
+
+def _compute_metric(spectrum: Spectrum) -> NDArray[np.float32]:
+    """Return a damped power of the factor, with a mean eigenvalue of 1."""
+    values = spectrum.values**METRIC_POWER
+    values = (values / values.mean() + METRIC_DAMPING) / (1 + METRIC_DAMPING)
+    metric: NDArray[np.float32] = spectrum.vectors * values @ spectrum.vectors.T
+    return metric
 
 
 def _encode_ternary(

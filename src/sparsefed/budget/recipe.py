@@ -16,6 +16,7 @@ class ServerOptimizer(StrEnum):
     """How the mean update changes the master weights."""
 
     RMS = "rms"  # Divided by its running root mean square; the rate is in lattice steps.
+    KRONECKER = "kronecker"  # Like RMS, but shell 0 steps in its kernels' eigenbases.
     SGD = "sgd"  # Added as it is, times the rate.
 
 

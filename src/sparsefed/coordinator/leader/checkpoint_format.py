@@ -9,6 +9,7 @@ from sparsefed.aggregation.optimizer import ModelState
 from sparsefed.storage.blobs import BlobData
 
 _HEADER_SIZE = struct.Struct("<Q")
+_OPTIONAL_ARRAYS = ("first_moment", "curvature_factors")
 
 
 def encode_state(state: ModelState) -> memoryview:
@@ -30,9 +31,15 @@ def encode_state(state: ModelState) -> memoryview:
 
 
 def restore_state(state: ModelState, data: BlobData) -> None:
-    """Overwrite the arrays of `state` with those in `data`."""
+    """Overwrite the arrays of `state` with those in `data`.
+
+    A checkpoint from before release 0.3.0 lacks the Kronecker optimizer's arrays, which start at 0.
+    """
     arrays_offset = _HEADER_SIZE.size + _HEADER_SIZE.unpack_from(data)[0]
     header = json.loads(bytes(data[_HEADER_SIZE.size : arrays_offset]))
     content = memoryview(data)[arrays_offset:]
     for name, array in state.get_arrays().items():
-        array[...] = np.frombuffer(content[slice(*header[name]["data_offsets"])], array.dtype)
+        if name in _OPTIONAL_ARRAYS and name not in header:
+            array.fill(0)
+        else:
+            array[...] = np.frombuffer(content[slice(*header[name]["data_offsets"])], array.dtype)
