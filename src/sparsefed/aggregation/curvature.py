@@ -17,7 +17,7 @@ Floats = NDArray[np.float32]
 
 # These two bound the time of a step. A block's eigendecomposition is cubic in its length.
 BLOCK_LENGTH = 256
-_MAXIMUM_PARAMETER_COUNT = 1 << 21
+_MAXIMUM_FACTOR_ELEMENT_COUNT = 1 << 22
 FACTOR_DECAY = 0.95
 # Of the mean eigenvalue. Below it, rounding errors would decide the result.
 _MINIMUM_EIGENVALUE = 1e-4
@@ -61,11 +61,20 @@ def _update_factor(elements: Floats, matrix: Floats) -> Spectrum:
 
 
 def _generate_block_indices(manifest: Manifest) -> Iterator[NDArray[np.intp]]:
-    """Join the kernels that share a layer's name and outputs, and split each result into blocks."""
+    """Join the kernels that share a layer's name and outputs, and split each result into blocks.
+
+    A kernel whose factors would exceed the limit on their elements has no blocks.
+    """
+    remaining_count = _MAXIMUM_FACTOR_ELEMENT_COUNT
     layers: dict[tuple[str, int], list[NDArray[np.intp]]] = {}
     for span in manifest.spans:
         name, shape = span.tensor.name, span.tensor.get_shape(manifest.widths[0])
-        if span.shell == 0 and len(shape) > 1 and span.stop <= _MAXIMUM_PARAMETER_COUNT:
+        if span.shell > 0 or len(shape) < 2:
+            continue
+        size = span.stop - span.start
+        aspect_ratio = min(shape[0], BLOCK_LENGTH) / min(size // shape[0], BLOCK_LENGTH)
+        if (element_count := round(size * (aspect_ratio + 1 / aspect_ratio))) <= remaining_count:
+            remaining_count -= element_count
             indices = np.arange(span.start, span.stop).reshape(shape[0], -1)
             layers.setdefault((name.rpartition(".")[0] or name, shape[0]), []).append(indices)
     for kernel in map(np.hstack, layers.values()):

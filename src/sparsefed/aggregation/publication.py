@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.aggregation.curvature import Block, Spectrum
+from sparsefed.aggregation.curvature import Spectrum
 from sparsefed.aggregation.optimizer import ModelState
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
@@ -36,7 +36,7 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
         gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
         match plan.recipe.downlink:
             case Downlink.LATTICE if shell == 0 and state.blocks:
-                moves = _select_weighted_moves(gaps, state.blocks, move_limit, dead_zone)
+                moves = _select_weighted_moves(state, gaps, move_limit, dead_zone, manifest.index_limit)
                 payloads.append(encode_dense(moves))
             case Downlink.LATTICE:
                 payloads.append(_encode_unit_moves(gaps, move_limit, dead_zone))
@@ -58,13 +58,14 @@ def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: fl
 
 
 def _select_weighted_moves(
-    gaps: NDArray[np.float32], blocks: list[Block], move_limit: int, dead_zone: float
+    state: ModelState, gaps: NDArray[np.float32], move_limit: int, dead_zone: float, index_limit: int
 ) -> NDArray[np.int8]:
     """Return unit moves that greedily lower `gaps` in the norm that the curvature defines.
 
     Each pass makes some of the moves, and the next one compensates for their rounding errors.
     """
-    metrics = [(b.indices, _compute_metric(b.left), _compute_metric(b.right)) for b in blocks]
+    metrics = [(b.indices, _compute_metric(b.left), _compute_metric(b.right)) for b in state.blocks]
+    clamped = np.flatnonzero(np.abs(state.lattice[: len(gaps)]) == index_limit)
     moves, thresholds = np.zeros(len(gaps), np.int8), np.full_like(gaps, dead_zone)
     for indices, left, right in metrics:
         thresholds[indices] *= np.outer(left.diagonal(), right.diagonal())
@@ -73,6 +74,7 @@ def _select_weighted_moves(
         for indices, left, right in metrics:
             slopes[indices] = left @ slopes[indices] @ right
         benefits = np.maximum(np.abs(slopes) - thresholds, 0)
+        benefits[clamped] *= slopes[clamped] * state.lattice[clamped] < 0
         count = min(move_limit, int(np.count_nonzero(benefits)))
         selected = select_top_k(benefits, math.ceil(count / remaining_pass_count))
         moves[selected], thresholds[selected] = np.sign(slopes[selected]), np.inf

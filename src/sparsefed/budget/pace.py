@@ -7,18 +7,19 @@ from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 NORMAL_DAILY_CONTACTS = 32.0
 """Bounds a device's training time and flash writes when the budget would pay for more."""
-FAST_DAILY_CONTACTS = 160.0
-FAST_PACE_SECONDS = 2 * SECONDS_PER_HOUR
-PEAK_DAY_CONTACT_COUNT = NORMAL_DAILY_CONTACTS + (
-    (FAST_DAILY_CONTACTS - NORMAL_DAILY_CONTACTS) * FAST_PACE_SECONDS / SECONDS_PER_DAY
-)
-"""The most contacts of the day that contains the fast pace."""
+FAST_DAILY_CONTACTS = 240.0
+FAST_PACE_SECONDS = 4_320
+FAST_ROUND_FACTOR = 1 / 3
+"""On the shortest round. More versions gain more than the local steps that slow devices omit."""
+FAST_BUDGET_SHARE = 0.35
+"""The fast pace may take this share of a day's contacts, or all that the normal pace leaves."""
 SLOW_PACE_FACTOR = 4.0
 """Rounds are this many times as long, with the same cohort and move limits."""
 
 
 class Pace(StrEnum):
     FAST = "fast"
+    REDUCED = "reduced"  # For the rest of its day, repays what the fast pace has borrowed.
     NORMAL = "normal"
     SLOW = "slow"
 
@@ -34,8 +35,13 @@ def limit_daily_contacts(settings: Settings, pace: Pace, affordable_count: float
         return affordable_count
     limit = settings.get_recipe().maximum_daily_contacts or NORMAL_DAILY_CONTACTS
     count = min(affordable_count, limit)
-    if pace != Pace.FAST:
+    if pace not in (Pace.FAST, Pace.REDUCED):
         return count
-    # The fast pace spends only what the normal one leaves of a day's budget.
-    extra_count = (affordable_count - count) * SECONDS_PER_DAY / FAST_PACE_SECONDS
-    return min(count + extra_count, FAST_DAILY_CONTACTS)
+    fast_share = FAST_PACE_SECONDS / SECONDS_PER_DAY
+    surplus_count = affordable_count - (1 - fast_share) * count
+    fast_count = min(
+        max(surplus_count, FAST_BUDGET_SHARE * affordable_count), fast_share * FAST_DAILY_CONTACTS
+    )
+    if pace == Pace.FAST:
+        return fast_count / fast_share
+    return count - max(fast_count - surplus_count, 0) / (1 - fast_share)

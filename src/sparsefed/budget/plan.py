@@ -19,6 +19,8 @@ class TierPlan(msgspec.Struct, frozen=True, kw_only=True):
     device_count: int
     period_slots: float
     """A device is selected once in this many rounds; at least 1."""
+    later_period_seconds: float | None = None
+    """At the fast pace: the time between two contacts of a device once that pace has ended."""
 
 
 class ShellPlan(msgspec.Struct, frozen=True, kw_only=True):

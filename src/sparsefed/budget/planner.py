@@ -16,6 +16,7 @@ from sparsefed.budget.costs import (
     get_shell_size,
 )
 from sparsefed.budget.pace import (
+    FAST_ROUND_FACTOR,
     NORMAL_DAILY_CONTACTS,
     SLOW_PACE_FACTOR,
     Pace,
@@ -86,7 +87,8 @@ def _plan_fleet(
     round_count, cohort_size = planner.choose_rounds()
     periods = planner.choose_periods(round_count, cohort_size)
     round_seconds = settings.round_seconds or SECONDS_PER_DAY / round_count
-    if pace == Pace.FAST and round(round_count / min(periods.values())) <= NORMAL_DAILY_CONTACTS:
+    reduced_limits = planner.limit_contacts(Pace.REDUCED)
+    if pace == Pace.REDUCED and reduced_limits == planner.limit_contacts(Pace.NORMAL):
         pace = Pace.NORMAL
     if pace == Pace.SLOW:
         contact_count = round_count / max(periods.values())
@@ -98,7 +100,7 @@ def _plan_fleet(
         contact_overhead_bytes=CONTACT_OVERHEAD_BYTES,
         maximum_shell_count=max(planner.shell_counts.values()),
         tiers={
-            tier: TierPlan(device_count=planner.device_counts[tier], period_slots=periods[tier])
+            tier: TierPlan(device_count=planner.device_counts[tier], period_slots=periods[tier], later_period_seconds=SECONDS_PER_DAY / reduced_limits[tier] if pace == Pace.FAST else None)
             for tier in TIERS
         },
         shells=[
@@ -148,8 +150,13 @@ class _Planner:
             WIDE_ROUND_SHARE if has_few_outer_moves and is_pace_automatic(settings) else 1.0
         )
         self._fleet_size = sum(self.device_counts.values())
-        self._contact_limits = {
-            tier: limit_daily_contacts(settings, pace, self._count_affordable_contacts(tier))
+        self._contact_limits = self.limit_contacts(pace)
+        round_factor = FAST_ROUND_FACTOR if pace == Pace.FAST else 1
+        self._shortest_round_seconds = max(round_factor * self.recipe.shortest_round_seconds, 1)
+
+    def limit_contacts(self, pace: Pace) -> dict[int, float]:
+        return {
+            tier: limit_daily_contacts(self._settings, pace, self._count_affordable_contacts(tier))
             for tier in TIERS
         }
 
@@ -157,7 +164,7 @@ class _Planner:
         """Return the most rounds that keep the cohort large enough, and the cohort's size."""
         settings = self._settings
         round_count = SECONDS_PER_DAY / (
-            settings.round_seconds or self.recipe.shortest_round_seconds
+            settings.round_seconds or self._shortest_round_seconds
         )
         required_size = settings.cohort_size or max(
             min(self.recipe.minimum_cohort_size, self._fleet_size / 4),

@@ -3,7 +3,6 @@
 import math
 
 from sparsefed.budget.costs import PAYLOAD_EXPANSION, compute_mean_upload_bytes
-from sparsefed.budget.pace import PEAK_DAY_CONTACT_COUNT, Pace
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
@@ -31,11 +30,9 @@ def compute_payload_limits(
     """
     plan = context.view.control.plan
     ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
-    period_seconds = context.view.schedule.get_period_seconds(record.tier)
+    period_seconds = plan.tiers[record.tier].later_period_seconds or context.view.schedule.get_period_seconds(record.tier)
     seconds_left = min(context.day_end - context.get_next_check_in(record), SECONDS_PER_DAY)
     later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
-    if plan.pace == Pace.FAST:
-        later_contact_count = min(later_contact_count, math.ceil(PEAK_DAY_CONTACT_COUNT))
     reserves = [
         later_contact_count * _estimate_contact_bytes(context, record, shell) if shell else 0
         for shell in range(shell_count)
