@@ -40,7 +40,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     norm_bound: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 0.2
     """The largest Euclidean norm of an update, in the weights' own unit."""
 
-    server_optimizer: ServerOptimizer = ServerOptimizer.RMS
+    server_optimizer: ServerOptimizer = ServerOptimizer.KRONECKER
     server_rate: Positive = 0.9
     rate_decay_versions: Positive = 130.0
     """The version at which the server rate has halved."""
@@ -76,6 +76,28 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     def needs_fine_lattice(self) -> bool:
         """Whether the downlink publishes real values instead of single steps."""
         return self.downlink != Downlink.LATTICE
+
+
+_DEFAULTS_0_2 = Recipe(
+    server_optimizer=ServerOptimizer.RMS,
+    server_rate=0.9,
+    rate_decay_versions=130.0,
+    second_moment_decay=0.98,
+)
+
+
+def upgrade_recipe(recipe: Recipe) -> Recipe:
+    """Return `recipe` with today's default in place of each default of release 0.2.0."""
+    return _replace_defaults(recipe, _DEFAULTS_0_2, Recipe())
+
+
+def downgrade_recipe(recipe: Recipe) -> Recipe:
+    return _replace_defaults(recipe, Recipe(), _DEFAULTS_0_2)
+
+
+def _replace_defaults(recipe: Recipe, old: Recipe, new: Recipe) -> Recipe:
+    names = [n for n in Recipe.__struct_fields__ if getattr(recipe, n) == getattr(old, n)]
+    return msgspec.structs.replace(recipe, **{name: getattr(new, name) for name in names})
 
 
 # Presets with an exact downlink have the default server rate, in steps of their finer lattice.

@@ -1,4 +1,4 @@
-"""Ends the fast pace, and then makes the pace follow the errors that devices report."""
+"""Changes the pace as the model ages, and the recipe once every node has been upgraded."""
 
 import dataclasses
 
@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import FAST_PACE_SECONDS, NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.budget.recipe import upgrade_recipe
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
@@ -27,9 +29,15 @@ async def update_pace(
 ) -> bool:
     """Return True if the control record in `view` is out of date, and must be read again."""
     progress = await _measure_progress(fleet, view, now)
-    if progress is None:
+    control = view.control
+    if control.release < RELEASE_0_3 and await is_release_active(context.metadata, RELEASE_0_3):
+        recipe = control.settings.recipe and upgrade_recipe(control.settings.recipe)
+        settings = replace(control.settings, recipe=recipe)
+        control = replace(control, settings=settings, release=RELEASE_0_3)
+    elif progress is not None:
+        control = replace(control, progress=progress)
+    else:
         return False
-    control = replace(view.control, progress=progress)
     changed_view = dataclasses.replace(view, control=control, time=now)
     control = replan_control(
         context.manifest, changed_view, control.settings, control.device_counts
@@ -58,7 +66,11 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
     if progress.pace == Pace.FAST:
         # Versions measure the time, because a cluster can wait days for its first devices.
         is_over = view.head.model_age * plan.round_seconds >= FAST_PACE_SECONDS
-        return replace(sampled, pace=Pace.NORMAL) if is_over else None
+        next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL
+        return replace(sampled, pace=next_pace) if is_over else None
+    if progress.pace == Pace.REDUCED:
+        is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - FAST_PACE_SECONDS
+        return replace(sampled, pace=Pace.NORMAL) if is_over or plan.pace == Pace.NORMAL else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None
     scan = fleet.latest

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
+from sparsefed.budget.recipe import downgrade_recipe
+from sparsefed.coordinator.state.releases import RELEASE_0_3
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import check_site_budgets
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -42,7 +44,7 @@ async def initialize_cluster(
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
     plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
-    control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST))
+    control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=RELEASE_0_3)
     puts = {
         HEAD_KEY: encode_value(Head()),
         CONTROL_KEY: encode_value(control),
@@ -58,9 +60,12 @@ def replan_control(
 
     Check-in times that devices already have stay valid: a device is selected once it is due.
     """
-    control = view.control
+    control, planned_settings = view.control, settings
+    if control.release < RELEASE_0_3:
+        planned_settings = replace(settings, recipe=downgrade_recipe(settings.get_recipe()))
+        settings = planned_settings if settings.recipe else settings
     plan = create_plan(
-        manifest, settings, device_counts, control.participant_counts, control.progress.pace
+        manifest, planned_settings, device_counts, control.participant_counts, control.progress.pace
     )
     if settings.quorum is None:
         plan = replace(plan, quorum=max(plan.quorum, control.participation_peak.required_count))

@@ -234,6 +234,8 @@ class Control(Record, frozen=True):
     """From `surges.AlarmSums.compute_curve`. Empty while too few devices report."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
+    release: int = 0
+    """`RELEASE_0_3` once `settings` and `plan` may hold values that 0.2.0 cannot read."""
 
 
 class Window(Record, frozen=True):
