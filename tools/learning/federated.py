@@ -6,6 +6,7 @@ model before it has a trained one.
 """
 
 import math
+from functools import partial
 
 import numpy as np
 
@@ -23,7 +24,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import train_network
+from sparsefed.forecasting.training import draw_steps, train_slice
 from sparsefed.model.fixed_point import SCALE, to_fixed_point
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
@@ -42,8 +43,8 @@ class Federation:
     def __init__(self, dataset, manifest, settings, device_count, seed, faulty_share=0.0) -> None:
         self.dataset, self.manifest = dataset, manifest
         counts = {t: round(device_count * s) for t, s in zip(TIERS, TIER_SHARES, strict=True)}
-        self.normal_plan = create_plan(manifest, settings, counts)
-        self._set_plan(create_plan(manifest, settings, counts, pace=pace.Pace.FAST), 0.0)
+        self.create_plan = partial(create_plan, manifest, settings, counts)
+        self._set_pace(pace.Pace.FAST, 0.0)
         self.state = create_state(manifest)
         self.generator = np.random.default_rng(seed)
         self.order = self.generator.permutation(len(dataset.training_sets))
@@ -74,7 +75,9 @@ class Federation:
             self.slot += 1
             training_seconds = self.version * self.plan.round_seconds
             if self.plan.pace == pace.Pace.FAST and training_seconds >= pace.FAST_PACE_SECONDS:
-                self._set_plan(self.normal_plan, end)
+                self._set_pace(pace.Pace.REDUCED, end)
+            elif self.plan.pace == pace.Pace.REDUCED and end >= SECONDS_PER_DAY:
+                self._set_pace(pace.Pace.NORMAL, end)
 
     def evaluate(self, tiers=TIERS, is_guarded: bool = True) -> dict:
         """Return the quality of the devices of `tiers`, as if spread over the test series."""
@@ -101,7 +104,8 @@ class Federation:
             for tier, version in self._list_held_versions(TIERS)
         ]
 
-    def _set_plan(self, plan, time: float) -> None:
+    def _set_pace(self, next_pace: pace.Pace, time: float) -> None:
+        plan = self.create_plan(pace=next_pace)
         self.plan, self.schedule, self.slot = plan, Schedule(plan, time), 0
 
     def _compute_weights(self, version: int) -> np.ndarray:
@@ -166,9 +170,10 @@ class Federation:
         index = self.order[(earlier_count + rank) % len(self.order)]
         # A slow device stops at the deadline.
         seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
-        share = min(0.8 * self.plan.round_seconds / seconds, 1)
+        fitting_count = int(recipe.step_count * (0.91 * self.plan.round_seconds - 3) / seconds) - 1
+        step_count = min(max(fitting_count, 1), recipe.step_count)
         rate = recipe.learning_rate * self.dataset.config.design.rate_factor
-        return index, math.ceil(share * recipe.step_count), rate, self.generator.integers(2**32)
+        return index, step_count, rate, self.generator.integers(2**32)
 
     def _train(self, tier: int, rank: int, published: np.ndarray) -> np.ndarray:
         index, step_count, rate, seed = self._draw_assignment(tier, rank)
@@ -176,9 +181,10 @@ class Federation:
         weights = published.copy()
         tensors = unflatten_slice(self.manifest, weights, shell_count)
         network = Network(tensors, shell_count, self.multipliers)
-        train_network(network, training_sets[index], step_count, rate, seed, lambda: True)
-        if surge_network := SurgeNetwork.from_tensors(tensors):
-            surge_network.apply_gradient(self.examples[index], rate * step_count, seed)
+        steps = draw_steps(training_sets[index], step_count, self.plan.input_noise, seed)
+        surge_network = SurgeNetwork.from_tensors(tensors)
+        surge_step = surge_network, surge_network.compute_gradients(self.examples[index], seed)
+        train_slice(network, steps, surge_step, rate, lambda: True)
         return weights - published
 
     def _measure_download(self, tier: int, held_version: int) -> float:

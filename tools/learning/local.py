@@ -13,7 +13,7 @@ import numpy as np
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.network import Network
-from sparsefed.forecasting.training import train_network
+from sparsefed.forecasting.training import apply_steps, draw_steps
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
 from tools.learning.dataset import Dataset
@@ -44,8 +44,8 @@ def main() -> None:
         # SGD has no state, so the run for a higher step_count continues that for a lower one.
         for step_count, values in forecasts.items():
             count = SESSION_COUNT * step_count - total_count
-            data = test.training_set
-            total_count += train_network(network, data, count, rate, step_count, lambda: True)
+            steps = draw_steps(test.training_set, count, 1.0, step_count)
+            total_count += apply_steps(network, steps, rate, lambda: True)
             values.append(test.compute_forecasts(network if step_count else None))
     gains = {count: dataset.summarize(values)["gain"] for count, values in forecasts.items()}
     print(json.dumps(vars(arguments) | {"step_counts": gains}))

@@ -51,6 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     pace: Pace = Pace.NORMAL
     wide_round_share: float = 1.0
     """The share of the rounds in which devices train their outer shells too."""
+    input_noise: float = 1.0
+    """The factor on the noise with which devices keep the model from memorizing their rows."""
 
     @property
     def rounds_per_day(self) -> float:

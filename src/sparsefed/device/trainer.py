@@ -12,7 +12,8 @@ class Trainer(Protocol):
 
     A trainer may also have `measure_regression_ratio`, which is like `measure_error_ratio` with the
     best model that the device can fit alone as the baseline. The coordinator alerts when most
-    devices report a ratio above 1.
+    devices report a ratio above 1. And it may have `set_input_noise`, which gets the plan's
+    `input_noise` before each `train`.
     """
 
     def train(
@@ -32,3 +33,8 @@ class Trainer(Protocol):
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
         """Return the recent error of `weights` divided by that of a baseline, if it is known."""
+
+
+def set_input_noise(trainer: Trainer, input_noise: float) -> None:
+    if set_noise := getattr(trainer, "set_input_noise", None):
+        set_noise(input_noise)

@@ -33,7 +33,7 @@ from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifi
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import apply_steps, draw_steps, gather_batch
+from sparsefed.forecasting.training import apply_steps, draw_steps, gather_batch, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
@@ -52,6 +52,7 @@ class Forecaster:
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
         self.history = FittedHistory(self._config, get_telemetry)
+        self._input_noise = 1.0
         self._last_norms: tuple[weakref.ref[Telemetry], int, Floats] | None = None
 
     def has_training_data(self) -> bool:
@@ -59,6 +60,9 @@ class Forecaster:
         target = self._get_telemetry().get_column(self._config.target_column)
         rows = list_origin_rows(target[-HISTORY_ROW_COUNT:], self._config.horizon_steps)
         return len(rows) >= MINIMUM_TRAINING_ROW_COUNT
+
+    def set_input_noise(self, input_noise: float) -> None:
+        self._input_noise = input_noise
 
     def train(
         self,
@@ -75,14 +79,15 @@ class Forecaster:
             return False
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
-        steps, series = draw_steps(data, step_count, seed), data.series
+        steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
         del data
         if surge_network := self._create_surge_network((weights, shell_count)):
-            surge_gradients = surge_network.compute_gradients(create_examples(series), seed)
+            gradients = surge_network.compute_gradients(create_examples(series), seed)
         del series  # A forecast between two steps needs its memory.
-        step_count = apply_steps(network, steps, rate, should_continue)
         if surge_network:
-            surge_network.apply_step(surge_gradients, rate * step_count)
+            train_slice(network, steps, (surge_network, gradients), rate, should_continue)
+        else:
+            apply_steps(network, steps, rate, should_continue)
         return True
 
     def predict_target(

@@ -77,6 +77,12 @@ class Network:
             for layer in range(len(architecture.KERNEL_SIZES))
         ]
 
+    def list_small_tensors(self) -> tuple[list[Floats], list[Floats]]:
+        """Return views of shell 0: the kernels of its first layer, and its heads."""
+        first = self._layers[0][0]
+        kernels = [kernel for kernel in (first.kernel, first.context_kernel) if kernel is not None]
+        return kernels, [blocks[0].head for blocks in self._layers]
+
     def compute_outputs(self, batch: Batch) -> Floats:
         """Return `outputs[shell, sample]`: the output of the slice that ends with each shell."""
         return self._apply_heads(self._compute_activations(batch))

@@ -1,5 +1,6 @@
 """A device's local training of the shared network."""
 
+import math
 from collections.abc import Callable, Iterator
 from itertools import chain, islice
 
@@ -8,6 +9,7 @@ import numpy as np
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.network import Batch, Network, gather_windows
 from sparsefed.forecasting.series import Series, TrainingSet
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 
 BATCH_SIZE = 32
 COLD_START_SHARE = 0.1
@@ -18,6 +20,10 @@ CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
 SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
+HEAD_CHANGE_GAIN = 2.5
+"""The factor on the heads' change. Without it, top-k rarely selects the later layers' heads."""
+CHANGE_NORM_LIMIT = 0.4
+"""Far below the norm bound. Traffic that no other device has would else look like a fault."""
 
 _PREFETCHED_STEP_COUNT = 32
 
@@ -29,10 +35,11 @@ def gather_batch(series: Series, origin_rows: Rows) -> Batch:
     return Batch(gather_windows(series.channels, origin_rows), series.context[:, origin_rows])
 
 
-def augment_batch(batch: Batch, distance_count: int, generator: np.random.Generator) -> Floats:
+def augment_batch(batch: Batch, distance_count: int, input_noise: float, generator: np.random.Generator) -> Floats:
     """Perturb the context in place, and return the random factor on each sample's scale."""
     context = batch.context
     noise = generator.standard_normal((len(context) + 1, context.shape[1]), np.float32)
+    noise *= input_noise
     factors: Floats = np.exp(SCALE_NOISE * bool(distance_count) * noise[0])
     context[:distance_count] = np.arcsinh(np.sinh(context[:distance_count]) / factors)
     context += CONTEXT_NOISE * noise[1:]
@@ -47,22 +54,39 @@ def compute_corrections(data: TrainingSet) -> tuple[Floats, Floats]:
     return (data.targets - data.series.bases[data.rows]) / scales, weights / weights.sum()
 
 
-def train_network(
-    network: Network,
-    data: TrainingSet,
-    step_count: int,
-    learning_rate: float,
-    seed: int,
-    should_continue: Callable[[], bool],
-) -> int:
-    """Fit `network` to the errors of the base forecast, with SGD. Return the steps taken."""
-    return apply_steps(network, draw_steps(data, step_count, seed), learning_rate, should_continue)
-
-
-def draw_steps(data: TrainingSet, step_count: int, seed: int) -> Iterator[TrainingStep]:
+def draw_steps(
+    data: TrainingSet, step_count: int, input_noise: float, seed: int
+) -> Iterator[TrainingStep]:
     """Return the steps. A usual number of them is drawn at once, so that `data` can be freed."""
-    steps = _generate_steps(data, step_count, seed)
+    steps = _generate_steps(data, step_count, input_noise, seed)
     return chain(list(islice(steps, _PREFETCHED_STEP_COUNT)), steps)
+
+
+def train_slice(
+    network: Network,
+    steps: Iterator[TrainingStep],
+    surge_step: tuple[SurgeNetwork, Floats],
+    learning_rate: float,
+    should_continue: Callable[[], bool],
+) -> None:
+    """Take `steps` and the surge network's step, and scale their change for an update.
+
+    Only shell 0's small tensors are scaled. They have most of the change, and the smallest tier
+    has no room for a copy of the others.
+    """
+    surge_network, surge_gradients = surge_step
+    kernels, heads = network.list_small_tensors()
+    tensors = [*heads, *kernels, surge_network.kernel]
+    originals = [tensor.copy() for tensor in tensors]
+    step_count = apply_steps(network, steps, learning_rate, should_continue)
+    surge_network.apply_step(surge_gradients, learning_rate * step_count)
+    changes = [tensor - original for tensor, original in zip(tensors, originals, strict=True)]
+    for change in changes[: len(heads)]:
+        change *= HEAD_CHANGE_GAIN
+    norm = math.hypot(*map(np.linalg.norm, changes))
+    factor = CHANGE_NORM_LIMIT / max(norm, CHANGE_NORM_LIMIT)
+    for tensor, original, change in zip(tensors, originals, changes, strict=True):
+        tensor[:] = original + factor * change
 
 
 def apply_steps(
@@ -81,18 +105,18 @@ def apply_steps(
     return step_count
 
 
-def _generate_steps(data: TrainingSet, step_count: int, seed: int) -> Iterator[TrainingStep]:
+def _generate_steps(data: TrainingSet, step_count: int, input_noise: float, seed: int) -> Iterator[TrainingStep]:
     generator = np.random.default_rng(seed)
-    batches = _generate_batches(data, generator)
+    batches = _generate_batches(data, input_noise, generator)
     cold_share = 1.0 if data.statistics.is_cold else COLD_START_SHARE
     cold_step_count = int(cold_share * step_count + generator.random())
     for step in range(step_count):
         if step == step_count - cold_step_count:
-            batches = _generate_batches(data.cold_start_set or data, generator)
+            batches = _generate_batches(data.cold_start_set or data, input_noise, generator)
         yield next(batches)
 
 
-def _generate_batches(data: TrainingSet, generator: np.random.Generator) -> Iterator[TrainingStep]:
+def _generate_batches(data: TrainingSet, input_noise: float, generator: np.random.Generator) -> Iterator[TrainingStep]:
     """Yield batches without end."""
     corrections, weights = compute_corrections(data)
     # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
@@ -104,5 +128,5 @@ def _generate_batches(data: TrainingSet, generator: np.random.Generator) -> Iter
     while True:
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
         batch = gather_batch(data.series, data.rows[samples])
-        factors = augment_batch(batch, data.series.distance_count, generator)
+        factors = augment_batch(batch, data.series.distance_count, input_noise, generator)
         yield batch, corrections[samples] / factors, rates[samples] * factors

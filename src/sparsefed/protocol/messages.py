@@ -181,6 +181,7 @@ class Assignment:
     norm_bound: int
     """The largest L2 norm of the decoded update, in fixed-point units."""
     upload_bytes: int
+    input_noise_percent: int = 100
 
 
 @dataclass(frozen=True, slots=True)

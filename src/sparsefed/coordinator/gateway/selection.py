@@ -102,4 +102,5 @@ def create_assignment(context: RequestContext, shell_count: int) -> Assignment:
         nonzero_count=shell.nonzero_count,
         norm_bound=shell.norm_bound,
         upload_bytes=shell.upload_bytes,
+        input_noise_percent=round(100 * plan.input_noise),
     )

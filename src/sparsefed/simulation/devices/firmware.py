@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.device.trainer import Trainer
+from sparsefed.device.trainer import Trainer, set_input_noise
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Reply
 from sparsefed.protocol.surges import SurgeCounts
@@ -79,7 +79,7 @@ def create_defect(setup: RunSetup, profile: DeviceProfile) -> Defect | None:
         kind,
         setup.get_time(fleet.faulty_start_day),
         setup.get_time(fleet.faulty_end_day or math.inf),
-        setup.scenario.training.get_recipe().norm_bound,
+        setup.create_fleet_plan().recipe.norm_bound,
     )
 
 
@@ -152,6 +152,9 @@ class TimedTrainer:
         if defect is not None and base is not None:
             weights[:] = base + defect.corrupt_change(weights - base, self._link.generator)
         return has_data
+
+    def set_input_noise(self, input_noise: float) -> None:
+        set_input_noise(self._trainer, input_noise)
 
     def measure_error_ratio(self, weights: NDArray[np.float32], shell_count: int) -> float | None:
         return self._trainer.measure_error_ratio(weights, shell_count)
