@@ -8,7 +8,7 @@ import pytest
 from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.planner import create_plan
-from sparsefed.budget.recipe import PRESETS
+from sparsefed.budget.recipe import PRESETS, Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -16,6 +16,7 @@ from sparsefed.model.fixed_point import to_fixed_point
 from sparsefed.model.weights import compute_weights
 
 FLEET = {128: 16_000, 256: 14_000, 512: 10_000}
+RMS_RECIPE = Recipe(server_optimizer=ServerOptimizer.RMS, full_rate_update_count=60)
 
 
 @cache
@@ -58,10 +59,10 @@ def test_sgd_at_rate_one_adds_each_shells_mean_over_its_holders():
 
 
 def test_rms_step_does_not_depend_on_the_scale_of_the_updates():
-    manifest, plan = create_setup()
+    manifest, _ = create_setup()
     states = [create_state(manifest), create_state(manifest)]
     for state, factor in zip(states, [1, 10**6], strict=True):
-        apply_sums(state, manifest, plan.recipe, 0, factor * draw_sums(manifest), [99] * 3)
+        apply_sums(state, manifest, RMS_RECIPE, 0, factor * draw_sums(manifest), [99] * 3)
     np.testing.assert_allclose(states[0].master, states[1].master, rtol=1e-4)
 
 
@@ -137,11 +138,11 @@ def test_reset_leaves_nothing_to_publish():
     assert not state.second_moment.any()
 
 
-def test_very_small_and_very_large_cohorts_take_smaller_steps():
-    manifest, plan = create_setup()
+def test_very_small_and_very_large_cohorts_take_smaller_rms_steps():
+    manifest, _ = create_setup()
     step_norms = {}
     for update_count in (5, 180, 5_000):
         state = create_state(manifest)
-        apply_sums(state, manifest, plan.recipe, 0, draw_sums(manifest), [update_count] * 3)
+        apply_sums(state, manifest, RMS_RECIPE, 0, draw_sums(manifest), [update_count] * 3)
         step_norms[update_count] = np.linalg.norm(state.master)
     assert step_norms[180] > 2 * max(step_norms[5], step_norms[5_000])

@@ -32,16 +32,21 @@ def list_paces(mean_percents, device_count=400, is_budget_limited=False):
 
 
 @pytest.mark.parametrize("tier", TIERS)
-@pytest.mark.parametrize("daily_bytes", [1_000_000, 4_000_000, 10_000_000])
-def test_day_with_the_fast_pace_fits_the_budget(tier, daily_bytes):
+@pytest.mark.parametrize(
+    ("manifest", "daily_bytes"),
+    [(SMALL_MANIFEST, size) for size in (100_000, 200_000, 400_000)]
+    + [(LARGE_MANIFEST, size) for size in (1_000_000, 4_000_000, 10_000_000)],
+)
+def test_day_with_the_fast_pace_fits_the_budget(tier, manifest, daily_bytes):
     settings, share = Settings(daily_bytes=daily_bytes), FAST_PACE_SECONDS / SECONDS_PER_DAY
-    fast = compute_daily_rates(LARGE_MANIFEST, settings, Pace.FAST, tier)
-    normal = compute_daily_rates(LARGE_MANIFEST, settings, Pace.NORMAL, tier)
-    contact_count, byte_count = share * fast + (1 - share) * normal
+    fast, reduced, normal = (
+        compute_daily_rates(manifest, settings, pace, tier)
+        for pace in (Pace.FAST, Pace.REDUCED, Pace.NORMAL)
+    )
+    contact_count, byte_count = share * fast + (1 - share) * reduced
     assert contact_count <= 48
     assert byte_count < 0.95 * daily_bytes
-    if daily_bytes == 10_000_000:
-        assert fast[0] >= 4 * normal[0]
+    assert fast[0] >= 4 * normal[0]
 
 
 @pytest.mark.parametrize("tier", TIERS)
@@ -51,9 +56,9 @@ def test_slow_pace_spends_a_quarter(manifest, tier):
     assert compute_daily_rates(manifest, Settings(), Pace.SLOW, tier) == pytest.approx(normal / 4)
 
 
-def test_fast_pace_needs_a_surplus_of_budget():
-    fast_plan = create_plan(SMALL_MANIFEST, Settings(), FLEET, pace=Pace.FAST)
-    assert fast_plan == create_plan(SMALL_MANIFEST, Settings(), FLEET)
+def test_ample_budget_has_nothing_to_repay():
+    reduced_plan = create_plan(LARGE_MANIFEST, Settings(), FLEET, pace=Pace.REDUCED)
+    assert reduced_plan == create_plan(LARGE_MANIFEST, Settings(), FLEET)
 
 
 @pytest.mark.parametrize("pace", Pace)
@@ -107,14 +112,10 @@ def test_slow_pace_ignores_outliers_but_not_new_devices(percents, expected_pace)
     assert advance_progress(progress, percents, is_budget_limited=False).pace == expected_pace
 
 
-def test_only_a_small_fleet_with_a_large_budget_and_default_rates_gets_lower_ones():
-    def get_decay_versions(manifest=LARGE_MANIFEST, recipe=None, fleet=FLEET):
-        return create_plan(manifest, Settings(recipe=recipe), fleet).recipe.rate_decay_versions
+def test_regularization_follows_the_fleet_and_not_the_budget():
+    def get_strengths(device_count, daily_bytes):
+        plan = create_plan(SMALL_MANIFEST, Settings(daily_bytes=daily_bytes), {128: device_count})
+        return np.array([plan.input_noise, plan.recipe.weight_decay])
 
-    default = Recipe().rate_decay_versions
-    assert get_decay_versions() == default / 8
-    assert get_decay_versions(SMALL_MANIFEST) == default
-    assert get_decay_versions(fleet={128: 40_000}) == default
-    assert get_decay_versions(recipe=Recipe(learning_rate=0.01)) == default
-    released_manifest = create_manifest(ForecasterConfig(16_250_000, forecaster_format=1))
-    assert get_decay_versions(released_manifest) == default
+    assert (get_strengths(100, 100_000) == get_strengths(100, 10_000_000)).all()
+    assert (get_strengths(100, 100_000) > 5 * get_strengths(4_000, 100_000)).all()

@@ -45,7 +45,7 @@ async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(
         rounds.append(await run_round(harness, 80, 0))
     assert [plan.pace for _, plan in rounds[-2:]] == [Pace.FAST, Pace.NORMAL]
     shell_counts = [count for counts, _ in rounds for count in counts]
-    assert shell_counts == [plan.count_trained_shells(version) for version in range(40)]
+    assert shell_counts == [plan.count_trained_shells(version) for version in range(48)]
     assert set(shell_counts) == {1, 3}
 
     normal_plan = rounds[-1][1]

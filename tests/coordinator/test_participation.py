@@ -1,6 +1,7 @@
 import pytest
 
 from sparsefed.budget.planner import create_plan
+from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
@@ -13,7 +14,7 @@ from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.polling import wait_until
 
-SETTINGS = Settings(daily_bytes=100_000)
+SETTINGS = Settings(daily_bytes=100_000, recipe=Recipe(maximum_daily_contacts=32))  # One pace.
 DEVICE_COUNT = 240
 
 

@@ -12,7 +12,9 @@ BATCH_SIZE = 256
 PEAK_RATE = 0.004
 
 
-def train_centrally(manifest, training_sets, step_count: int, input_noise: float, shell_count: int = 1) -> np.ndarray:
+def train_centrally(
+    manifest, training_sets, step_count: int, input_noise: float, shell_count: int = 1
+) -> np.ndarray:
     """Return the flat slice after `step_count` steps with a linearly decaying rate."""
     channels = np.hstack([data.series.channels for data in training_sets])
     context = np.hstack([data.series.context for data in training_sets])
@@ -31,7 +33,9 @@ def train_centrally(manifest, training_sets, step_count: int, input_noise: float
     for step in range(step_count):
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
         batch = Batch(gather_windows(channels, rows[samples]), context[:, rows[samples]])
-        factors = augment_batch(batch, training_sets[0].series.distance_count, input_noise, generator)
+        factors = augment_batch(
+            batch, training_sets[0].series.distance_count, input_noise, generator
+        )
         stepped[:] = weights
         network.apply_gradient(batch, targets[samples] / factors, factors)
         gradient = weights - stepped

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
+from sparsefed.budget.regularization import compute_input_noise
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.fitted_history import fit_history
 from sparsefed.forecasting.forecaster import Forecaster
@@ -45,7 +46,8 @@ class Anchors:
         training_sets = [*filter(None, map(self._fit_device, indices[:training_device_count]))]
         row_count = sum(len(data.rows) for data in training_sets)
         step_count = min(EPOCH_COUNT * row_count // central.BATCH_SIZE, MAXIMUM_STEP_COUNT)
-        self._network = central.train_centrally(setup.manifest, training_sets, step_count), 1
+        noise = compute_input_noise(len(training_sets))
+        self._network = central.train_centrally(setup.manifest, training_sets, step_count, noise), 1
         self._trees = TreeModel(training_sets)
 
     def measure_quality(self) -> dict:

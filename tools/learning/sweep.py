@@ -18,8 +18,10 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from sparsefed.aggregation import curvature, optimizer, publication
 from sparsefed.budget import pace
 from sparsefed.budget.recipe import PRESETS, Recipe
+from sparsefed.budget.regularization import compute_input_noise
 from sparsefed.budget.settings import Settings
 from sparsefed.compression import change
 from sparsefed.forecasting import (
@@ -76,6 +78,9 @@ MODULES = (
     flag,
     shared_network,
     pace,
+    curvature,
+    optimizer,
+    publication,
     change,
     dataset_module,
 )
@@ -128,7 +133,13 @@ def run_trial(trial: dict) -> dict:
 
 def run_central_trial(dataset, manifest, options) -> dict:
     shell_count = options.central_shell_count
-    weights = train_centrally(manifest, dataset.training_sets, options.central_steps, shell_count)
+    weights = train_centrally(
+        manifest,
+        dataset.training_sets,
+        options.central_steps,
+        compute_input_noise(len(dataset.training_sets)),
+        shell_count,
+    )
     model = network.Network(
         unflatten_slice(manifest, weights, shell_count), shell_count, dataset.config.multipliers
     )

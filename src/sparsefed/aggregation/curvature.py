@@ -16,7 +16,7 @@ from sparsefed.model.manifest import Manifest
 Floats = NDArray[np.float32]
 
 # These two bound the time of a step. A block's eigendecomposition is cubic in its length.
-BLOCK_LENGTH = 256
+BLOCK_LENGTH = 128
 _MAXIMUM_FACTOR_ELEMENT_COUNT = 1 << 22
 FACTOR_DECAY = 0.95
 # Of the mean eigenvalue. Below it, rounding errors would decide the result.

@@ -16,13 +16,14 @@ from sparsefed.model.manifest import Manifest
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
 """A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
-MOMENTUM = 0.75
-GAP_DECAY = 0.15
+MOMENTUM = 0.65
+GAP_DECAY = 0.085
 """The share of `master - published` that a full-rate version of the Kronecker optimizer discards.
 
 Devices compute their updates at the published weights, so they send an unpublished step again.
 """
-GROUP_DAMPING = 0.5
+GROUP_DAMPING_POWER = 0.25
+"""A block or tensor with larger updates than the rest of the shell is damped more."""
 _LARGE_COHORT_SIZE = 200
 _LARGE_COHORT_RATE_FLOOR = 0.35
 
@@ -154,7 +155,8 @@ def _apply_kronecker_step(
     direction. journal/server-optimizer.md has the measurements.
     """
     shell = slice(len(means))
-    state.first_moment[:] += (1 - MOMENTUM) * (means - state.first_moment) + 1e-25
+    state.first_moment[:] += (1 - MOMENTUM) * (means - state.first_moment)
+    state.first_moment[np.abs(state.first_moment) < 1e-20] = 0  # Subnormal numbers are slow.
     steps = MOMENTUM * state.first_moment + (1 - MOMENTUM) * means
     moment = state.second_moment[shell]
     moment += (1 - recipe.second_moment_decay) * (np.square(means) - moment) + 1e-30
@@ -169,7 +171,8 @@ def _apply_kronecker_step(
         block_roots *= np.sqrt(np.square(roots[indices]).mean())
         roots[indices], group_means[indices] = block_roots, block_roots.mean()
         steps[indices] = left.vectors.T @ steps[indices] @ right.vectors
-    steps *= rate / (roots + recipe.damping * roots.mean() ** (1 - GROUP_DAMPING) * group_means**GROUP_DAMPING)
+    damping = recipe.damping * roots.mean() * (group_means / roots.mean()) ** GROUP_DAMPING_POWER
+    steps *= rate / (roots + damping)
     for indices, left, right in state.blocks:
         steps[indices] = left.vectors @ steps[indices] @ right.vectors.T
     master, rate_share = state.master[shell], rate / recipe.server_rate

@@ -20,8 +20,8 @@ from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
 
 # The factors are noisy estimates, so the metric is only a weak power of them.
-METRIC_POWER = 0.3
-METRIC_DAMPING = 0.3
+METRIC_POWER = 0.22
+METRIC_DAMPING = 0.35
 PASS_COUNT = 8
 
 
@@ -36,7 +36,9 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
         gaps = np.subtract(state.master[start:stop], lattice, dtype=np.float32)
         match plan.recipe.downlink:
             case Downlink.LATTICE if shell == 0 and state.blocks:
-                moves = _select_weighted_moves(state, gaps, move_limit, dead_zone, manifest.index_limit)
+                moves = _select_weighted_moves(
+                    state, gaps, move_limit, dead_zone, manifest.index_limit
+                )
                 payloads.append(encode_dense(moves))
             case Downlink.LATTICE:
                 payloads.append(_encode_unit_moves(gaps, move_limit, dead_zone))
@@ -58,7 +60,11 @@ def _encode_unit_moves(gaps: NDArray[np.float32], move_limit: int, dead_zone: fl
 
 
 def _select_weighted_moves(
-    state: ModelState, gaps: NDArray[np.float32], move_limit: int, dead_zone: float, index_limit: int
+    state: ModelState,
+    gaps: NDArray[np.float32],
+    move_limit: int,
+    dead_zone: float,
+    index_limit: int,
 ) -> NDArray[np.int8]:
     """Return unit moves that greedily lower `gaps` in the norm that the curvature defines.
 

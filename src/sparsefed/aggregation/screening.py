@@ -26,12 +26,15 @@ _MINIMUM_HISTORY_LENGTH = 12
 _REFERENCE_DECAY = 0.985
 _CLIPPED_NORM_SHARE = 0.99
 _LARGE_NORM_FACTOR = 2.0
+# A new model's norms grow severalfold from version to version, but stay below this share.
+_MINIMUM_LARGE_NORM_SHARE = 0.38
 # An update is saturated if its norm is at the bound and at least this multiple of the median.
 _SATURATED_NORM_FACTOR = 3.0
 # Small enough that faulty devices cannot shape the reference, unless all updates are large.
 _LARGE_UPDATE_WEIGHT = 0.02
 
-_OVERLAP_LIMIT = 0.3
+_OVERLAP_LIMIT = 0.6
+_RANDOM_OVERLAP_LIMIT = 2.0
 _SIMILARITY_LIMIT = 0.52
 _SATURATED_SIMILARITY_LIMIT = 0.4
 _SIMILARITY_MARGIN = 0.2
@@ -51,7 +54,10 @@ class Assessment(NamedTuple):
 class _Measurement(NamedTuple):
     norm_share: float
     overlap: float
-    """The mean frequency of the update's indices in the fleet's recent updates."""
+    """The mean frequency of the update's indices in the fleet's recent updates.
+
+    It is relative to that of random indices.
+    """
     agreement: float
     """The cosine with the fleet's recent direction."""
     similarity: float
@@ -65,7 +71,7 @@ class UpdateScreen:
         size = min(narrowest_slice_size, _MAXIMUM_INDEX_COUNT)
         self._direction = np.zeros(size, np.float32)
         self._index_weights = np.zeros(size, np.float32)
-        self._total_weight = 0.0
+        self._mean_weight = 0.0
         self._next_weight = 1.0
         self._update_count = 0
         self._medians = _Measurement(0, 0, 0, 0)
@@ -80,7 +86,8 @@ class UpdateScreen:
         are large. Return None until enough updates are known.
         """
         typical, has_history = self._medians, len(self._history) >= _MINIMUM_HISTORY_LENGTH
-        is_large = norm_share >= min(_LARGE_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
+        large_share = max(_LARGE_NORM_FACTOR * typical.norm_share, _MINIMUM_LARGE_NORM_SHARE)
+        is_large = norm_share >= min(large_share, _CLIPPED_NORM_SHARE)
         self._update_count += 1
         is_sampled = self._update_count % sampling_interval == 0 or not has_history
         if not (is_sampled or is_large):
@@ -92,7 +99,7 @@ class UpdateScreen:
         sketch = _create_sketch(indices, values) if is_large else b""
         measurement = _Measurement(
             norm_share,
-            float(self._index_weights[indices].mean()) / (self._total_weight or 1),
+            float(self._index_weights[indices].mean()) / (self._mean_weight or 1),
             float(values @ self._direction[indices] / (np.linalg.norm(self._direction) or 1)),
             _compare_sketches(sketch, previous_sketch),
         )
@@ -109,14 +116,14 @@ class UpdateScreen:
         weight *= self._next_weight
         self._direction[indices] += weight * values
         self._index_weights[indices] += weight
-        self._total_weight += weight
+        self._mean_weight += weight * len(indices) / len(self._index_weights)
         # Later updates weigh more, which saves a pass over the arrays for each update.
         self._next_weight /= _REFERENCE_DECAY
         if self._next_weight > _HISTORY_LENGTH:
             for array in (self._direction, self._index_weights):
                 array /= self._next_weight
                 array[np.abs(array) < 1e-12] = 0  # Subnormal numbers are slow.
-            self._total_weight /= self._next_weight
+            self._mean_weight /= self._next_weight
             self._next_weight = 1.0
 
 
@@ -126,7 +133,7 @@ def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly |
     is_fleet_repeating = typical.similarity > _SIMILARITY_LIMIT
     if is_fleet_repeating and measurement.similarity < typical.similarity:
         return None
-    if measurement.overlap < _OVERLAP_LIMIT * typical.overlap:
+    if measurement.overlap < min(_OVERLAP_LIMIT * typical.overlap, _RANDOM_OVERLAP_LIMIT):
         return "unrelated"
     saturated_share = max(_SATURATED_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
     is_saturated = measurement.norm_share >= saturated_share

@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from sparsefed.budget.pace import Pace
+from sparsefed.budget.pace import Pace, get_downlink_factor
 from sparsefed.budget.recipe import Recipe
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -78,11 +78,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if shell >= self.count_trained_shells(version):
             return 0
         move_limit = self.shells[shell].move_limit / (self.wide_round_share if shell else 1)
+        boost = self.recipe.initial_move_boost / get_downlink_factor(self.pace)
         boost_versions = BOOST_SECONDS / self.round_seconds
 
         def count_moves_before(end: int) -> int:
             extra_versions = -boost_versions * math.expm1(-end / boost_versions)
-            total_versions = end + self.recipe.initial_move_boost * extra_versions
+            total_versions = end + boost * extra_versions
             return int(move_limit * total_versions)
 
         return count_moves_before(version + 1) - count_moves_before(version)

@@ -20,12 +20,13 @@ from sparsefed.budget.pace import (
     NORMAL_DAILY_CONTACTS,
     SLOW_PACE_FACTOR,
     Pace,
+    get_downlink_factor,
     is_pace_automatic,
     limit_daily_contacts,
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
-from sparsefed.budget.regularization import regularize_recipe
+from sparsefed.budget.regularization import compute_input_noise, compute_weight_decay
 from sparsefed.budget.settings import (
     MAXIMUM_DAILY_BYTES,
     Settings,
@@ -46,6 +47,8 @@ MINIMUM_DAILY_CONTACTS = 4
 QUORUM_SHARE = 0.4
 WIDE_ROUND_SHARE = 0.25
 """Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
+FORECASTER_NORM_BOUND = 0.6
+"""Replaces the default bound for the forecaster, which limits its own change to a third of it."""
 _LARGE_PARAMETER_COUNT = 1_000_000  # Below this, a contact's overhead outweighs the outer shells.
 _MOVE_RESOLUTION = 2.0**-10
 
@@ -88,8 +91,6 @@ def _plan_fleet(
     periods = planner.choose_periods(round_count, cohort_size)
     round_seconds = settings.round_seconds or SECONDS_PER_DAY / round_count
     reduced_limits = planner.limit_contacts(Pace.REDUCED)
-    if pace == Pace.REDUCED and reduced_limits == planner.limit_contacts(Pace.NORMAL):
-        pace = Pace.NORMAL
     if pace == Pace.SLOW:
         contact_count = round_count / max(periods.values())
         round_seconds *= min(max(contact_count / MINIMUM_DAILY_CONTACTS, 1), SLOW_PACE_FACTOR)
@@ -100,14 +101,21 @@ def _plan_fleet(
         contact_overhead_bytes=CONTACT_OVERHEAD_BYTES,
         maximum_shell_count=max(planner.shell_counts.values()),
         tiers={
-            tier: TierPlan(device_count=planner.device_counts[tier], period_slots=periods[tier], later_period_seconds=SECONDS_PER_DAY / reduced_limits[tier] if pace == Pace.FAST else None)
+            tier: TierPlan(
+                device_count=planner.device_counts[tier],
+                period_slots=periods[tier],
+                later_period_seconds=SECONDS_PER_DAY / reduced_limits[tier]
+                if pace == Pace.FAST
+                else None,
+            )
             for tier in TIERS
         },
         shells=[
             planner.plan_shell(shell, round_count, periods) for shell in range(manifest.shell_count)
         ],
         recipe=planner.complete_recipe(),
-        pace=pace,
+        pace=planner.pace,
+        input_noise=compute_input_noise(sum(device_counts.values())),
         wide_round_share=planner.wide_round_share,
     )
 
@@ -150,6 +158,8 @@ class _Planner:
             WIDE_ROUND_SHARE if has_few_outer_moves and is_pace_automatic(settings) else 1.0
         )
         self._fleet_size = sum(self.device_counts.values())
+        is_ample = min(map(self._count_affordable_contacts, TIERS)) >= 2 * NORMAL_DAILY_CONTACTS
+        self.pace = Pace.NORMAL if pace == Pace.REDUCED and is_ample else pace
         self._contact_limits = self.limit_contacts(pace)
         round_factor = FAST_ROUND_FACTOR if pace == Pace.FAST else 1
         self._shortest_round_seconds = max(round_factor * self.recipe.shortest_round_seconds, 1)
@@ -163,9 +173,7 @@ class _Planner:
     def choose_rounds(self) -> tuple[float, float]:
         """Return the most rounds that keep the cohort large enough, and the cohort's size."""
         settings = self._settings
-        round_count = SECONDS_PER_DAY / (
-            settings.round_seconds or self._shortest_round_seconds
-        )
+        round_count = SECONDS_PER_DAY / (settings.round_seconds or self._shortest_round_seconds)
         required_size = settings.cohort_size or max(
             min(self.recipe.minimum_cohort_size, self._fleet_size / 4),
             (settings.quorum or 0) / (2 * QUORUM_SHARE),
@@ -201,6 +209,7 @@ class _Planner:
             )
 
         byte_limit = self._get_downlink_bytes(shell) / PAYLOAD_EXPANSION / round_count
+        byte_limit *= get_downlink_factor(self.pace)
         move_limit = _MOVE_RESOLUTION * bisect.bisect(
             range(1, round(size / _MOVE_RESOLUTION) + 1),
             byte_limit,
@@ -215,7 +224,12 @@ class _Planner:
         )
 
     def complete_recipe(self) -> Recipe:
-        recipe = regularize_recipe(self.recipe, self._manifest, self.daily_bytes, self._fleet_size)
+        recipe = self.recipe
+        if recipe.weight_decay is None:
+            recipe = replace(recipe, weight_decay=compute_weight_decay(self._fleet_size))
+        has_large_changes = self._manifest.attributes.get("forecaster_format") in (2, 3)
+        if has_large_changes and recipe.norm_bound == Recipe().norm_bound:
+            recipe = replace(recipe, norm_bound=FORECASTER_NORM_BOUND)
         contact_limit = recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
         return replace(recipe, maximum_daily_contacts=contact_limit)
 

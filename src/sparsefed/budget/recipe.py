@@ -41,20 +41,20 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """The largest Euclidean norm of an update, in the weights' own unit."""
 
     server_optimizer: ServerOptimizer = ServerOptimizer.KRONECKER
-    server_rate: Positive = 0.9
-    rate_decay_versions: Positive = 130.0
+    server_rate: Positive = 0.6
+    rate_decay_versions: Positive = 65.0
     """The version at which the server rate has halved."""
-    rate_floor: Share = 0.1
+    rate_floor: Share = 0.2
     """The share of the server rate that remains, so that the model follows drift."""
-    second_moment_decay: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.98
-    damping: Positive = 0.9
+    second_moment_decay: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.93
+    damping: Positive = 1.3
     """Added to each root mean square, as a multiple of the shell's mean."""
     weight_decay: Share | None = None
     """The share of its distance from version 0 that a weight loses in a full-rate version.
 
     `None`: the planner chooses. Only the RMS optimizer applies it.
     """
-    full_rate_update_count: Positive = 60.0
+    full_rate_update_count: Positive = 12.0
     """With fewer updates, the mean is noisier and the server rate is lower."""
 
     downlink: Downlink = Downlink.LATTICE
@@ -82,7 +82,10 @@ _DEFAULTS_0_2 = Recipe(
     server_optimizer=ServerOptimizer.RMS,
     server_rate=0.9,
     rate_decay_versions=130.0,
+    rate_floor=0.1,
     second_moment_decay=0.98,
+    damping=0.9,
+    full_rate_update_count=60.0,
 )
 
 
@@ -96,6 +99,8 @@ def downgrade_recipe(recipe: Recipe) -> Recipe:
 
 
 def _replace_defaults(recipe: Recipe, old: Recipe, new: Recipe) -> Recipe:
+    if recipe.server_optimizer != old.server_optimizer:
+        return recipe
     names = [n for n in Recipe.__struct_fields__ if getattr(recipe, n) == getattr(old, n)]
     return msgspec.structs.replace(recipe, **{name: getattr(new, name) for name in names})
 
@@ -106,23 +111,24 @@ PRESETS: dict[Preset, Recipe] = {
     "stc": Recipe(
         compression=Compression.TENSOR_TERNARY,
         server_optimizer=ServerOptimizer.SGD,
-        learning_rate=1.1,
+        learning_rate=0.4,
         uplink_density=0.0024,
         norm_bound=0.4,
         server_rate=2.7,
         rate_decay_versions=120.0,
+        rate_floor=0.1,
         full_rate_update_count=14.0,
         downlink_shares=(0.39, 0.005, 0.003),
         downlink=Downlink.TERNARY,
         shortest_round_seconds=170.0,
     ),
-    "naive": Recipe(server_rate=230.0, downlink=Downlink.EXACT),
+    "naive": Recipe(server_rate=150.0, downlink=Downlink.EXACT),
     "narrowest": Recipe(maximum_shell_count=1),
-    "local": Recipe(step_count=2, learning_rate=1.0),  # More steps overfit one device.
+    "local": Recipe(step_count=2),  # More steps overfit one device.
     "uncompressed": Recipe(
         compression=Compression.EXACT,
         uplink_density=1.0,
-        server_rate=230.0,
+        server_rate=150.0,
         downlink=Downlink.EXACT,
     ),
 }

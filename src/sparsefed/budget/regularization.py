@@ -1,43 +1,15 @@
 """Keeps a small fleet, which has few rows, from overfitting them."""
 
-import math
-
-from msgspec.structs import replace
-
-from sparsefed.budget.recipe import PRESETS, Recipe
-from sparsefed.model.manifest import Manifest
-
-FLEET_WEIGHT_DECAY = 0.6
-"""Divided by the number of devices."""
-
-# On this budget, for which the default rates were tuned, the move limits prevent overfitting.
-_TUNED_DAILY_BYTES = 100_000
-_LARGE_FLEET_SIZE = 800
-_MINIMUM_DECAY_FACTOR = 1 / 8
-_TUNED_FORECASTER_FORMATS = (2, 3)
+_FLEET_WEIGHT_DECAY = 0.6
+_FULL_NOISE_FLEET_SIZE = 100
+_NOISE_EXPONENT = 0.6
+_MINIMUM_INPUT_NOISE = 0.15
 
 
-def regularize_recipe(
-    recipe: Recipe, manifest: Manifest, daily_bytes: int, fleet_size: int
-) -> Recipe:
-    """Return `recipe` with a weight decay, and with lower rates if a large budget needs them.
-
-    Rates that an operator has chosen stay, and so do those of other models.
-    """
-    if recipe.weight_decay is None:
-        recipe = replace(recipe, weight_decay=FLEET_WEIGHT_DECAY / max(fleet_size, 10))
-    is_tuned = manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
-    if not is_tuned or _get_rates(recipe) != _get_rates(PRESETS["default"]):
-        return recipe
-    factor = max(_TUNED_DAILY_BYTES / daily_bytes, fleet_size / _LARGE_FLEET_SIZE)
-    factor = min(max(factor, _MINIMUM_DECAY_FACTOR), 1)
-    return replace(
-        recipe,
-        learning_rate=recipe.learning_rate * math.sqrt(factor),
-        rate_decay_versions=recipe.rate_decay_versions * factor,
-        rate_floor=recipe.rate_floor * math.sqrt(factor),
-    )
+def compute_weight_decay(fleet_size: int) -> float:
+    return _FLEET_WEIGHT_DECAY / max(fleet_size, 10)
 
 
-def _get_rates(recipe: Recipe) -> tuple[float, ...]:
-    return recipe.learning_rate, recipe.server_rate, recipe.rate_decay_versions, recipe.rate_floor
+def compute_input_noise(fleet_size: int) -> float:
+    noise: float = (_FULL_NOISE_FLEET_SIZE / max(fleet_size, 1)) ** _NOISE_EXPONENT
+    return min(max(noise, _MINIMUM_INPUT_NOISE), 1.0)

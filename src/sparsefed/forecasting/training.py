@@ -20,9 +20,9 @@ CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
 SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
-HEAD_CHANGE_GAIN = 2.5
+HEAD_CHANGE_GAIN = 3.0
 """The factor on the heads' change. Without it, top-k rarely selects the later layers' heads."""
-CHANGE_NORM_LIMIT = 0.4
+CHANGE_NORM_LIMIT = 0.2
 """Far below the norm bound. Traffic that no other device has would else look like a fault."""
 
 _PREFETCHED_STEP_COUNT = 32
@@ -35,7 +35,9 @@ def gather_batch(series: Series, origin_rows: Rows) -> Batch:
     return Batch(gather_windows(series.channels, origin_rows), series.context[:, origin_rows])
 
 
-def augment_batch(batch: Batch, distance_count: int, input_noise: float, generator: np.random.Generator) -> Floats:
+def augment_batch(
+    batch: Batch, distance_count: int, input_noise: float, generator: np.random.Generator
+) -> Floats:
     """Perturb the context in place, and return the random factor on each sample's scale."""
     context = batch.context
     noise = generator.standard_normal((len(context) + 1, context.shape[1]), np.float32)
@@ -105,7 +107,9 @@ def apply_steps(
     return step_count
 
 
-def _generate_steps(data: TrainingSet, step_count: int, input_noise: float, seed: int) -> Iterator[TrainingStep]:
+def _generate_steps(
+    data: TrainingSet, step_count: int, input_noise: float, seed: int
+) -> Iterator[TrainingStep]:
     generator = np.random.default_rng(seed)
     batches = _generate_batches(data, input_noise, generator)
     cold_share = 1.0 if data.statistics.is_cold else COLD_START_SHARE
@@ -116,7 +120,9 @@ def _generate_steps(data: TrainingSet, step_count: int, input_noise: float, seed
         yield next(batches)
 
 
-def _generate_batches(data: TrainingSet, input_noise: float, generator: np.random.Generator) -> Iterator[TrainingStep]:
+def _generate_batches(
+    data: TrainingSet, input_noise: float, generator: np.random.Generator
+) -> Iterator[TrainingStep]:
     """Yield batches without end."""
     corrections, weights = compute_corrections(data)
     # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,

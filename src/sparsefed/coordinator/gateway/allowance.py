@@ -30,7 +30,9 @@ def compute_payload_limits(
     """
     plan = context.view.control.plan
     ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
-    period_seconds = plan.tiers[record.tier].later_period_seconds or context.view.schedule.get_period_seconds(record.tier)
+    period_seconds = plan.tiers[
+        record.tier
+    ].later_period_seconds or context.view.schedule.get_period_seconds(record.tier)
     seconds_left = min(context.day_end - context.get_next_check_in(record), SECONDS_PER_DAY)
     later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
     reserves = [

@@ -7,16 +7,17 @@ from msgspec.structs import replace
 
 from sparsefed.budget.pace import FAST_PACE_SECONDS, NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
-from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.budget.recipe import upgrade_recipe
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     encode_value,
 )
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.units import SECONDS_PER_DAY
 
 # On the real clock, the leader's background scan is always recent enough.
 _SCAN_REUSE_SECONDS = 600.0

@@ -10,7 +10,6 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import downgrade_recipe
-from sparsefed.coordinator.state.releases import RELEASE_0_3
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import check_site_budgets
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -26,6 +25,7 @@ from sparsefed.coordinator.state.records import (
     Window,
     encode_value,
 )
+from sparsefed.coordinator.state.releases import RELEASE_0_3
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.errors import InputError
@@ -44,7 +44,9 @@ async def initialize_cluster(
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
     plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
-    control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=RELEASE_0_3)
+    control = Control(
+        settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=RELEASE_0_3
+    )
     puts = {
         HEAD_KEY: encode_value(Head()),
         CONTROL_KEY: encode_value(control),
