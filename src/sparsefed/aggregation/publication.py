@@ -72,19 +72,31 @@ def _select_weighted_moves(
     """
     metrics = [(b.indices, _compute_metric(b.left), _compute_metric(b.right)) for b in state.blocks]
     clamped = np.flatnonzero(np.abs(state.lattice[: len(gaps)]) == index_limit)
-    moves, thresholds = np.zeros(len(gaps), np.int8), np.full_like(gaps, dead_zone)
+    moves, diagonal = np.zeros(len(gaps), np.int8), np.ones_like(gaps)
     for indices, left, right in metrics:
-        thresholds[indices] *= np.outer(left.diagonal(), right.diagonal())
-    for remaining_pass_count in range(PASS_COUNT, 0, -1):
-        slopes = gaps - moves
+        diagonal[indices] *= np.outer(left.diagonal(), right.diagonal())
+
+    def apply_metric(vector: NDArray[np.float32]) -> NDArray[np.float32]:
+        product = vector.copy()
         for indices, left, right in metrics:
-            slopes[indices] = left @ slopes[indices] @ right
-        benefits = np.maximum(np.abs(slopes) - thresholds, 0)
+            product[indices] = left @ vector[indices] @ right
+        return product
+
+    slopes = apply_metric(gaps)
+    for remaining_pass_count in range(PASS_COUNT, 0, -1):
+        benefits = np.maximum(np.abs(slopes) - dead_zone * diagonal, 0) * (moves == 0)
         benefits[clamped] *= slopes[clamped] * state.lattice[clamped] < 0
-        count = min(move_limit, int(np.count_nonzero(benefits)))
+        count = min(move_limit - np.count_nonzero(moves), np.count_nonzero(benefits))
         selected = select_top_k(benefits, math.ceil(count / remaining_pass_count))
-        moves[selected], thresholds[selected] = np.sign(slopes[selected]), np.inf
-        move_limit -= len(selected)
+        moves[selected] = np.sign(slopes[selected])
+        next_slopes = apply_metric(gaps - moves)
+        # Moves that correct the same error overshoot together. Only the best of them stay.
+        overlap = moves[selected] @ (slopes - next_slopes)[selected] - diagonal[selected].sum()
+        if overlap > (benefit := benefits[selected].sum()):
+            kept_count = math.ceil(len(selected) * benefit / overlap)
+            moves[selected[np.argsort(-benefits[selected])[kept_count:]]] = 0
+            next_slopes = apply_metric(gaps - moves)
+        slopes = next_slopes
     return moves
 
 
