@@ -62,11 +62,11 @@ def test_step_does_not_depend_on_the_choice_of_eigenvectors(monkeypatch):
 
 def test_checkpoint_of_release_0_2_keeps_its_weights():
     state, restored = create_state(MANIFEST), create_state(MANIFEST)
-    losses = train_regression(state, 100_000, range(60))
+    losses = train_regression(state, 100_000, range(20))
     names = "master", "second_moment", "lattice", "step_counts"
     restore_state(restored, safetensors.numpy.save({name: getattr(state, name) for name in names}))
     assert all(np.array_equal(getattr(restored, name), getattr(state, name)) for name in names)
-    assert train_regression(restored, 100_000, range(60, 90))[-1] < losses[-1]
+    assert train_regression(restored, 100_000, range(20, 50))[-1] < losses[-1] / 2
 
 
 def test_moves_that_compensate_for_others_stop_at_the_index_limit():

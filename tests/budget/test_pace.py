@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from sparsefed.budget.breakdown import compute_breakdown
-from sparsefed.budget.pace import FAST_PACE_SECONDS, Pace
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.progress import Progress, advance_progress
 from sparsefed.budget.recipe import Recipe
@@ -38,7 +38,8 @@ def list_paces(mean_percents, device_count=400, is_budget_limited=False):
     + [(LARGE_MANIFEST, size) for size in (1_000_000, 4_000_000, 10_000_000)],
 )
 def test_day_with_the_fast_pace_fits_the_budget(tier, manifest, daily_bytes):
-    settings, share = Settings(daily_bytes=daily_bytes), FAST_PACE_SECONDS / SECONDS_PER_DAY
+    settings = Settings(daily_bytes=daily_bytes)
+    share = create_plan(manifest, settings, FLEET).fast_seconds / SECONDS_PER_DAY
     fast, reduced, normal = (
         compute_daily_rates(manifest, settings, pace, tier)
         for pace in (Pace.FAST, Pace.REDUCED, Pace.NORMAL)
@@ -54,11 +55,6 @@ def test_day_with_the_fast_pace_fits_the_budget(tier, manifest, daily_bytes):
 def test_slow_pace_spends_a_quarter(manifest, tier):
     normal = compute_daily_rates(manifest, Settings(), Pace.NORMAL, tier)
     assert compute_daily_rates(manifest, Settings(), Pace.SLOW, tier) == pytest.approx(normal / 4)
-
-
-def test_ample_budget_has_nothing_to_repay():
-    reduced_plan = create_plan(LARGE_MANIFEST, Settings(), FLEET, pace=Pace.REDUCED)
-    assert reduced_plan == create_plan(LARGE_MANIFEST, Settings(), FLEET)
 
 
 @pytest.mark.parametrize("pace", Pace)

@@ -1,12 +1,20 @@
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from sparsefed.budget.pace import FAST_PACE_SECONDS, Pace
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
+from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
+from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.records import CONTROL_KEY, MEMBERSHIP_KEY, encode_value
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action
+from sparsefed.units import SECONDS_PER_DAY
 from tests.support.coordinator_harness import CoordinatorHarness
 
 
@@ -41,20 +49,44 @@ async def run_round(harness, error_percent, seconds):
 async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(harness):
     plan = (await harness.read_view()).control.plan
     rounds = []
-    while (await harness.read_view()).head.version * plan.round_seconds < FAST_PACE_SECONDS:
+    while (await harness.read_view()).head.version * plan.round_seconds < plan.fast_seconds:
         rounds.append(await run_round(harness, 80, 0))
-    assert [plan.pace for _, plan in rounds[-2:]] == [Pace.FAST, Pace.NORMAL]
+    assert [plan.pace for _, plan in rounds[-2:]] == [Pace.FAST, Pace.REDUCED]
     shell_counts = [count for counts, _ in rounds for count in counts]
-    assert shell_counts == [plan.count_trained_shells(version) for version in range(48)]
+    assert shell_counts == [plan.count_trained_shells(version) for version in range(96)]
     assert set(shell_counts) == {1, 3}
 
-    normal_plan = rounds[-1][1]
+    _, normal_plan = await run_round(harness, 80, SECONDS_PER_DAY - plan.fast_seconds)
+    assert normal_plan.pace == Pace.NORMAL
     plans = [
         (await run_round(harness, percent, SAMPLE_INTERVAL_SECONDS))[1]
         for percent in [80] * 6 + [100]
     ]
     assert plans[:4] + plans[6:] == [normal_plan] * 5
     assert plans[5].round_seconds == 4 * normal_plan.round_seconds
+
+
+@pytest.mark.parametrize("recipe", [None, Recipe(step_count=5)])
+async def test_released_cluster_changes_its_optimizer_after_the_last_upgrade(harness, recipe):
+    metadata, control = harness.context.metadata, (await harness.read_view()).control
+    await metadata.transact(
+        {}, {CONTROL_KEY: encode_value(replace(control, release=0)), MEMBERSHIP_KEY: b"{}"}
+    )
+    await change_settings(harness.context, lambda settings: replace(settings, recipe=recipe))
+    for _ in range(6):
+        _, plan = await run_round(harness, 80, 0)
+    assert (plan.recipe.server_optimizer, plan.recipe.server_rate) == (ServerOptimizer.RMS, 0.9)
+    assert not any(b"kronecker" in entry.value for entry in await metadata.read_range("a", "z"))
+    earlier = await DifferenceStore(harness.context).read_lattice(6)
+
+    await metadata.transact({}, {MEMBERSHIP_KEY: b'{"release": 300}'})
+    for _ in range(3):
+        _, plan = await run_round(harness, 80, 0)
+        harness.publisher = Publisher(harness.context)  # A new leader replays both optimizers.
+    assert replace(plan.recipe, step_count=12) == control.plan.recipe
+    assert (await harness.read_view()).control.settings.recipe == recipe
+    later = await DifferenceStore(harness.context).read_lattice(9)
+    assert np.count_nonzero(earlier * later > 0) > 0.95 * np.count_nonzero(earlier) > 0
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):

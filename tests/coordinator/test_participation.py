@@ -5,6 +5,7 @@ from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
+from sparsefed.coordinator.state.control import change_settings
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -97,6 +98,16 @@ async def test_training_resumes_after_a_permanent_shrink(fleet, is_revoked):
         await fleet.harness.advance_time(12 * SECONDS_PER_DAY)
     await fleet.run_rounds(remnant_count, 8)
     assert (await fleet.run_rounds(remnant_count, 8))[1] == 8
+
+
+async def test_rounds_keep_their_quorum_when_the_schedule_changes(fleet):
+    await fleet.run_rounds(DEVICE_COUNT, 20)
+    recipe = Recipe(maximum_daily_contacts=4, minimum_cohort_size=12)
+    await change_settings(
+        fleet.harness.context, lambda _: Settings(daily_bytes=100_000, recipe=recipe)
+    )
+    _, version_count = await fleet.run_rounds(DEVICE_COUNT, 20)
+    assert version_count == 20
 
 
 async def test_revoked_devices_stop_counting_at_the_first_round_without_quorum(fleet):

@@ -74,7 +74,7 @@ class Federation:
                 self._publish()
             self.slot += 1
             training_seconds = self.version * self.plan.round_seconds
-            if self.plan.pace == pace.Pace.FAST and training_seconds >= pace.FAST_PACE_SECONDS:
+            if self.plan.pace == pace.Pace.FAST and training_seconds >= self.plan.fast_seconds:
                 self._set_pace(pace.Pace.REDUCED, end)
             elif self.plan.pace == pace.Pace.REDUCED and end >= SECONDS_PER_DAY:
                 self._set_pace(pace.Pace.NORMAL, end)

@@ -7,13 +7,14 @@ from sparsefed.units import SECONDS_PER_DAY
 
 NORMAL_DAILY_CONTACTS = 32.0
 """Bounds a device's training time and flash writes when the budget would pay for more."""
+PEAK_DAY_CONTACT_COUNT = 43
+"""The same bound for the day that contains the fast pace."""
 FAST_DAILY_CONTACTS = 240.0
-FAST_PACE_SECONDS = 4_320
 FAST_ROUND_FACTOR = 1 / 3
 """On the shortest round. More versions gain more than the local steps that slow devices omit."""
 FAST_BUDGET_SHARE = 0.45
-"""The fast pace may spend this share of a day's bytes, or all that the normal pace leaves."""
-_FAST_DAY_SHARE = FAST_PACE_SECONDS / SECONDS_PER_DAY
+"""The share of a day's bytes that the fast pace may spend."""
+_FAST_SECONDS_RANGE = 0.05 * SECONDS_PER_DAY, 0.1 * SECONDS_PER_DAY
 SLOW_PACE_FACTOR = 4.0
 """Rounds are this many times as long, with the same cohort and move limits."""
 
@@ -30,26 +31,33 @@ def is_pace_automatic(settings: Settings) -> bool:
     return settings.round_seconds is None and settings.get_recipe().maximum_daily_contacts is None
 
 
-def limit_daily_contacts(settings: Settings, pace: Pace, affordable_count: float) -> float:
+def choose_fast_seconds(affordable_count: float) -> float:
+    """Return the duration of the fast pace, if every tier can afford so many contacts a day."""
+    seconds = FAST_BUDGET_SHARE * affordable_count / FAST_DAILY_CONTACTS * SECONDS_PER_DAY
+    return min(max(seconds, _FAST_SECONDS_RANGE[0]), _FAST_SECONDS_RANGE[1])
+
+
+def limit_daily_contacts(
+    settings: Settings, pace: Pace, fast_seconds: float, affordable_count: float
+) -> float:
     """Return the rate of contacts of a device whose budget pays for `affordable_count` a day."""
     if settings.round_seconds is not None:
         return affordable_count
     limit = settings.get_recipe().maximum_daily_contacts or NORMAL_DAILY_CONTACTS
-    count = min(affordable_count, limit)
-    if pace not in (Pace.FAST, Pace.REDUCED):
-        return count
-    surplus_count = affordable_count - (1 - _FAST_DAY_SHARE) * count
-    fast_count = max(surplus_count, FAST_BUDGET_SHARE * affordable_count)
-    fast_count = min(fast_count, _FAST_DAY_SHARE * FAST_DAILY_CONTACTS)
+    fast_share = fast_seconds / SECONDS_PER_DAY
+    fast_count = min(FAST_BUDGET_SHARE * affordable_count, fast_share * FAST_DAILY_CONTACTS)
     if pace == Pace.FAST:
-        return fast_count / _FAST_DAY_SHARE
-    return count - max(fast_count - surplus_count, 0) / (1 - _FAST_DAY_SHARE)
+        return fast_count / fast_share
+    if pace == Pace.REDUCED:
+        return (min(affordable_count, PEAK_DAY_CONTACT_COUNT) - fast_count) / (1 - fast_share)
+    return min(affordable_count, limit)
 
 
-def get_downlink_factor(pace: Pace) -> float:
+def compute_downlink_factor(pace: Pace, fast_seconds: float) -> float:
     """Return the rate at which `pace` spends the downlink's bytes, relative to the normal one."""
+    fast_share = fast_seconds / SECONDS_PER_DAY
     factors = {
-        Pace.FAST: FAST_BUDGET_SHARE / _FAST_DAY_SHARE,
-        Pace.REDUCED: (1 - FAST_BUDGET_SHARE) / (1 - _FAST_DAY_SHARE),
+        Pace.FAST: FAST_BUDGET_SHARE / fast_share,
+        Pace.REDUCED: (1 - FAST_BUDGET_SHARE) / (1 - fast_share),
     }
     return factors.get(pace, 1.0)

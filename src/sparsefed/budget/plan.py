@@ -4,7 +4,7 @@ import math
 
 import msgspec
 
-from sparsefed.budget.pace import Pace, get_downlink_factor
+from sparsefed.budget.pace import Pace, compute_downlink_factor
 from sparsefed.budget.recipe import Recipe
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -53,6 +53,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The share of the rounds in which devices train their outer shells too."""
     input_noise: float = 1.0
     """The factor on the noise with which devices keep the model from memorizing their rows."""
+    fast_seconds: float = 7_200.0
+    """The duration of the fast pace. The default is that of release 0.2.0."""
 
     @property
     def rounds_per_day(self) -> float:
@@ -78,7 +80,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if shell >= self.count_trained_shells(version):
             return 0
         move_limit = self.shells[shell].move_limit / (self.wide_round_share if shell else 1)
-        boost = self.recipe.initial_move_boost / get_downlink_factor(self.pace)
+        downlink_factor = compute_downlink_factor(self.pace, self.fast_seconds)
+        boost = self.recipe.initial_move_boost / max(downlink_factor, 1)
         boost_versions = BOOST_SECONDS / self.round_seconds
 
         def count_moves_before(end: int) -> int:

@@ -20,7 +20,8 @@ from sparsefed.budget.pace import (
     NORMAL_DAILY_CONTACTS,
     SLOW_PACE_FACTOR,
     Pace,
-    get_downlink_factor,
+    choose_fast_seconds,
+    compute_downlink_factor,
     is_pace_automatic,
     limit_daily_contacts,
 )
@@ -114,7 +115,8 @@ def _plan_fleet(
             planner.plan_shell(shell, round_count, periods) for shell in range(manifest.shell_count)
         ],
         recipe=planner.complete_recipe(),
-        pace=planner.pace,
+        pace=pace,
+        fast_seconds=planner.fast_seconds,
         input_noise=compute_input_noise(sum(device_counts.values())),
         wide_round_share=planner.wide_round_share,
     )
@@ -158,15 +160,17 @@ class _Planner:
             WIDE_ROUND_SHARE if has_few_outer_moves and is_pace_automatic(settings) else 1.0
         )
         self._fleet_size = sum(self.device_counts.values())
-        is_ample = min(map(self._count_affordable_contacts, TIERS)) >= 2 * NORMAL_DAILY_CONTACTS
-        self.pace = Pace.NORMAL if pace == Pace.REDUCED and is_ample else pace
+        self._pace = pace
+        self.fast_seconds = choose_fast_seconds(min(map(self._count_affordable_contacts, TIERS)))
         self._contact_limits = self.limit_contacts(pace)
         round_factor = FAST_ROUND_FACTOR if pace == Pace.FAST else 1
         self._shortest_round_seconds = max(round_factor * self.recipe.shortest_round_seconds, 1)
 
     def limit_contacts(self, pace: Pace) -> dict[int, float]:
         return {
-            tier: limit_daily_contacts(self._settings, pace, self._count_affordable_contacts(tier))
+            tier: limit_daily_contacts(
+                self._settings, pace, self.fast_seconds, self._count_affordable_contacts(tier)
+            )
             for tier in TIERS
         }
 
@@ -209,7 +213,7 @@ class _Planner:
             )
 
         byte_limit = self._get_downlink_bytes(shell) / PAYLOAD_EXPANSION / round_count
-        byte_limit *= get_downlink_factor(self.pace)
+        byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds)
         move_limit = _MOVE_RESOLUTION * bisect.bisect(
             range(1, round(size / _MOVE_RESOLUTION) + 1),
             byte_limit,

@@ -74,7 +74,7 @@ def advance_due_time(
 ) -> DeviceRecord:
     """Make the device due in its next regular slot that does not start before `earliest_time`."""
     schedule = context.view.schedule
-    if is_due(context, record):
+    if is_due(context, record) and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)
         slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
@@ -87,6 +87,14 @@ def advance_due_time(
     slot = schedule.find_next_slot(record.tier, record.rank, first_slot)
     slot = move_into_training_hours(context, record, first_slot, slot)
     return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
+
+
+def _is_joining_new_schedule(context: RequestContext, record: DeviceRecord) -> bool:
+    """If all such devices skipped a slot, the rounds would lack a quorum for half a period."""
+    view, contact = context.view, record.contact
+    if contact is None or contact.time >= view.schedule.origin or view.budget_share < 1:
+        return False
+    return context.time < contact.next_check_in + view.control.plan.round_seconds
 
 
 def create_assignment(context: RequestContext, shell_count: int) -> Assignment:

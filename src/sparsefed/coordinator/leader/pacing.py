@@ -5,7 +5,7 @@ import dataclasses
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.budget.pace import FAST_PACE_SECONDS, NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
+from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.budget.recipe import upgrade_recipe
 from sparsefed.coordinator.fleet.scanner import FleetScanner
@@ -66,12 +66,12 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
     sampled = replace(progress, sample_time=now, sample_version=version)
     if progress.pace == Pace.FAST:
         # Versions measure the time, because a cluster can wait days for its first devices.
-        is_over = view.head.model_age * plan.round_seconds >= FAST_PACE_SECONDS
+        is_over = view.head.model_age * plan.round_seconds >= plan.fast_seconds
         next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL
         return replace(sampled, pace=next_pace) if is_over else None
     if progress.pace == Pace.REDUCED:
-        is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - FAST_PACE_SECONDS
-        return replace(sampled, pace=Pace.NORMAL) if is_over or plan.pace == Pace.NORMAL else None
+        is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds
+        return replace(sampled, pace=Pace.NORMAL) if is_over else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None
     scan = fleet.latest
