@@ -33,14 +33,14 @@ def train_regression(state, daily_bytes, versions, optimum=OPTIMUM):
     return np.array(losses)
 
 
-def test_more_bytes_lower_the_loss():
+def test_more_bytes_lower_the_loss_sooner_and_without_overshooting():
     small, large = (
         train_regression(create_state(MANIFEST), daily_bytes, range(120))
         for daily_bytes in (100_000, 10_000_000)
     )
     assert large.max() == large[0]
-    assert large[-20:].max() <= 1.05 * small[-20:].max()
-    assert large[-20:].max() < 0.1 * large[0]
+    assert large[10:40].mean() < small[10:40].mean()
+    assert large[-20:].max() < 0.02 * large[0]
 
 
 def test_step_does_not_depend_on_the_choice_of_eigenvectors(monkeypatch):

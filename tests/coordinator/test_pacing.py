@@ -56,7 +56,10 @@ async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(
     assert shell_counts == [plan.count_trained_shells(version) for version in range(96)]
     assert set(shell_counts) == {1, 3}
 
-    _, normal_plan = await run_round(harness, 80, SECONDS_PER_DAY - plan.fast_seconds)
+    round_seconds = rounds[-1][1].round_seconds
+    _, normal_plan = await run_round(
+        harness, 80, round_seconds * (SECONDS_PER_DAY // round_seconds)
+    )
     assert normal_plan.pace == Pace.NORMAL
     plans = [
         (await run_round(harness, percent, SAMPLE_INTERVAL_SECONDS))[1]
@@ -67,26 +70,33 @@ async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(
 
 
 @pytest.mark.parametrize("recipe", [None, Recipe(step_count=5)])
-async def test_released_cluster_changes_its_optimizer_after_the_last_upgrade(harness, recipe):
+async def test_released_cluster_changes_its_optimizer_after_the_last_upgrade(tmp_path, recipe):
+    settings = Settings(daily_bytes=10_000_000, round_seconds=600)
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * 20, settings)
     metadata, control = harness.context.metadata, (await harness.read_view()).control
     await metadata.transact(
         {}, {CONTROL_KEY: encode_value(replace(control, release=0)), MEMBERSHIP_KEY: b"{}"}
     )
     await change_settings(harness.context, lambda settings: replace(settings, recipe=recipe))
-    for _ in range(6):
+    for _ in range(12):
         _, plan = await run_round(harness, 80, 0)
     assert (plan.recipe.server_optimizer, plan.recipe.server_rate) == (ServerOptimizer.RMS, 0.9)
     assert not any(b"kronecker" in entry.value for entry in await metadata.read_range("a", "z"))
-    earlier = await DifferenceStore(harness.context).read_lattice(6)
+    earlier = await DifferenceStore(harness.context).read_lattice(
+        (await harness.read_view()).head.version
+    )
 
     await metadata.transact({}, {MEMBERSHIP_KEY: b'{"release": 300}'})
-    for _ in range(3):
+    for _ in range(4):
         _, plan = await run_round(harness, 80, 0)
         harness.publisher = Publisher(harness.context)  # A new leader replays both optimizers.
     assert replace(plan.recipe, step_count=12) == control.plan.recipe
     assert (await harness.read_view()).control.settings.recipe == recipe
-    later = await DifferenceStore(harness.context).read_lattice(9)
+    later = await DifferenceStore(harness.context).read_lattice(
+        (await harness.read_view()).head.version
+    )
     assert np.count_nonzero(earlier * later > 0) > 0.95 * np.count_nonzero(earlier) > 0
+    await metadata.close()
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):

@@ -182,8 +182,8 @@ class Federation:
         tensors = unflatten_slice(self.manifest, weights, shell_count)
         network = Network(tensors, shell_count, self.multipliers)
         steps = draw_steps(training_sets[index], step_count, self.plan.input_noise, seed)
-        surge_network = SurgeNetwork.from_tensors(tensors)
-        surge_step = surge_network, surge_network.compute_gradients(self.examples[index], seed)
+        surge = SurgeNetwork.from_tensors(tensors)
+        surge_step = surge and (surge, surge.compute_gradients(self.examples[index], seed))
         train_slice(network, steps, surge_step, rate, lambda: True)
         return weights - published
 

@@ -27,7 +27,7 @@ from sparsefed.budget.pace import (
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
-from sparsefed.budget.regularization import compute_input_noise, compute_weight_decay
+from sparsefed.budget.regularization import compute_input_noise, regularize_recipe
 from sparsefed.budget.settings import (
     MAXIMUM_DAILY_BYTES,
     Settings,
@@ -48,8 +48,6 @@ MINIMUM_DAILY_CONTACTS = 4
 QUORUM_SHARE = 0.4
 WIDE_ROUND_SHARE = 0.25
 """Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
-FORECASTER_NORM_BOUND = 0.6
-"""Replaces the default bound for the forecaster, which limits its own change to a third of it."""
 _LARGE_PARAMETER_COUNT = 1_000_000  # Below this, a contact's overhead outweighs the outer shells.
 _MOVE_RESOLUTION = 2.0**-10
 
@@ -228,12 +226,7 @@ class _Planner:
         )
 
     def complete_recipe(self) -> Recipe:
-        recipe = self.recipe
-        if recipe.weight_decay is None:
-            recipe = replace(recipe, weight_decay=compute_weight_decay(self._fleet_size))
-        has_large_changes = self._manifest.attributes.get("forecaster_format") in (2, 3)
-        if has_large_changes and recipe.norm_bound == Recipe().norm_bound:
-            recipe = replace(recipe, norm_bound=FORECASTER_NORM_BOUND)
+        recipe = regularize_recipe(self.recipe, self._manifest, self._fleet_size)
         contact_limit = recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
         return replace(recipe, maximum_daily_contacts=contact_limit)
 

@@ -1,13 +1,31 @@
 """Keeps a small fleet, which has few rows, from overfitting them."""
 
+from msgspec.structs import replace
+
+from sparsefed.budget.recipe import Recipe
+from sparsefed.model.manifest import Manifest
+
 _FLEET_WEIGHT_DECAY = 0.6
 _FULL_NOISE_FLEET_SIZE = 100
 _NOISE_EXPONENT = 0.6
 _MINIMUM_INPUT_NOISE = 0.15
+# The local rate rises as the noise falls, by up to a factor of 1.8.
+_LEARNING_RATE_EXPONENT = -0.3
+_TUNED_FORECASTER_FORMATS = (2, 3)
+_FORECASTER_NORM_BOUND = 0.6  # Three times the limit that these formats put on their change.
 
 
-def compute_weight_decay(fleet_size: int) -> float:
-    return _FLEET_WEIGHT_DECAY / max(fleet_size, 10)
+def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Recipe:
+    """Return `recipe` with a weight decay, and with the forecaster's local rate and norm bound.
+
+    Values that an operator has chosen stay, and so do those of other models.
+    """
+    changes = {"weight_decay": _FLEET_WEIGHT_DECAY / max(fleet_size, 10)}
+    if manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS:
+        rate = recipe.learning_rate * compute_input_noise(fleet_size) ** _LEARNING_RATE_EXPONENT
+        changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
+    names = [name for name in changes if getattr(recipe, name) == getattr(Recipe(), name)]
+    return replace(recipe, **{name: changes[name] for name in names})
 
 
 def compute_input_noise(fleet_size: int) -> float:

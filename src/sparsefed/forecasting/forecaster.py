@@ -33,7 +33,7 @@ from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifi
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
-from sparsefed.forecasting.training import apply_steps, draw_steps, gather_batch, train_slice
+from sparsefed.forecasting.training import draw_steps, gather_batch, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
@@ -81,13 +81,10 @@ class Forecaster:
         rate = learning_rate * self._config.design.rate_factor
         steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
         del data
-        if surge_network := self._create_surge_network((weights, shell_count)):
-            gradients = surge_network.compute_gradients(create_examples(series), seed)
+        surge = self._create_surge_network((weights, shell_count))
+        surge_step = surge and (surge, surge.compute_gradients(create_examples(series), seed))
         del series  # A forecast between two steps needs its memory.
-        if surge_network:
-            train_slice(network, steps, (surge_network, gradients), rate, should_continue)
-        else:
-            apply_steps(network, steps, rate, should_continue)
+        train_slice(network, steps, surge_step, rate, should_continue)
         return True
 
     def predict_target(

@@ -78,10 +78,11 @@ class Network:
         ]
 
     def list_small_tensors(self) -> tuple[list[Floats], list[Floats]]:
-        """Return views of shell 0: the kernels of its first layer, and its heads."""
-        first = self._layers[0][0]
-        kernels = [kernel for kernel in (first.kernel, first.context_kernel) if kernel is not None]
-        return kernels, [blocks[0].head for blocks in self._layers]
+        """Return views of shell 0: its first layer's kernels, and its heads and small kernels."""
+        first, *later = (blocks[0] for blocks in self._layers)
+        inputs = [kernel for kernel in (first.kernel, first.context_kernel) if kernel is not None]
+        kernels = [block.kernel for block in later if block.kernel.size <= GRADIENT_CHUNK_SIZE]
+        return inputs, [block.head for block in (first, *later)] + kernels
 
     def compute_outputs(self, batch: Batch) -> Floats:
         """Return `outputs[shell, sample]`: the output of the slice that ends with each shell."""

@@ -20,8 +20,8 @@ CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
 SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
-HEAD_CHANGE_GAIN = 3.0
-"""The factor on the heads' change. Without it, top-k rarely selects the later layers' heads."""
+LATER_LAYER_GAIN = 3.0
+"""The factor on the change after the first layer. Without it, top-k selects little else."""
 CHANGE_NORM_LIMIT = 0.2
 """Far below the norm bound. Traffic that no other device has would else look like a fault."""
 
@@ -67,7 +67,7 @@ def draw_steps(
 def train_slice(
     network: Network,
     steps: Iterator[TrainingStep],
-    surge_step: tuple[SurgeNetwork, Floats],
+    surge_step: tuple[SurgeNetwork, Floats] | None,
     learning_rate: float,
     should_continue: Callable[[], bool],
 ) -> None:
@@ -76,15 +76,18 @@ def train_slice(
     Only shell 0's small tensors are scaled. They have most of the change, and the smallest tier
     has no room for a copy of the others.
     """
+    if surge_step is None:  # Format 1, for which the scaling was not tuned.
+        apply_steps(network, steps, learning_rate, should_continue)
+        return
     surge_network, surge_gradients = surge_step
-    kernels, heads = network.list_small_tensors()
-    tensors = [*heads, *kernels, surge_network.kernel]
+    first_tensors, later_tensors = network.list_small_tensors()
+    tensors = [*later_tensors, *first_tensors, surge_network.kernel]
     originals = [tensor.copy() for tensor in tensors]
     step_count = apply_steps(network, steps, learning_rate, should_continue)
     surge_network.apply_step(surge_gradients, learning_rate * step_count)
     changes = [tensor - original for tensor, original in zip(tensors, originals, strict=True)]
-    for change in changes[: len(heads)]:
-        change *= HEAD_CHANGE_GAIN
+    for change in changes[: len(later_tensors)]:
+        change *= LATER_LAYER_GAIN
     norm = math.hypot(*map(np.linalg.norm, changes))
     factor = CHANGE_NORM_LIMIT / max(norm, CHANGE_NORM_LIMIT)
     for tensor, original, change in zip(tensors, originals, changes, strict=True):
