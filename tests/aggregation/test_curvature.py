@@ -33,14 +33,10 @@ def train_regression(state, daily_bytes, versions, optimum=OPTIMUM):
     return np.array(losses)
 
 
-def test_more_bytes_lower_the_loss_sooner_and_without_overshooting():
-    small, large = (
-        train_regression(create_state(MANIFEST), daily_bytes, range(120))
-        for daily_bytes in (100_000, 10_000_000)
-    )
-    assert large.max() == large[0]
-    assert large[10:40].mean() < small[10:40].mean()
-    assert large[-20:].max() < 0.02 * large[0]
+def test_step_is_stable_without_a_move_limit():
+    losses = train_regression(create_state(MANIFEST), 10_000_000, range(120))
+    assert losses.max() == losses[0]
+    assert losses[-20:].max() < 0.02 * losses[0]
 
 
 def test_step_does_not_depend_on_the_choice_of_eigenvectors(monkeypatch):

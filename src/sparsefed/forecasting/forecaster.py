@@ -81,8 +81,9 @@ class Forecaster:
         rate = learning_rate * self._config.design.rate_factor
         steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
         del data
-        surge = self._create_surge_network((weights, shell_count))
-        surge_step = surge and (surge, surge.compute_gradients(create_examples(series), seed))
+        surge_step = None
+        if surge := self._create_surge_network((weights, shell_count)):
+            surge_step = surge, surge.compute_gradients(create_examples(series), seed)
         del series  # A forecast between two steps needs its memory.
         train_slice(network, steps, surge_step, rate, should_continue)
         return True
