@@ -9,8 +9,9 @@ from unittest.mock import patch
 
 import numpy as np
 
-from sparsefed.forecasting import series
-from sparsefed.forecasting.features import fit_scaling
+from sparsefed.forecasting import features
+from sparsefed.forecasting.architecture import ForecasterConfig
+from tools.learning import dataset
 from tools.learning.sweep import run_trial
 
 RULES = {
@@ -24,14 +25,20 @@ RULES = {
 }
 
 
-def fit_rule_scaling(rule, telemetry, _):
-    target = telemetry.values[:, 0]
+def apply_rule(rule, target):
     loads = np.abs(target[~np.isnan(target)])
-    return fit_scaling(telemetry, float(rule(loads)) if loads.any() else 1.0)
+    return float(rule(loads)) if loads.any() else 1.0
+
+
+def create_default_config(**fields):
+    return ForecasterConfig(**fields | {"target_scale": None})
 
 
 if __name__ == "__main__":
     trial = {"source": sys.argv[1], "split": float(sys.argv[2]), "central_steps": 2000}
     for name, rule in RULES.items():
-        with patch.object(series, "fit_scaling", partial(fit_rule_scaling, rule)):
+        with (
+            patch.object(features, "compute_target_scale", partial(apply_rule, rule)),
+            patch.object(dataset, "ForecasterConfig", create_default_config),
+        ):
             print(name, run_trial(trial)["central"], flush=True)

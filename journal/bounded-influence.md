@@ -32,7 +32,7 @@ The change share matters most, because it needs no diagnosis. The table has the 
 We chose 1.3 with a squared share. Frozen for a test period, that still cost 0.6 points of gain on the
 generator, where a flat weekend precedes Monday's surges. It also muted the forecast of a nightly
 backup. The final rule compares the changes that were predicted for the last whole day with that day's
-*load*, with a ratio of 2. It costs nothing on the generator or on `wifi`. With the default scale, a day below
+*load*, with a ratio of 2.5. It costs nothing on the generator or on `wifi`. With the default scale, a day below
 0.3% of the scale gets persistence; adding that took the error after earlier rows in kbit/s from 1.001 to
 0.972 of persistence's. After a wholly idle day the forecast is 0, even before a weekly job. The surge flag
 does not depend on this rule.

@@ -11,7 +11,7 @@ PEAK_FACTOR = 3.0
 """No output exceeds this multiple of the highest row so far."""
 
 _MINIMUM_WINDOW_ROW_COUNT = 24
-_MAXIMUM_SQUARE_RATIO = 2.0
+_MAXIMUM_SQUARE_RATIO = 2.5  # An exact forecast of a short burst has 2: its rise and its fall.
 _IDLE_LEVEL = 0.003  # In target scales.
 _UNPRECEDENTED_FACTOR = 20.0
 
