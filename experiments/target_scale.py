@@ -30,8 +30,9 @@ def apply_rule(rule, target):
     return float(rule(loads)) if loads.any() else 1.0
 
 
-def create_default_config(**fields):
-    return ForecasterConfig(**fields | {"target_scale": None})
+class DefaultScaleConfig(ForecasterConfig):
+    def __init__(self, **fields):
+        super().__init__(**fields | {"target_scale": None})
 
 
 if __name__ == "__main__":
@@ -39,6 +40,6 @@ if __name__ == "__main__":
     for name, rule in RULES.items():
         with (
             patch.object(features, "compute_target_scale", partial(apply_rule, rule)),
-            patch.object(dataset, "ForecasterConfig", create_default_config),
+            patch.object(dataset, "ForecasterConfig", DefaultScaleConfig),
         ):
             print(name, run_trial(trial)["central"], flush=True)
