@@ -12,6 +12,8 @@ from sparsefed.budget.settings import Settings
 from sparsefed.cli.main import main
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.training import CHANGE_NORM_LIMIT
+from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.protocol.tiers import TIERS
 
@@ -83,6 +85,12 @@ def test_a_setting_out_of_range_is_named(name, value):
 def test_a_fixed_round_length_is_limited_only_by_the_budget():
     plan = create_plan(get_manifest(), Settings(round_seconds=1, daily_bytes=10**9), {128: 1})
     assert plan.tiers[128].period_slots == 1
+
+
+def test_assignments_get_the_norm_bound_of_the_planned_recipe():
+    plan = create_plan(get_manifest(), Settings(), split_fleet(400))
+    assert plan.shells[0].norm_bound == round(plan.recipe.norm_bound * SCALE)
+    assert plan.recipe.norm_bound == pytest.approx(3 * CHANGE_NORM_LIMIT)
 
 
 def test_a_fixed_quorum_enlarges_the_cohort():

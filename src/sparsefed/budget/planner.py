@@ -143,7 +143,9 @@ class _Planner:
     ) -> None:
         self._manifest = manifest
         self._settings = settings
-        self.recipe: Recipe = settings.get_recipe()
+        self.recipe = regularize_recipe(
+            settings.get_recipe(), manifest, sum(device_counts.values())
+        )
         self.daily_bytes = settings.daily_bytes or get_default_daily_bytes(manifest.parameter_count)
         if not get_mode(settings.preset).has_budget:
             self.daily_bytes = MAXIMUM_DAILY_BYTES
@@ -226,9 +228,8 @@ class _Planner:
         )
 
     def complete_recipe(self) -> Recipe:
-        recipe = regularize_recipe(self.recipe, self._manifest, self._fleet_size)
-        contact_limit = recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
-        return replace(recipe, maximum_daily_contacts=contact_limit)
+        contact_limit = self.recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
+        return replace(self.recipe, maximum_daily_contacts=contact_limit)
 
     def _count_nonzeros(self, shell_count: int) -> int:
         return math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])
