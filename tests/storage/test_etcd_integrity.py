@@ -19,6 +19,7 @@ from sparsefed.cluster.etcd.database_file import (
     list_spans,
 )
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
@@ -248,7 +249,9 @@ async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, memb
         assert await peer.store.transact({entry.key: entry.revision}, {entry.key: b"new"})
 
         async with aclosing(node.create_etcd_client(addresses)) as client:
-            scrub = scrub_member(client, member.endpoint.address, has_crashed=True)
+            scrub = scrub_member(
+                client, member.endpoint.address, sample_split_keys, has_crashed=True
+            )
             with pytest.raises(CorruptMemberError, match="missing or old"):
                 await asyncio.wait_for(scrub, TIMEOUT_SECONDS)
 

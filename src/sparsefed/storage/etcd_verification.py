@@ -5,13 +5,14 @@ it gets a vote. Until then it refuses linearizable reads, so it cannot confirm a
 """
 
 import asyncio
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from enum import Enum, auto
 from itertools import pairwise
 from typing import Any, NoReturn
 
+import structlog
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.checksummed_store import get_content, is_damaged
@@ -21,19 +22,28 @@ from sparsefed.storage.etcd_client import (
     EtcdClient,
     EtcdEndpoint,
 )
-from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
-from sparsefed.storage.metadata import SCAN_PAGE_SIZE, MetadataUnavailableError
+from sparsefed.storage.etcd_history import is_history_outvoted
+from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS, EtcdStore
+from sparsefed.storage.metadata import (
+    CorruptMetadataError,
+    FailoverError,
+    MetadataStore,
+    MetadataUnavailableError,
+)
 from sparsefed.storage.scrubbing import repeat_check
 
 # As a key, the lowest one. As the end of a range, no limit.
 _UNBOUNDED = b"\0"
 _CATCH_UP_POLL_SECONDS = 0.02
-# Small pages need less memory, but etcd walks its index of all later keys for each page.
-_MINIMUM_PAGE_SIZE = 2048
-_TARGET_PAGE_COUNT = 20
-# Spreads every pass after the first, which would otherwise take a core from etcd for seconds.
+_PAGE_SIZE = 4096
+# These spread a voter's first pass and its later ones, which would otherwise saturate every member.
+_FIRST_DELAY_SECONDS_PER_KEY = 1e-4
 _DELAY_SECONDS_PER_KEY = 1e-3
 
+_logger = structlog.get_logger()
+
+# Returns ascending keys at which the pages end.
+KeySplitter = Callable[[MetadataStore], Awaitable[Sequence[str]]]
 # A member's value and revision of one key, or None if it lacks the key.
 Copy = tuple[bytes, int] | None
 
@@ -48,26 +58,30 @@ class CorruptMemberError(Exception):
     """The member's database is wrong, and another member's is right."""
 
 
-async def verify_learner(client: EtcdClient, address: str) -> None:
+async def verify_learner(client: EtcdClient, address: str, split_keys: KeySplitter) -> None:
     """Return if the learner at `address` has the same data as two or more voters.
 
     Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
     """
-    await _verify_member(client, address, _Role.LEARNER)
+    await _verify_member(client, address, split_keys, _Role.LEARNER)
 
 
-async def scrub_member(client: EtcdClient, address: str, has_crashed: bool = False) -> NoReturn:
+async def scrub_member(
+    client: EtcdClient, address: str, split_keys: KeySplitter, has_crashed: bool = False
+) -> NoReturn:
     """Check the member at `address` periodically, until CorruptMemberError is raised.
 
     `has_crashed` means that etcd has exited with an error on the same database.
     """
     role = _Role.CRASHED_VOTER if has_crashed else _Role.VOTER
-    delay_seconds_per_key = 0.0
+    delay_seconds_per_key = _FIRST_DELAY_SECONDS_PER_KEY
 
     async def check_member() -> int:
         nonlocal delay_seconds_per_key
-        key_count = await _verify_member(client, address, role, delay_seconds_per_key)
+        key_count = await _verify_member(client, address, split_keys, role, delay_seconds_per_key)
         delay_seconds_per_key = _DELAY_SECONDS_PER_KEY
+        if key_count > _PAGE_SIZE:  # A smaller store is checked several times a minute.
+            _logger.info("metadata_scrubbed", key_count=key_count)
         return key_count
 
     await repeat_check(check_member)
@@ -94,7 +108,11 @@ async def _fetch_status(endpoint: EtcdEndpoint) -> Any:
 
 
 async def _verify_member(
-    client: EtcdClient, address: str, role: _Role, delay_seconds_per_key: float = 0.0
+    client: EtcdClient,
+    address: str,
+    split_keys: KeySplitter,
+    role: _Role,
+    delay_seconds_per_key: float = 0.0,
 ) -> int:
     """Return the number of keys."""
     peer_count = 2 if role is _Role.LEARNER else 1
@@ -102,13 +120,14 @@ async def _verify_member(
     if (member := endpoints.pop(address, None)) is None:
         raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
     peers: Iterable[EtcdEndpoint] = endpoints.values()
-    start, key_count, page_size = _UNBOUNDED, 0, _MINIMUM_PAGE_SIZE
+    start, ends, key_count = _UNBOUNDED, deque([_UNBOUNDED]), 0
+    with suppress(FailoverError, CorruptMetadataError):  # The comparison may find their cause.
+        ends.extendleft(key.encode() for key in reversed(await split_keys(EtcdStore(client))))
     disputed_keys = []
-    while True:
+    while ends:
         # Each page has its own revision, because etcd compacts the old ones.
         probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
-        request = rpc_pb2.RangeRequest(key=start, range_end=_UNBOUNDED)
-        request.limit = min(page_size, SCAN_PAGE_SIZE)
+        request = rpc_pb2.RangeRequest(key=start, range_end=ends[0], limit=_PAGE_SIZE)
         request.revision = min(probe.header.revision for probe in probes.values())
         request.serializable = True  # A learner serves no other reads.
         await _check_progress(member, probes, request.revision)
@@ -117,40 +136,19 @@ async def _verify_member(
         if any(other.kvs != page.kvs for other in pages.values()):
             disputed_keys += await _resolve_differences(client, [page, *pages.values()], role)
         key_count += len(page.kvs)
-        if not page.more:
-            break
-        start = page.kvs[-1].key + b"\0"
-        page_size = max(page_size, page.count // _TARGET_PAGE_COUNT)
-        await asyncio.sleep(delay_seconds_per_key * len(page.kvs))
+        start = page.kvs[-1].key + b"\0" if page.more else ends.popleft()
+        await asyncio.sleep(delay_seconds_per_key * len(page.kvs) if ends else 0)
     if disputed_keys:
         raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
     if role is not _Role.LEARNER:
         with suppress(MetadataUnavailableError):
             # This reads etcd's own tables too. A bad offset then stops this etcd, not every joiner.
             await member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
-        with suppress(MetadataUnavailableError):
-            compact_revision = await _compare_histories(member, peers, request.revision)
-            if compact_revision > 0:
-                # That hash omits the records that the last compaction kept and that are now old.
-                await _compare_histories(member, peers, compact_revision + 1)
+        if await is_history_outvoted([member, *peers], request.revision, key_count):
+            raise CorruptMemberError(
+                f"the history up to revision {request.revision} differs from the others'"
+            )
     return key_count
-
-
-async def _compare_histories(
-    member: EtcdEndpoint, peers: Iterable[EtcdEndpoint], revision: int
-) -> int:
-    """Check the old revisions and the deletions, from which etcd builds its index at a start.
-
-    Return the revision of the member's last compaction.
-    """
-    request = rpc_pb2.HashKVRequest(revision=revision)
-    own, *others = await asyncio.gather(
-        *(endpoint.call("HashKV", request, RANGE_TIMEOUT_SECONDS) for endpoint in (member, *peers))
-    )
-    hashes = [other.hash for other in others if other.compact_revision == own.compact_revision]
-    if own.hash not in hashes and len(set(hashes)) < len(hashes):
-        raise CorruptMemberError(f"the history up to revision {revision} differs from the others'")
-    return int(own.compact_revision)
 
 
 async def _call_peers(

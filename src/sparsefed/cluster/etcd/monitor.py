@@ -10,6 +10,7 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.compaction import compact_history
 from sparsefed.cluster.etcd.history import read_history
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
@@ -22,6 +23,7 @@ from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.coordinator.state.releases import RELEASE_0_3
+from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member, verify_learner
@@ -66,13 +68,15 @@ class MemberMonitor:
         """Return when the member must stop."""
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
-                scrub = tasks.create_task(
-                    scrub_member(self._client, self._address, self._has_crashed)
+                jobs = (
+                    scrub_member(self._client, self._address, sample_split_keys, self._has_crashed),
+                    scrub_log(self._node),
+                    compact_history(self._local_client),
                 )
-                log_scrub = tasks.create_task(scrub_log(self._node))
+                background_tasks = [tasks.create_task(job) for job in jobs]
                 cause = await self._poll_member()
-                scrub.cancel()
-                log_scrub.cancel()
+                for task in background_tasks:
+                    task.cancel()
         except* (CorruptMemberError, CorruptLogError, CorruptFileError) as errors:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
@@ -134,7 +138,7 @@ class MemberMonitor:
         try:
             for member in members:
                 if member.peer_url == peer_url and member.is_learner:
-                    await verify_learner(self._client, self._address)
+                    await verify_learner(self._client, self._address, sample_split_keys)
                     await etcd_members.promote_learner(self._client, member.member_id)
             await self._check_member()
         except MetadataUnavailableError:

@@ -39,8 +39,6 @@ FIXED_OPTIONS = {
     "pre-vote": "true",
     "max-txn-ops": MAXIMUM_OPERATION_COUNT,
     "max-request-bytes": 10 * 2**20,
-    "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "30s",
     # Entries stay in memory until the next snapshot, and each may be a large batch.
     "snapshot-count": 1000,
     "max-wals": 2,

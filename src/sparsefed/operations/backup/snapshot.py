@@ -1,6 +1,7 @@
 """Fixes the contents of a backup, while rounds continue."""
 
 from collections.abc import Mapping
+from itertools import pairwise
 
 from sparsefed.coordinator.leader.retention import (
     compute_watermarks,
@@ -20,6 +21,7 @@ from sparsefed.coordinator.state.schema import (
     list_keys,
     select_values,
 )
+from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
@@ -111,7 +113,8 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         ]
         for key in list_keys(SnapshotGroup.DEVICES):
             if SCHEMA[key].policy is BackupPolicy.COPIED:
-                ranges.append((key, get_prefix_end(key)))
+                splits = [s for s in await sample_split_keys(metadata) if s.startswith(key)]
+                ranges += pairwise([key, *splits, get_prefix_end(key)])
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, SCAN_PAGE_SIZE):
                 entries += page

@@ -1,0 +1,26 @@
+"""Keys that divide the metadata into ranges whose size does not grow with the fleet.
+
+etcd blocks writes while it counts every key up to a range's end, whatever the request's limit.
+"""
+
+import random
+
+from sparsefed.coordinator.state import records
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
+
+_MEAN_RANGE_SIZE = 2048
+
+
+async def sample_split_keys(metadata: MetadataStore) -> list[str]:
+    """Return all keys of some random devices. IDs and factory keys have no known distribution."""
+    [entry] = await metadata.read([records.CONTROL_KEY])
+    counts = records.decode_value(records.Control, entry.value).device_counts if entry else {}
+    numbers = range(sum(counts.values()))
+    sample_size = min(len(numbers) // _MEAN_RANGE_SIZE, MAXIMUM_OPERATION_COUNT)
+    keys = list(map(records.get_device_key, random.Random(0).sample(numbers, sample_size)))
+    for entry in filter(None, await metadata.read(keys) if keys else []):
+        record = records.decode_value(records.DeviceRecord, entry.value)
+        keys.append(records.get_device_id_key(record.device_id))
+        if record.factory_key_digest:
+            keys.append(records.get_factory_index_key(record.factory_key_digest))
+    return sorted(set(keys))

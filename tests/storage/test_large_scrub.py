@@ -1,0 +1,69 @@
+"""The checks that a large store gets instead of calls that visit every key."""
+
+import asyncio
+import re
+from bisect import bisect_left
+from itertools import pairwise
+
+import pytest
+
+from sparsefed.coordinator.state.split_keys import sample_split_keys
+from sparsefed.storage.etcd_history import is_history_outvoted
+from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.etcd_verification import CorruptMemberError, verify_learner
+from sparsefed.storage.metadata import ALL_KEYS
+from tests.storage.test_etcd_integrity import Member, pause_process
+from tests.support.corruption import flip_bits
+from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
+
+LARGE_KEY_COUNT = 3_000_000
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        yield cluster
+
+
+async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(cluster):
+    with cluster.create_client() as operator:
+        operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
+    async with connect_etcd(cluster) as client:
+        store, member = EtcdStore(client), Member(cluster, client, "node0")
+        split_keys = await retry_until_available(lambda: sample_split_keys(store))
+        entries = await retry_until_available(lambda: store.read_range(*ALL_KEYS))
+        keys = [entry.key for entry in entries]
+        indices = [0, *(bisect_left(keys, key) for key in split_keys), len(keys)]
+        assert max(end - start for start, end in pairwise(indices)) < len(keys) / 4
+
+        async def verify_member():
+            await verify_learner(
+                client, member.endpoint.address, lambda _: asyncio.sleep(0, split_keys)
+            )
+
+        await retry_until_available(verify_member)
+        with pause_process(member.node, "member"):
+            await member.corrupt_field(split_keys[-1], "value")
+            with pytest.raises(CorruptMemberError, match=split_keys[-1]):
+                await retry_until_available(verify_member)
+
+
+async def test_flip_in_an_old_revision_of_a_large_store_is_found(cluster):
+    old_value = b"a value that a later one replaces"
+    async with connect_etcd(cluster) as client:
+        members = [Member(cluster, client, name) for name in cluster.nodes]
+        endpoints, node = [member.endpoint for member in members], members[0].node
+        path, store = node.data_directory / "etcd/member/snap/db", EtcdStore(client)
+        await retry_until_available(lambda: store.transact({}, {"test": old_value}))
+        wait_until(lambda: old_value in path.read_bytes())
+        revision = await retry_until_available(lambda: store.transact({}, {"test": b"new"}))
+        assert not await is_history_outvoted(endpoints, revision, LARGE_KEY_COUNT)
+
+        with pause_process(node, "member"):
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                while not await is_history_outvoted(endpoints, revision, LARGE_KEY_COUNT):
+                    with pause_process(node, "etcd"):
+                        for match in re.finditer(old_value, path.read_bytes()):
+                            flip_bits(path, match.start())
+            assert not await is_history_outvoted(endpoints[::-1], revision, LARGE_KEY_COUNT)
