@@ -8,6 +8,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from sparsefed.benchmark import paced_fleet
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
 from sparsefed.benchmark.load import LoadGenerator, LoadOptions
 from sparsefed.benchmark.round import RoundBenchmark, RoundOptions
@@ -138,11 +139,27 @@ def test_any_shard_can_drive_the_device_that_staged_version_1():
 
 def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     options = "--device-count 120 --node-count 1 --duration-seconds 9 --contacts-per-second 15"
-    result = run_benchmark(capsys, f"fleet {options}")
-    assert result["verified"]
+    exit_status = main(["bench", "fleet", *options.split(), *SMALL_CLUSTER.split()])
+    result = json.loads(capsys.readouterr().out)
+    assert result["is_correct"]
+    # A busy machine sheds some contacts of such short rounds.
+    shed_count = result["contact_count"] - result["update_count"]
+    assert sum(result["unacknowledged_counts"].values()) == shed_count
+    assert (exit_status == 0) == result["verified"] == (result["shed_share"] <= 0.02)
     assert result["version_count"] >= 1
     assert result["downlink_bytes"] > 0
     assert result["node_peak_pss_bytes"] > 0
     cpu_seconds = result["coordinator_cores"] * result["measured_seconds"]
     expected = pytest.approx(cpu_seconds / result["update_count"], rel=0.01)
     assert result["cpu_seconds_per_update"] == expected
+
+
+def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch):
+    # A gateway assigns no training in the second half of a round.
+    monkeypatch.setattr(paced_fleet, "_CHECK_IN_WINDOW", (0.03, 0.9))
+    options = "--device-count 120 --node-count 1 --duration-seconds 6 --contacts-per-second 30"
+    assert main(["bench", "fleet", *options.split(), *SMALL_CLUSTER.split()]) == 1
+    result = json.loads(capsys.readouterr().out)
+    assert result["is_correct"]
+    assert result["shed_share"] > 0.2
+    assert not result["verified"]

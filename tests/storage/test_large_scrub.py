@@ -7,6 +7,7 @@ from itertools import pairwise
 
 import pytest
 
+from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
@@ -27,7 +28,7 @@ def cluster(tmp_path):
 
 
 async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(cluster):
-    with cluster.create_client() as operator:
+    with create_operator_client(cluster.config) as operator:
         operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
     async with connect_etcd(cluster) as client:
         store, member = EtcdStore(client), Member(cluster, client, "node0")

@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+import math
 import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
+from typing import NamedTuple
 
 from sparsefed.benchmark.connection import Connection, open_connection
 from sparsefed.device.transport import StatusError
@@ -17,6 +19,7 @@ from sparsefed.protocol.messages import (
     Action,
     Assignment,
     CheckIn,
+    Identity,
     Part,
     PartialDownload,
     Reason,
@@ -25,12 +28,15 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
     compute_digest,
+    compute_fingerprint,
 )
+from sparsefed.version import VERSION_CODE
 
 _CONTACT_TIMEOUT_SECONDS = 600
 _FIRST_BACKOFF_SECONDS = 0.05
 _AGENT_FIRST_BACKOFF_SECONDS = 1.0
 _MAXIMUM_BACKOFF_SECONDS = 5.0
+_REPORTED_ERROR_PERCENT = 90
 
 
 @dataclass
@@ -43,15 +49,31 @@ class ReplayDevice:
     day: int = 0
     charged_bytes: int = 0
     next_check_in: float = 0.0
+    identity: Identity | None = None
+    """With it, requests have the agent's fingerprint and reports."""
+
+
+class Arrival(NamedTuple):
+    device: ReplayDevice
+    time: float = 0.0
+    """On the monotonic clock. 0 means as soon as the contact runs."""
+    training_seconds: float = 0.0
+    reconnects: bool = False
+    """Whether the first connection is lost during the training."""
+    keeps_download: bool = False
+    uplink_bytes_per_second: float = math.inf
 
 
 @dataclass
 class ContactResult:
-    """`acknowledgement_seconds` runs from the first upload attempt, so it includes retries."""
+    """Both latencies include retries, but not one upload's own time on a paced uplink."""
 
     device: ReplayDevice
     acknowledged_shell_count: int = 0
     acknowledgement_seconds: float = 0.0
+    check_in_seconds: float = 0.0
+    """From the arrival to the first reply, without its download."""
+    reason: Reason = Reason.NONE
     contact_seconds: float = 0.0
     uplink_bytes: int = 0
     downlink_bytes: int = 0
@@ -77,29 +99,23 @@ class ReplayContact:
     """One check-in, download and upload, on a new connection. Failures move to the next node."""
 
     def __init__(
-        self,
-        device: ReplayDevice,
-        endpoints: Endpoints,
-        get_payload: Callable[[Assignment], bytes],
-        training_seconds: float = 0.0,
-        reconnects: bool = False,
-        keeps_download: bool = False,
+        self, arrival: Arrival, endpoints: Endpoints, get_payload: Callable[[Assignment], bytes]
     ) -> None:
-        """With `reconnects`, the first connection is lost during the training."""
-        self._training_seconds = training_seconds
-        self._reconnects = reconnects
-        self._keeps_download = keeps_download
-        self._device = device
+        self._arrival = arrival
+        self._reconnects = arrival.reconnects
+        self._device = device = arrival.device
         self._endpoints = endpoints
         self._get_payload = get_payload
         self._result = ContactResult(device)
         self._pending: UpdateHeader | None = None
         self._payload = b""
-        self._upload_time = 0.0
+        self._start_time = self._upload_time = self._reply_time = 0.0
 
-    async def run(self, arrival_time: float) -> ContactResult:
+    async def run(self) -> ContactResult:
         """Return once the update has a verdict, or the coordinator tells the device to wait."""
         addresses = self._endpoints.addresses
+        self._start_time = self._arrival.time or time.monotonic()
+        await asyncio.sleep(self._start_time - time.monotonic())
         async with asyncio.timeout(_CONTACT_TIMEOUT_SECONDS):
             for attempt in itertools.count(random.randrange(len(addresses))):
                 try:
@@ -111,7 +127,7 @@ class ReplayContact:
                     await self._back_off(error.retry_seconds)
                 except OSError:
                     await self._back_off(0)
-        self._result.contact_seconds = time.monotonic() - arrival_time
+        self._result.contact_seconds = time.monotonic() - self._start_time
         return self._result
 
     async def _back_off(self, retry_after_seconds: float) -> None:
@@ -137,7 +153,7 @@ class ReplayContact:
                 reply = await self._check_in(connection)
             while reply.verdict is None and reply.action != Action.WAIT:
                 if reply.assignment is not None:
-                    await asyncio.sleep(self._training_seconds)
+                    await asyncio.sleep(self._arrival.training_seconds)
                     self._create_update(reply.head_version, reply.assignment)
                     if self._reconnects:
                         return False
@@ -147,8 +163,9 @@ class ReplayContact:
                     reply = await self._send_request(connection, self._pending, self._payload)
             if reply.verdict == Verdict.ACKNOWLEDGED and self._pending is not None:
                 self._result.acknowledged_shell_count = self._pending.shell_count
-                self._result.acknowledgement_seconds = time.monotonic() - self._upload_time
+                self._result.acknowledgement_seconds = self._reply_time - self._upload_time
                 self._result.base_version = self._pending.base_version
+        self._result.reason = reply.verdict_reason or reply.reason
         # While a version is late, the gateway names another time in the same round.
         wait_seconds = reply.next_check_in - reply.time
         is_sealed = reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
@@ -160,14 +177,16 @@ class ReplayContact:
     def _create_update(self, base_version: int, assignment: Assignment) -> None:
         payload = self._payload = self._get_payload(assignment)
         self._device.sequence += 1
+        identity = self._device.identity
         self._pending = UpdateHeader(
             self._device.sequence,
             base_version,
             assignment.shell_count,
             len(payload),
             compute_digest(payload),
+            compute_fingerprint(replace(identity, checksums=())) if identity else None,
         )
-        self._upload_time = time.monotonic()
+        self._upload_time = time.monotonic() + len(payload) / self._arrival.uplink_bytes_per_second
 
     async def _check_in(self, connection: Connection) -> Reply:
         device = self._device
@@ -180,6 +199,14 @@ class ReplayContact:
             carried_bytes=0,
             shells=tuple(device.shells),
         )
+        if device.identity:
+            message = replace(
+                message,
+                fingerprint=compute_fingerprint(device.identity),
+                error_percent=_REPORTED_ERROR_PERCENT,
+                regression_percent=_REPORTED_ERROR_PERCENT,
+                agent_version=VERSION_CODE,
+            )
         reply = await self._send_request(connection, message)
         device.transfer_number = reply.transfer_number + 1
         for part in reply.parts:
@@ -190,6 +217,10 @@ class ReplayContact:
                 if received_bytes == part.size
                 else ShellProgress(device.shells[part.shell].version, partial)
             )
+            if device.identity and received_bytes == part.size:
+                checksums = list(device.identity.checksums)
+                checksums[part.shell] = part.checksum
+                device.identity = replace(device.identity, checksums=tuple(checksums))
         return reply
 
     async def _send_request(
@@ -198,9 +229,16 @@ class ReplayContact:
         device = self._device
         body = framing.encode_request(device.number, device.secret, message) + payload
         self._result.uplink_bytes += len(payload)
-        response = await connection.post(body, self._keeps_download)
+        response = await connection.post(
+            body, self._arrival.uplink_bytes_per_second, self._arrival.keeps_download
+        )
+        self._reply_time = response.message_time
+        if not self._result.check_in_seconds:
+            self._result.check_in_seconds = self._reply_time - self._start_time
         self._result.downlink_bytes += response.download_bytes
         reply = framing.decode_reply(response.message)
+        if reply.identity:
+            raise ValueError(f"the cluster has {reply.identity}, the device {device.identity}")
         if reply.parts:
             self._result.download_digest = response.download_digest
             self._result.parts, self._result.download = reply.parts, response.download

@@ -3,12 +3,11 @@
 import asyncio
 import itertools
 import math
-import time
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import ReplayContact, ReplayDevice
+from sparsefed.benchmark.client import Arrival, ReplayContact, ReplayDevice
 from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.updates import draw_indices
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
@@ -43,7 +42,7 @@ def stage_first_version(fleet: ReplayFleet) -> None:
     payload = encode_sparse(indices, np.random.default_rng(0).choice([-1, 1], len(indices)))
     device = _select_device(fleet)
     endpoints = fleet.create_workload(fleet.read_schedule(), 0).create_endpoints(_TIMEOUT_SECONDS)
-    result = asyncio.run(ReplayContact(device, endpoints, lambda _: payload).run(time.monotonic()))
+    result = asyncio.run(ReplayContact(Arrival(device), endpoints, lambda _: payload).run())
     if not result.acknowledged_shell_count:
         raise ConnectionError("the cluster did not acknowledge the update for version 1")
 

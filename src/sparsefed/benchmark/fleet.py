@@ -6,7 +6,7 @@ contact ends. Everything that is measured runs in real time.
 
 import io
 import itertools
-import math
+import sys
 import tempfile
 import threading
 import time
@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from sparsefed.benchmark.client import ContactResult, ReplayDevice
 from sparsefed.benchmark.load import LoadGenerator, Workload
+from sparsefed.benchmark.sites import get_site_index
 from sparsefed.benchmark.updates import UpdateSpec
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
@@ -32,38 +33,37 @@ from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
 _START_TIME = 20_000 * SECONDS_PER_DAY
-# Site sizes grow from 1 to about 90 devices, and 40,000 devices have 900 sites.
-_SITE_GROWTH = 20
 _VERSION_POLL_SECONDS = 0.05
 _HEARTBEAT_SECONDS = 5.0
 
 
 @contextmanager
 def start_cluster(
-    node_count: int, parameter_count: int, gateway_count: int | None, is_simulated: bool = True
+    node_count: int,
+    parameter_count: int,
+    gateway_count: int | None,
+    is_simulated: bool = True,
+    python: str = sys.executable,
 ) -> Iterator[LocalCluster]:
-    """Run a cluster for the forecaster in a temporary directory."""
+    """Run a cluster for the forecaster in a temporary directory, with the release of `python`."""
     manifest = create_manifest(ForecasterConfig(parameter_count))
-    with (
-        tempfile.TemporaryDirectory(prefix="sparsefed-bench-") as directory,
-        LocalCluster.create(
+    with tempfile.TemporaryDirectory(prefix="sparsefed-bench-") as directory:
+        cluster = LocalCluster.create(
             Path(directory) / "cluster",
             node_count,
             manifest,
             Settings(daily_bytes=get_default_daily_bytes(parameter_count)),
             simulated_start_time=_START_TIME if is_simulated else None,
             gateway_count=gateway_count,
-        ) as cluster,
-    ):
-        yield cluster
+        )
+        for node in cluster.nodes.values():
+            node.python = python
+        with cluster:
+            yield cluster
 
 
 def get_device_id(index: int) -> str:
     return f"benchmark-{index}"
-
-
-def _get_site(index: int) -> str:
-    return f"site-{math.isqrt(_SITE_GROWTH * index)}"
 
 
 class ReplayFleet:
@@ -80,7 +80,8 @@ class ReplayFleet:
     def enroll_devices(self, count: int) -> None:
         indices = range(len(self.devices), len(self.devices) + count)
         rows = [
-            (get_device_id(index), _get_site(index), TIERS[index % len(TIERS)]) for index in indices
+            (get_device_id(index), f"site-{get_site_index(index)}", TIERS[index % len(TIERS)])
+            for index in indices
         ]
         self.devices += [
             ReplayDevice(

@@ -6,16 +6,22 @@ import itertools
 import math
 import resource
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from operator import methodcaller
-from typing import NamedTuple, Self
+from typing import Self
 
 import numpy as np
 import uvloop
 from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import ContactResult, Endpoints, ReplayContact, ReplayDevice
+from sparsefed.benchmark.client import (
+    Arrival,
+    ContactResult,
+    Endpoints,
+    ReplayContact,
+    ReplayDevice,
+)
 from sparsefed.benchmark.trained_updates import train_payloads
 from sparsefed.benchmark.updates import UpdateSpec, compute_reference_sum, generate_payload
 from sparsefed.budget.plan import Plan
@@ -61,15 +67,6 @@ class Workload:
     ) -> Endpoints:
         tls_context = create_ssl_context(self.authority_certificate)
         return Endpoints(self.addresses, tls_context, timeout_seconds, has_agent_options)
-
-
-class Arrival(NamedTuple):
-    device: ReplayDevice
-    time: float
-    """On the monotonic clock."""
-    training_seconds: float = 0.0
-    reconnects: bool = False
-    keeps_download: bool = False
 
 
 def select_payload(payloads: Payloads, index: int, shell_count: int) -> bytes:
@@ -151,7 +148,6 @@ class _Worker:
 
     def __init__(self, options: LoadOptions) -> None:
         self._options = options
-        self._contacts: list[ReplayContact] = []
         self._results: list[ContactResult] = []
         self._payloads: Payloads = {}
 
@@ -166,23 +162,14 @@ class _Worker:
     def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
         endpoints = workload.create_endpoints(self._options.timeout_seconds, has_agent_options=True)
 
-        async def run_contact(arrival: Arrival) -> ContactResult:
-            device, arrival_time, training_seconds, reconnects, keeps_download = arrival
-
+        def create_contact(arrival: Arrival) -> ReplayContact:
             def get_payload(assignment: Assignment) -> bytes:
-                index = device.number + device.sequence + 1
+                index = arrival.device.number + arrival.device.sequence + 1
                 return select_payload(self._payloads, index, assignment.shell_count)
 
-            await asyncio.sleep(arrival_time - time.monotonic())
-            contact = ReplayContact(
-                device, endpoints, get_payload, training_seconds, reconnects, keeps_download
-            )
-            return await contact.run(arrival_time)
+            return ReplayContact(arrival, endpoints, get_payload)
 
-        async def run_all_contacts() -> list[ContactResult]:
-            return await asyncio.gather(*map(run_contact, arrivals))
-
-        return uvloop.run(run_all_contacts())
+        return uvloop.run(_run_contacts(map(create_contact, arrivals), len(arrivals)))
 
     def prepare_contacts(self, workload: Workload, devices: Sequence[ReplayDevice]) -> None:
         endpoints = workload.create_endpoints(self._options.timeout_seconds)
@@ -191,48 +178,35 @@ class _Worker:
         def generate_device_payload(device_number: int, shell_count: int) -> bytes:
             return generate_payload(workload.describe_update(device_number, shell_count))
 
-        def get_payload(device_number: int, assignment: Assignment) -> bytes:
-            return generate_device_payload(device_number, assignment.shell_count)
+        def create_contact(arrival: Arrival) -> ReplayContact:
+            number = arrival.device.number
+            return ReplayContact(
+                arrival, endpoints, lambda item: generate_device_payload(number, item.shell_count)
+            )
 
         for device in devices:
             generate_device_payload(device.number, len(device.shells))
-            get_own_payload = functools.partial(get_payload, device.number)
-            self._contacts.append(ReplayContact(device, endpoints, get_own_payload))
+        self._devices, self._create_contact = devices, create_contact
 
     def run_contacts(self) -> None:
-        options, contacts, self._contacts = self._options, self._contacts, []
+        options, devices = self._options, self._devices
+        arrivals = map(Arrival, devices)
+        concurrency = math.ceil(options.concurrency / options.process_count)
         if options.arrival_rate is not None:
-            rate = options.arrival_rate / options.process_count
-            self._results += uvloop.run(_run_open_loop(contacts, rate))
-        else:
-            concurrency = math.ceil(options.concurrency / options.process_count)
-            self._results += uvloop.run(_run_closed_loop(contacts, concurrency))
+            mean_seconds = options.process_count / options.arrival_rate
+            delays = np.random.default_rng().exponential(mean_seconds, len(devices)).cumsum()
+            arrivals = map(Arrival, devices, (time.monotonic() + delays).tolist())
+            concurrency = len(devices)
+        self._results += uvloop.run(_run_contacts(map(self._create_contact, arrivals), concurrency))
 
     def pop_results(self) -> list[ContactResult]:
         results, self._results = self._results, []
         return results
 
 
-async def _run_closed_loop(
-    contacts: Sequence[ReplayContact], concurrency: int
-) -> list[ContactResult]:
-    remaining_contacts = iter(contacts)
-
+async def _run_contacts(contacts: Iterator[ReplayContact], concurrency: int) -> list[ContactResult]:
     async def run_in_sequence() -> list[ContactResult]:
-        return [await contact.run(time.monotonic()) for contact in remaining_contacts]
+        return [await contact.run() for contact in contacts]
 
     sequences = await asyncio.gather(*(run_in_sequence() for _ in range(concurrency)))
     return [result for results in sequences for result in results]
-
-
-async def _run_open_loop(
-    contacts: Sequence[ReplayContact], arrival_rate: float
-) -> list[ContactResult]:
-    intervals = np.random.default_rng().exponential(1 / arrival_rate, len(contacts))
-    arrival_times = time.monotonic() + np.cumsum(intervals)
-    tasks = []
-    for contact, arrival_time in zip(contacts, arrival_times.tolist(), strict=True):
-        if (delay := arrival_time - time.monotonic()) > 0:
-            await asyncio.sleep(delay)
-        tasks.append(asyncio.create_task(contact.run(arrival_time)))
-    return await asyncio.gather(*tasks)

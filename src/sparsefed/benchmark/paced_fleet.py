@@ -10,33 +10,38 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from sparsefed.benchmark.client import ContactResult
+from sparsefed.benchmark.client import Arrival, ContactResult
 from sparsefed.benchmark.fleet import ReplayFleet
-from sparsefed.benchmark.load import Arrival, LoadGenerator, select_payload
+from sparsefed.benchmark.load import LoadGenerator, select_payload
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.benchmark.round import summarize_contacts
+from sparsefed.benchmark.sites import Sites
 from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings
+from sparsefed.coordinator.state.records import Epoch
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import ShellProgress
+from sparsefed.protocol.messages import Identity, Reason, ShellProgress
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
 
 _HISTORY_DEVICE_COUNT = 60
 _HISTORY_ROUND_SECONDS = 1.0
-_MAXIMUM_HISTORY_VERSION_COUNT = 24
+# The second checkpoint is that of version 32, so even a short measurement includes one.
+_MAXIMUM_HISTORY_VERSION_COUNT = 30
 _MAXIMUM_HISTORY_ROUND_COUNT = 300
 _MAXIMUM_ROUND_SECONDS = 20.0
 _MINIMUM_ROUND_SECONDS = 2.0
 _MINIMUM_ROUND_COUNT = 3
-# Shares of a round. A gateway assigns no training in its second half.
-_CHECK_IN_WINDOW = (0.03, 0.47)
+# Shares of a round. A gateway assigns no training in its second half, and may delay by 0.05.
+_CHECK_IN_WINDOW = (0.03, 0.44)
 # By shell count: a device without BLAS, in the planner's round of 180 s.
 _TRAINING_SHARES = (0.01, 0.026, 0.09)
 _MISSED_SLOT_SHARE = 0.1
+_MAXIMUM_SHED_SHARE = 0.02
+_BUDGET_REASONS = (Reason.CATCHING_UP, Reason.OVER_BUDGET)
 _RECONNECTING_SHARE = 0.05
 _KEPT_DOWNLOAD_COUNT = 4  # Per round.
 _VERIFIED_DOWNLOAD_COUNT = 8
@@ -71,6 +76,7 @@ class FleetBenchmark:
         self._options = options
         self._monitor = monitor
         self._generator = np.random.default_rng(0)
+        self._sites = Sites(options.device_count, self._generator)
         self._settings = self._choose_settings()
         self._plan = self._create_plan(self._settings)
         self._workload = fleet.create_workload(Schedule(self._plan, 0), 0)
@@ -82,7 +88,9 @@ class FleetBenchmark:
         schedule = self._start_schedule()
         round_seconds, duration_seconds = self._plan.round_seconds, self._options.duration_seconds
         round_count = math.floor(duration_seconds / round_seconds + 1e-6)
-        slots = np.array(self._fleet.find_next_slots(schedule, 0))
+        # For a large fleet, computing the slots only now would delay the first round.
+        is_expected = schedule.plan.tiers == self._plan.tiers
+        slots = np.array(self._slots if is_expected else self._fleet.find_next_slots(schedule, 0))
         results: list[ContactResult] = []
         time.sleep(max(schedule.get_check_in_time(0, rank=0) - time.time(), 0))
         start_time, start_cpu_seconds = time.monotonic(), self._monitor.sample_processes()
@@ -101,19 +109,29 @@ class FleetBenchmark:
                 f"no update was acknowledged in duration_seconds {duration_seconds:g}; "
                 f"a round takes {round_seconds:g} s"
             )
+        reasons = Counter(r.reason for r in results if not r.acknowledged_shell_count)
+        shed_count = reasons.total() - sum(reasons[reason] for reason in _BUDGET_REASONS)
+        shed_share = shed_count / len(results)
+        usage = {
+            "coordinator_cores": total_cpu_seconds / seconds,
+            "cpu_seconds_per_update": total_cpu_seconds / len(acknowledged),
+            "cpu_seconds_by_role": cpu_seconds,
+            "node_peak_pss_bytes": self._monitor.node_peak_pss_bytes,
+        }
         return {
+            "start_time": schedule.origin,
             "measured_seconds": seconds,
             "round_seconds": round_seconds,
             "version_count": version_count,
             "contact_count": len(results),
             "update_count": len(acknowledged),
             "contacts_per_second": len(results) / seconds,
-            "coordinator_cores": total_cpu_seconds / seconds,
-            "cpu_seconds_per_update": total_cpu_seconds / len(acknowledged),
-            "cpu_seconds_by_role": cpu_seconds,
-            **summarize_contacts(acknowledged),
-            "node_peak_pss_bytes": self._monitor.node_peak_pss_bytes,
-            "verified": self._verify_results(acknowledged),
+            **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
+            **summarize_contacts(results),
+            "unacknowledged_counts": {key.name.lower(): count for key, count in reasons.items()},
+            "shed_share": shed_share,
+            "is_correct": (is_correct := self._verify_results(acknowledged)),
+            "verified": is_correct and shed_share <= _MAXIMUM_SHED_SHARE,
         }
 
     def _create_plan(self, settings: Settings) -> Plan:
@@ -146,6 +164,9 @@ class FleetBenchmark:
     def _publish_history(self) -> None:
         """Have a few devices publish, in short rounds, the versions that the fleet starts at."""
         fleet, plan = self._fleet, self._plan
+        status = fleet.client.get_status()
+        if status.is_simulated or status.version or status.device_count:
+            raise InputError("the benchmark needs a new cluster on the real clock")
         fleet.enroll_devices(min(_HISTORY_DEVICE_COUNT, self._options.device_count))
         # A version keeps the size that it has in `plan`.
         scale = plan.daily_bytes / MAXIMUM_DAILY_BYTES * plan.round_seconds / _HISTORY_ROUND_SECONDS
@@ -185,26 +206,45 @@ class FleetBenchmark:
         history_count = len(fleet.devices)
         if self._options.device_count > history_count:
             fleet.enroll_devices(self._options.device_count - history_count)
-        slots = fleet.find_next_slots(Schedule(self._plan, 0), 0)
+        slots = self._slots = fleet.find_next_slots(Schedule(self._plan, 0), 0)
         missed_counts = self._generator.geometric(1 - _MISSED_SLOT_SHARE, len(slots)) - 1
         for index, device in list(enumerate(fleet.devices))[history_count:]:
             period = round(self._plan.tiers[TIERS[index % len(TIERS)]].period_slots)
             version = self._first_version + slots[index] - period + int(missed_counts[index])
             version = min(max(version, 0), self._first_version)
             device.shells = [ShellProgress(version)] * len(device.shells)
+        self._assign_identities()
         fields = {name: getattr(self._settings, name) for name in Settings.__struct_fields__}
         control = fleet.client.update_settings(**fields)
         return Schedule(control.plan, control.schedule_origin)
+
+    def _assign_identities(self) -> None:
+        client = self._fleet.client
+        epoch = client.request("GET", "/v1/epoch", None, Epoch)
+        records = {record.version: record for record in client.list_versions()}
+        for device in self._fleet.devices:
+            checksums = tuple(
+                records[progress.version].checksums[shell] if progress.version else 0
+                for shell, progress in enumerate(device.shells)
+            )
+            device.identity = Identity(epoch.model_digest, epoch.epoch_id, checksums)
 
     def _run_round(
         self, schedule: Schedule, slot: int, slots: np.ndarray[Any, Any], end_time: float
     ) -> list[ContactResult]:
         """Run the contacts of `slot`, and update each device's next slot in `slots`."""
         devices = self._fleet.devices
-        due_indices = np.flatnonzero(slots <= slot)
-        is_online = self._generator.random(len(due_indices)) >= _MISSED_SLOT_SHARE
-        indices = {devices[index].number: index for index in due_indices[is_online].tolist()}
-        arrivals = [self._create_arrival(schedule, slot, index) for index in indices.values()]
+        sites = self._sites
+        sites.advance_round()
+        due_indices = np.flatnonzero((slots <= slot) & sites.is_online).tolist()
+        indices = {devices[index].number: index for index in due_indices}
+        # The devices that an outage has held back check in at the same moment.
+        is_overdue = sites.has_returned & (slots < slot)
+        shares = np.where(is_overdue, sites.draw_shares(), self._generator.random(len(slots)))
+        arrivals = [
+            self._create_arrival(schedule, slot, index, shares.item(index), is_overdue.item(index))
+            for index in due_indices
+        ]
         results = self._load.run_arrivals(
             self._workload, [arrival for arrival in arrivals if arrival.time < end_time]
         )
@@ -214,12 +254,15 @@ class FleetBenchmark:
             slots[index] = schedule.get_slot(result.device.next_check_in)
         return results
 
-    def _create_arrival(self, schedule: Schedule, slot: int, index: int) -> Arrival:
+    def _create_arrival(
+        self, schedule: Schedule, slot: int, index: int, window_share: float, is_overdue: bool
+    ) -> Arrival:
         device, round_seconds = self._fleet.devices[index], schedule.plan.round_seconds
-        if self._options.contacts_per_second is None:
+        if self._options.contacts_per_second is None and not is_overdue:
             arrival_time = schedule.get_check_in_time(slot, device.number)
         else:
-            share = self._generator.uniform(*_CHECK_IN_WINDOW)
+            first_share, last_share = _CHECK_IN_WINDOW
+            share = first_share + window_share * (last_share - first_share)
             arrival_time = schedule.get_slot_start(slot) + share * round_seconds
         training_share = _TRAINING_SHARES[len(device.shells) - 1] * self._generator.uniform(0.5, 2)
         return Arrival(
@@ -228,6 +271,7 @@ class FleetBenchmark:
             training_share * round_seconds,
             reconnects=self._generator.random() < _RECONNECTING_SHARE,
             keeps_download=self._generator.random() < _KEPT_DOWNLOAD_COUNT / self._plan.cohort_size,
+            uplink_bytes_per_second=self._sites.uplink_bytes_per_second.item(index),
         )
 
     def _verify_results(self, acknowledged: Sequence[ContactResult]) -> bool:

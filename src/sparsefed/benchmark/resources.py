@@ -13,7 +13,7 @@ from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.local_node import LocalNode
 from sparsefed.process.processes import PROCESS_NAME_PREFIX
 
-_PSS_SAMPLE_SECONDS = 0.2
+_PSS_SAMPLE_SECONDS = 0.5
 
 
 class ResourceMonitor:

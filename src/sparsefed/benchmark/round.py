@@ -215,8 +215,13 @@ class RoundBenchmark:
 
 
 def summarize_contacts(results: Sequence[ContactResult]) -> dict[str, float]:
-    latencies = [result.acknowledgement_seconds for result in results]
+    check_in_latencies = [result.check_in_seconds for result in results]
+    latencies = [
+        result.acknowledgement_seconds for result in results if result.acknowledged_shell_count
+    ] or [0.0]
     return {
+        "check_in_p50_seconds": float(np.percentile(check_in_latencies, 50)),
+        "check_in_p99_seconds": float(np.percentile(check_in_latencies, 99)),
         "acknowledgement_p50_seconds": float(np.percentile(latencies, 50)),
         "acknowledgement_p99_seconds": float(np.percentile(latencies, 99)),
         "acknowledgement_maximum_seconds": max(latencies),

@@ -4,8 +4,9 @@ import argparse
 import json
 import math
 import os
+import sys
 from collections.abc import Iterable
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from sparsefed.benchmark.round import RoundBenchmark, RoundFault, RoundOptions
 from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
+from sparsefed.local_cluster.launcher import LocalCluster
 
 _MAXIMUM_DEFAULT_PROCESS_COUNT = 12
 _AGENT_TIMEOUT_SECONDS = 30.0
@@ -74,6 +76,12 @@ def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
     _add_count(parser, "--node-count", 3, "nodes")
     _add_count(parser, "--gateway-count", None, "gateway processes per node (default: by cores)")
     _add_count(parser, "--process-count", process_count, "load generator processes")
+    parser.add_argument(
+        "--node-python",
+        default=sys.executable,
+        metavar="PATH",
+        help="run the nodes with the release that this interpreter has installed",
+    )
     parser.add_argument("--json", action="store_true", help="print one JSON object per result")
 
 
@@ -86,6 +94,12 @@ def _add_fleet_arguments(parser: argparse.ArgumentParser) -> None:
     _add_common_arguments(parser)
     _add_number(parser, "--duration-seconds", 1440, "measure the whole rounds that fit this time")
     _add_number(parser, "--contacts-per-second", None, "the mean rate (default: the planner's)")
+    _add_attach_argument(parser, "the real clock")
+
+
+def _add_attach_argument(parser: argparse.ArgumentParser, clock: str) -> None:
+    text = f"use a running cluster, which must be new and have {clock}"
+    parser.add_argument("--attach", type=Path, metavar="CONFIG", help=text)
 
 
 def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
@@ -99,12 +113,7 @@ def _add_round_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--fault", choices=("kill", "pause"), help="fail one node during the round")
     parser.add_argument("--fault-target", choices=("leader", "follower"), default="leader")
     _add_number(parser, "--fault-delay-seconds", 1.0, "from the first check-in to the fault")
-    parser.add_argument(
-        "--attach",
-        type=Path,
-        metavar="CONFIG",
-        help="use a running cluster, which must be new and have a simulated clock",
-    )
+    _add_attach_argument(parser, "a simulated clock")
     parser.add_argument("--shard-index", type=int, default=0, metavar="I", help="with --attach")
     _add_count(parser, "--shard-count", 1, "with --attach: load generators on separate machines")
 
@@ -117,6 +126,15 @@ def _add_soak_arguments(parser: argparse.ArgumentParser) -> None:
     _add_number(parser, "--round-seconds", None, "a round's length (default: the planner's choice)")
 
 
+def _open_cluster(
+    arguments: argparse.Namespace, is_simulated: bool = True
+) -> AbstractContextManager[LocalCluster]:
+    if path := vars(arguments).get("attach"):
+        return nullcontext(LocalCluster(load_config(path)))
+    sizes = arguments.node_count, arguments.parameter_count, arguments.gateway_count
+    return start_cluster(*sizes, is_simulated, arguments.node_python)
+
+
 def _run_round(arguments: argparse.Namespace) -> int:
     options = _create_round_options(arguments)
     load_options = LoadOptions(
@@ -125,19 +143,10 @@ def _run_round(arguments: argparse.Namespace) -> int:
         arguments.arrival_rate,
         arguments.timeout_seconds,
     )
-    with ExitStack() as stack:
-        if arguments.attach is None:
-            cluster = stack.enter_context(
-                start_cluster(
-                    arguments.node_count, arguments.parameter_count, arguments.gateway_count
-                )
-            )
-            config = cluster.config
-        else:
-            cluster, config = None, load_config(arguments.attach)
-        fleet = ReplayFleet(config, options.shard_index, options.shard_count)
-        load = stack.enter_context(LoadGenerator(load_options))
-        results = RoundBenchmark(fleet, load, options, cluster).run_rounds()
+    with _open_cluster(arguments) as cluster, LoadGenerator(load_options) as load:
+        fleet = ReplayFleet(cluster.config, options.shard_index, options.shard_count)
+        local_cluster = None if arguments.attach else cluster
+        results = RoundBenchmark(fleet, load, options, local_cluster).run_rounds()
         return _print_results(results, arguments.json)
 
 
@@ -164,8 +173,10 @@ def _run_fleet(arguments: argparse.Namespace) -> int:
         arguments.device_count, arguments.duration_seconds, arguments.contacts_per_second
     )
     load_options = LoadOptions(arguments.process_count, timeout_seconds=_AGENT_TIMEOUT_SECONDS)
-    sizes = arguments.node_count, arguments.parameter_count, arguments.gateway_count
-    with start_cluster(*sizes, is_simulated=False) as cluster, LoadGenerator(load_options) as load:
+    with (
+        _open_cluster(arguments, is_simulated=False) as cluster,
+        LoadGenerator(load_options) as load,
+    ):
         benchmark = FleetBenchmark(
             ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster)
         )
@@ -181,9 +192,7 @@ def _run_soak(arguments: argparse.Namespace) -> int:
         arguments.round_seconds,
     )
     with (
-        start_cluster(
-            arguments.node_count, arguments.parameter_count, arguments.gateway_count
-        ) as cluster,
+        _open_cluster(arguments) as cluster,
         LoadGenerator(LoadOptions(arguments.process_count, arguments.concurrency)) as load,
     ):
         benchmark = SoakBenchmark(
