@@ -9,13 +9,13 @@ from sparsefed.coordinator.fleet.activity import (
     get_held_version,
     get_metered_bytes,
 )
+from sparsefed.coordinator.state.device_lookup import StoredDevice
 from sparsefed.coordinator.state.records import DeviceRecord, Ledger
 from sparsefed.operations.health.activities import (
     ACTIVITIES,
     QUARANTINE_CAUSES,
     REPEATED_CHECK_IN_NOTE,
 )
-from sparsefed.operations.registry import StoredDevice
 from sparsefed.protocol.faults import DeviceFault, is_other_interval, list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.version import format_version_code

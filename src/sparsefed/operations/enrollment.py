@@ -12,13 +12,12 @@ from msgspec.structs import replace
 from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.device_lookup import StoredDevice
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     SECRETS_KEY,
     ClusterSecrets,
-    DeviceNumber,
     DeviceRecord,
-    decode_value,
     encode_value,
     get_device_id_key,
     get_device_key,
@@ -27,15 +26,11 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import (
-    StoredDevice,
     change_devices,
-    find_devices,
-    read_devices,
 )
 from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
 from sparsefed.protocol.messages import DIGEST_BYTES
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.storage.metadata import Entry
 
 BATCH_SIZE = 1000
 """The most devices in one request. Each takes two of a transaction's writes."""
@@ -147,7 +142,7 @@ class Registrar:
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
         await change_devices(
-            self._context.metadata, device_ids, lambda record: replace(record, revoked=True)
+            self._context, device_ids, lambda record: replace(record, revoked=True)
         )
 
     async def _try_enroll(
@@ -155,15 +150,17 @@ class Registrar:
     ) -> dict[str, IssuedSecret] | None:
         """Return the secrets by device ID, or None after a conflict with another transaction."""
         # The view is read first, so its revision also guards the absence of the IDs.
-        index_keys = list(map(get_factory_index_key, request.factory_key_digests.values()))
-        view, (secrets, *entries) = await read_view_with(self._context, [SECRETS_KEY, *index_keys])
-        known = await find_devices(self._context.metadata, [row.device_id for row in rows])
+        view, (secrets,) = await read_view_with(self._context, [SECRETS_KEY])
+        lookup = self._context.device_lookup
+        known, _ = await asyncio.gather(
+            lookup.find_by_ids([row.device_id for row in rows]), self._check_key_holders(request)
+        )
         batch = _EnrollmentBatch(view, decode_secrets(secrets))
-        await self._check_key_holders(request, known, filter(None, entries))
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
-        if batch.puts and index_keys:
-            # Like an ID, a factory key is guarded by the control record's revision.
+        if batch.indexed_numbers:
+            device_count = sum(view.control.device_counts.values())
+            batch.puts |= await lookup.create_puts(batch.indexed_numbers, device_count)
             batch.puts[CONTROL_KEY] = encode_value(view.control)
         if batch.device_counts != view.control.device_counts:
             settings = view.control.settings
@@ -175,18 +172,10 @@ class Registrar:
             _logger.info("devices_replaced", device_ids=batch.replaced_ids)
         return batch.secrets
 
-    async def _check_key_holders(
-        self,
-        request: EnrollmentRequest,
-        known: dict[str, StoredDevice],
-        index_entries: Iterable[Entry],
-    ) -> None:
+    async def _check_key_holders(self, request: EnrollmentRequest) -> None:
         """Raise InputError if a factory key of `request` belongs to another, unrevoked device."""
-        numbers = {decode_value(DeviceNumber, entry.value).number for entry in index_entries}
-        numbers -= {device.number for device in known.values()}
-        others = await read_devices(self._context.metadata, list(numbers))
         ids_by_digest = {digest: name for name, digest in request.factory_key_digests.items()}
-        for holder in (device.record for device in [*known.values(), *others]):
+        for _, holder, _ in await self._context.device_lookup.find_key_holders(ids_by_digest):
             device_id = ids_by_digest.get(holder.factory_key_digest or b"", holder.device_id)
             if device_id != holder.device_id and not holder.revoked:
                 raise InputError(
@@ -204,6 +193,7 @@ class _EnrollmentBatch:
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
+        self.indexed_numbers: dict[str, int] = {}
         self.secrets: dict[str, IssuedSecret] = {}
 
     def add_row(
@@ -233,7 +223,7 @@ class _EnrollmentBatch:
         )
         self.device_counts[row.tier] += 1
         self.puts[get_device_key(number)] = encode_value(record)
-        self.puts[get_device_id_key(row.device_id)] = encode_value(DeviceNumber(number))
+        self.indexed_numbers[get_device_id_key(row.device_id)] = number
         self._index_factory_key(number, key_digest)
         self._issue_secret(number, record)
 
@@ -258,7 +248,7 @@ class _EnrollmentBatch:
 
     def _index_factory_key(self, number: int, key_digest: bytes | None) -> None:
         if key_digest is not None:
-            self.puts[get_factory_index_key(key_digest)] = encode_value(DeviceNumber(number))
+            self.indexed_numbers[get_factory_index_key(key_digest)] = number
 
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:

@@ -19,6 +19,8 @@ _REUSE_FACTOR = 20
 _SMALL_DEVICE_COUNT = 1000
 # Prometheus asks every node for ever, so those scans take only about 0.5% of a core.
 _SCRAPE_REUSE_SECONDS_PER_DEVICE = 0.004
+# Assessing the reports blocks the event loop, which the leader shares.
+_SAMPLE_SIZE = 50_000
 _SCAN_WAIT_SECONDS = 3.0
 _QUALITY_INTERVAL_SECONDS = 300.0
 
@@ -78,7 +80,7 @@ class FleetMonitor:
     async def _store_quality(self, scan: FleetScan) -> None:
         comparisons = [
             Comparison(report.version, report.regression_percent > 100)
-            for report in scan.active_reports
+            for report in scan.active_reports[:: len(scan.active_reports) // _SAMPLE_SIZE + 1]
             if report.regression_percent is not None
         ]
         # Earlier reports would make the first ones after a rollback look like another failure.

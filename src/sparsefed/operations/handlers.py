@@ -135,7 +135,7 @@ class OperatorHandlers:
         device_ids = await read_json_body(request, DeviceIds)
         time = (await read_view(self._context)).time
         await change_devices(
-            self._context.metadata, device_ids, lambda record: start_quarantine(record, time)
+            self._context, device_ids, lambda record: start_quarantine(record, time)
         )
         _logger.info("devices_quarantined", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)
@@ -145,7 +145,7 @@ class OperatorHandlers:
         device_ids = await read_json_body(request, DeviceIds)
         is_exempt = msgspec.convert(request.query.get("exempt", False), bool, strict=False)
         await change_devices(
-            self._context.metadata, device_ids, lambda record: end_quarantine(record, is_exempt)
+            self._context, device_ids, lambda record: end_quarantine(record, is_exempt)
         )
         _logger.info(
             "devices_released", device_ids=device_ids, exempt=is_exempt, caller=request.remote
@@ -154,7 +154,7 @@ class OperatorHandlers:
 
     async def describe_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)
-        devices = await require_devices(self._context.metadata, device_ids)
+        devices = await require_devices(self._context, device_ids)
         classifier = DeviceClassifier(await read_view(self._context))
         return create_json_response([describe_device(device, classifier) for device in devices])
 

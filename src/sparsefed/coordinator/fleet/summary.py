@@ -134,6 +134,7 @@ class FleetScan:
         self._contributor_counts: Counter[Activity] = Counter()
         self._first_version = view.head.version - view.head.model_age
         self._interval_counts: Counter[int] = Counter()
+        self._distinct_reports: dict[ErrorReport, ErrorReport] = {}
         self.index = DeviceIndex()
         self.alarm_sums = AlarmSums()
         self.active_reports: list[ErrorReport] = []
@@ -182,7 +183,7 @@ class FleetScan:
                 self._add_active_report(group, report)
 
     def _add_active_report(self, group: GroupSummary, report: ErrorReport) -> None:
-        self.active_reports.append(report)
+        self.active_reports.append(self._distinct_reports.setdefault(report, report))
         if report.version >= self.rollback_version:
             group.errors.add(report.percent)
             group.error_age_sum += self.view.head.version - report.version

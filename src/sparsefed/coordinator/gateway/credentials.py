@@ -20,15 +20,13 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     SECRETS_KEY,
     ClusterSecrets,
-    DeviceNumber,
     DeviceRecord,
     decode_value,
     encode_value,
     get_device_key,
-    get_factory_index_key,
 )
 from sparsefed.coordinator.state.shared_read import SharedRead
-from sparsefed.coordinator.state.view import ClusterView, read_view_with
+from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
     compute_factory_key_digest,
@@ -100,12 +98,13 @@ class DeviceCredentials:
 
     async def enroll_device(self, request: FactoryEnrollment) -> IssuedCredential:
         """Issue a secret that invalidates all earlier ones of the device. Its record continues."""
-        key = get_factory_index_key(compute_factory_key_digest(request.factory_key))
-        view, (entry,) = await read_view_with(self._context, [key])
-        if entry is None:
+        digest = compute_factory_key_digest(request.factory_key)
+        view = await read_view(self._context)
+        if not (holders := await self._context.device_lookup.find_key_holders([digest])):
             _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
+        holder = min(holders, key=lambda device: device.record.revoked)
         while True:
-            read = await self._read_device(decode_value(DeviceNumber, entry.value).number)
+            read = await self._read_device(holder.number)
             if read.record.nonce_digest == compute_digest(request.nonce):
                 return _create_credential(read, read.record)
             record = replace(read.record, enrollment_id=generate_enrollment_id())

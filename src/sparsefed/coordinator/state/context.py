@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
+from sparsefed.coordinator.state.device_lookup import DeviceLookup
 from sparsefed.coordinator.state.partial_sums import MergePeers
 from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobStore
@@ -23,3 +25,7 @@ class CoordinatorContext:
     """True while this node is much slower than a quorum of the others, which then do its work."""
     model_version: int = 0
     """The `Head.model_version` that `manifest` belongs to."""
+
+    @cached_property
+    def device_lookup(self) -> DeviceLookup:
+        return DeviceLookup(self.metadata)

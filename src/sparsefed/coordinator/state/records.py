@@ -34,6 +34,7 @@ TOKENS_KEY = "tokens"
 DEVICE_PREFIX = "device/"
 DEVICE_ID_PREFIX = "device_id/"
 FACTORY_INDEX_PREFIX = "factory/"
+LOOKUP_PREFIX = "lookup/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
 ARCHIVE_PREFIX = "archive/"
@@ -414,6 +415,14 @@ class DeviceNumber(Record, frozen=True):
     number: int
 
 
+class LookupPage(Record, frozen=True):
+    """Replaces the `DeviceNumber`s of one enrollment, since 0.3.0. It never changes."""
+
+    earlier_device_count: int
+    items: bytes
+    """Little-endian uint64: the XXH32 of an index key in the high half, and a device number."""
+
+
 class StagedUpdate(Record, frozen=True):
     """An acknowledged update and the position of its payload in a segment."""
 
@@ -530,6 +539,10 @@ class ModelHealth(Record, frozen=True):
 
 def get_device_key(device_number: int) -> str:
     return f"{DEVICE_PREFIX}{device_number:010}"
+
+
+def get_lookup_key(page_index: int) -> str:
+    return f"{LOOKUP_PREFIX}{page_index:010}"
 
 
 def get_device_id_key(device_id: str) -> str:

@@ -32,7 +32,9 @@ from sparsefed.operations.backup.messages import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
-from sparsefed.storage.metadata import SCAN_PAGE_SIZE, get_prefix_end, scan_pages
+from sparsefed.storage.metadata import get_prefix_end, scan_pages
+
+_PAGE_SIZE = 512  # A segment or a lookup page has several kilobytes.
 
 Updates = dict[int, list[records.StagedUpdate]]
 """By base version, in increasing order."""
@@ -116,7 +118,7 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
                 splits = [s for s in await sample_split_keys(metadata) if s.startswith(key)]
                 ranges += pairwise([key, *splits, get_prefix_end(key)])
         for key_range in ranges:
-            async for page in scan_pages(metadata, key_range, SCAN_PAGE_SIZE):
+            async for page in scan_pages(metadata, key_range, _PAGE_SIZE):
                 entries += page
         # A publication that moves the retention window deletes the oldest snapshot, and a new
         # archive deletes version records.

@@ -60,8 +60,12 @@ class BackupIndex:
     def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
         """Return the values of `batch` as a restore writes them."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
+        page = self.values.get(records.get_lookup_key(0))
+        needs_id_keys = not page or decode_value(records.LookupPage, page).earlier_device_count > 0
         for key, value in batch.values.items():
-            if key.startswith(records.DEVICE_PREFIX):
+            if key.startswith(records.DEVICE_ID_PREFIX) and not needs_id_keys:
+                del values[key]
+            elif key.startswith(records.DEVICE_PREFIX):
                 record = decode_value(records.DeviceRecord, value)
                 # A record may have been read before the transaction that replaced its device.
                 is_replaced = key != records.get_device_key(self.device_numbers[record.device_id])

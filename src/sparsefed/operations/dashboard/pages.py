@@ -33,7 +33,7 @@ from sparsefed.operations.health.findings import get_severity, list_findings, re
 from sparsefed.operations.health.unavailability import explain_unavailability
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import pool_reports, read_quality
-from sparsefed.operations.registry import find_devices, read_devices
+from sparsefed.operations.registry import read_devices
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -123,7 +123,7 @@ class Dashboard:
     async def _find_device(self, device_id: str) -> DeviceStatus | None:
         if not device_id:
             return None
-        device = (await find_devices(self._context.metadata, [device_id])).get(device_id)
+        device = (await self._context.device_lookup.find_by_ids([device_id])).get(device_id)
         classifier = DeviceClassifier(await read_view(self._context))
         return describe_device(device, classifier) if device else None
 
