@@ -31,11 +31,14 @@ from sparsefed.operations.registry import (
 from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
 from sparsefed.protocol.messages import DIGEST_BYTES
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
 
 BATCH_SIZE = 1000
-"""The most devices in one request. Each takes two of a transaction's writes."""
+"""The devices that always fit one request. Each takes up to two of a transaction's writes."""
 FACTORY_BATCH_SIZE = BATCH_SIZE // 2
 """The same for devices with a factory key, which take up to four writes."""
+LARGE_BATCH_SIZE = 2 * BATCH_SIZE
+"""The same with lookup pages, if no unit is replaced."""
 MAXIMUM_NAME_BYTES = 80
 
 _Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
@@ -50,7 +53,7 @@ class InventoryRow(NamedTuple):
 
 
 class EnrollmentRequest(msgspec.Struct, frozen=True):
-    devices: Annotated[list[InventoryRow], msgspec.Meta(max_length=BATCH_SIZE)]
+    devices: Annotated[list[InventoryRow], msgspec.Meta(max_length=LARGE_BATCH_SIZE)]
     replace_revoked: bool = False
     factory_key_digests: dict[str, _Digest] = {}
     """By device ID."""
@@ -59,8 +62,6 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
-        if digests and max(len(digests), len(self.devices)) > FACTORY_BATCH_SIZE:
-            raise ValueError(f"at most {FACTORY_BATCH_SIZE} devices can have factory keys")
         if len(set(digests.values())) < len(digests):
             raise ValueError("two devices have the same factory key")
 
@@ -79,6 +80,7 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     daily_bytes: int
     site_daily_bytes: dict[str, int] = {}
     """Of the sites that have their own budget."""
+    accepts_large_batches: bool = False
 
 
 def check_name(column: str, text: str) -> None:
@@ -166,6 +168,10 @@ class Registrar:
             settings = view.control.settings
             control = replan_control(self._context.manifest, view, settings, batch.device_counts)
             batch.puts[CONTROL_KEY] = encode_value(control)
+        if len(batch.puts) > MAXIMUM_OPERATION_COUNT:
+            raise InputError(
+                f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
+            )
         if batch.puts and not await self._context.metadata.transact(batch.comparisons, batch.puts):
             return None
         if batch.replaced_ids:

@@ -122,6 +122,7 @@ class OperatorHandlers:
             site_daily_bytes={
                 name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes
             },
+            accepts_large_batches=await self._context.device_lookup.can_write_pages(),
         )
         return create_json_response(response)
 

@@ -66,18 +66,20 @@ class DeviceLookup:
         devices = await self._read_candidates(list(map(records.get_factory_index_key, digests)))
         return [device for device in devices if device.record.factory_key_digest in digests]
 
+    async def can_write_pages(self) -> bool:
+        return self._table.page_count > 0 or await is_release_active(self._metadata, RELEASE_0_3)
+
     async def create_puts(self, numbers: Mapping[str, int], device_count: int) -> dict[str, bytes]:
         """Return the writes that add `numbers`, by index key, to `device_count` earlier devices.
 
         Their transaction must write the control record, and compare the revision that it had before
         the last search. Otherwise it could overwrite a page.
         """
-        table = self._table
-        if not table.page_count and not await is_release_active(self._metadata, RELEASE_0_3):
+        if not await self.can_write_pages():
             return {key: encode_value(DeviceNumber(number)) for key, number in numbers.items()}
         items = _hash_keys(numbers) | np.fromiter(numbers.values(), np.uint64)
         page = LookupPage(device_count, items.astype("<u8").tobytes())
-        return {records.get_lookup_key(table.page_count): encode_value(page)}
+        return {records.get_lookup_key(self._table.page_count): encode_value(page)}
 
     async def _read_candidates(self, index_keys: list[str]) -> list[StoredDevice]:
         """Return the devices of `index_keys` and of those with equal hashes, ordered by number."""

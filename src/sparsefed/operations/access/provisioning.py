@@ -10,10 +10,12 @@ from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
     FACTORY_BATCH_SIZE,
+    LARGE_BATCH_SIZE,
     EnrollmentRequest,
     InventoryRow,
     interleave_sites,
 )
+from sparsefed.operations.parallel_requests import send_in_parallel
 from sparsefed.protocol.credentials import (
     BOOTSTRAP_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,
@@ -34,12 +36,20 @@ def provision_devices(
     """Let each row's factory key enroll it. Return the number of rows that are not revoked."""
     changed_rows = _omit_registered_rows(client, rows, key_digests)
     rows, device_count = interleave_sites(changed_rows), len(rows) - len(changed_rows)
-    for start in range(0, len(rows), FACTORY_BATCH_SIZE):
-        batch = rows[start : start + FACTORY_BATCH_SIZE]
+    is_large = (
+        not replace_units and client.send_enrollment(EnrollmentRequest([])).accepts_large_batches
+    )
+    size = LARGE_BATCH_SIZE if is_large else FACTORY_BATCH_SIZE
+
+    def send_batch(own_client: OperatorClient, start: int) -> int:
+        batch = rows[start : start + size]
         digests = {row.device_id: key_digests[row.device_id] for row in batch}
         request = EnrollmentRequest(batch, replace_units, digests, replace_units)
-        device_count += len(client.send_enrollment(request).secrets)
-    return device_count
+        return len(own_client.send_enrollment(request).secrets)
+
+    # The transactions of several nodes would conflict, but one node parses a request meanwhile.
+    starts = range(0, len(rows), size)
+    return device_count + sum(send_in_parallel(client, send_batch, starts, node_indices=(0, 0)))
 
 
 def _omit_registered_rows(

@@ -31,11 +31,11 @@ from sparsefed.operations.backup.messages import (
     EntryRequest,
     RestoreRequest,
 )
-from sparsefed.operations.backup.parallel_requests import post_in_parallel
 from sparsefed.operations.backup.restore import count_devices, decode_view, merge_incarnations
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError
+from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.process.output_files import STANDARD_STREAM
 
 ItemT = TypeVar("ItemT")
