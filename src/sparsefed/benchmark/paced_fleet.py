@@ -1,6 +1,7 @@
 """A fleet on the planner's schedule and the real clock, with updates from real training."""
 
 import math
+import sys
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -96,7 +97,9 @@ class FleetBenchmark:
         start_time, start_cpu_seconds = time.monotonic(), self._monitor.sample_processes()
         with self._monitor.track_peak_pss():
             for slot in range(max(round_count, 1)):
-                results += self._run_round(schedule, slot, slots, start_time + duration_seconds)
+                if batch := self._run_round(schedule, slot, slots, start_time + duration_seconds):
+                    results += batch
+                    _print_progress(slot, batch)
             end_time = start_time + (round_count * round_seconds or duration_seconds)
             time.sleep(max(end_time - time.monotonic(), 0))
             self._fleet.wait_until_open()
@@ -110,8 +113,7 @@ class FleetBenchmark:
                 f"a round takes {round_seconds:g} s"
             )
         reasons = Counter(r.reason for r in results if not r.acknowledged_shell_count)
-        shed_count = reasons.total() - sum(reasons[reason] for reason in _BUDGET_REASONS)
-        shed_share = shed_count / len(results)
+        shed_share = sum(map(self._is_shed, results)) / len(results)
         usage = {
             "coordinator_cores": total_cpu_seconds / seconds,
             "cpu_seconds_per_update": total_cpu_seconds / len(acknowledged),
@@ -133,6 +135,14 @@ class FleetBenchmark:
             "is_correct": (is_correct := self._verify_results(acknowledged)),
             "verified": is_correct and shed_share <= _MAXIMUM_SHED_SHARE,
         }
+
+    def _is_shed(self, result: ContactResult) -> bool:
+        # A device that has missed its very first slot cannot make up for it.
+        is_prompt = result.check_in_seconds < self._plan.round_seconds / 2
+        is_unscheduled = result.reason is Reason.NOT_SELECTED and is_prompt
+        return not (
+            result.acknowledged_shell_count or result.reason in _BUDGET_REASONS or is_unscheduled
+        )
 
     def _create_plan(self, settings: Settings) -> Plan:
         indices = range(self._options.device_count)
@@ -293,6 +303,12 @@ class FleetBenchmark:
         sampled = [result for result in acknowledged if result.download]
         step = len(sampled) // _VERIFIED_DOWNLOAD_COUNT + 1
         return is_verified and all(map(fleet.verify_download, sampled[::step]))
+
+
+def _print_progress(slot: int, results: Sequence[ContactResult]) -> None:
+    figures = summarize_contacts(results)
+    latencies = [f"{name} {value:.2f}" for name, value in figures.items() if "_p" in name]
+    print(f"round {slot}: contact_count {len(results)}", *latencies, sep=", ", file=sys.stderr)
 
 
 def _convert_to_monotonic(unix_time: float) -> float:
