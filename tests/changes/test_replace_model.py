@@ -201,7 +201,7 @@ def test_forecast_file_stays_whole_and_current_while_a_new_column_is_missing(tmp
 
 
 def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
-    extract_fixture("three_nodes", tmp_path)
+    extract_fixture("0.1.0/three_nodes", tmp_path)
     move_to_free_ports(tmp_path)
     config = load_config(tmp_path / "cluster")
     released = ForecasterConfig.from_manifest(config.load_manifest())

@@ -216,7 +216,7 @@ def test_removed_node_loses_all_access(cluster, tmp_path):
 
 @pytest.mark.parametrize("name", ["one_node", "three_nodes"])
 def test_released_cluster_and_devices_rotate_everything(tmp_path, name):
-    expected = extract_fixture(name, tmp_path)
+    expected = extract_fixture(f"0.1.0/{name}", tmp_path)
     move_to_free_ports(tmp_path)
     with run_separate_nodes(load_config(tmp_path / "cluster")) as cluster:
         for credential in ("certificates", "operator-token", "cluster-secret"):
