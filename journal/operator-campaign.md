@@ -24,9 +24,10 @@ separate, because it stops the leader in a phase of a round and holds the simula
 | 100 site changes in one process | A command needs 0.4 s to start and milliseconds to work. On 0.2.0, one of the 5 backups of seed 11 had `control` and `sites` from two snapshots, and restored a dead cluster |
 | Only old directories that differ from the current one | Seed 23 passed on 0.2.0 before, because it drew a directory with the current token. Seeds 23 and 231 then both saw the rotated token accepted |
 | Interruptions before a rename or a response, and faults that start there | 52 seeds passed on 0.3.0 with timed faults. With this change, seeds 1093 and 1947 killed `add-node` after its request and cut the power: the cold start waited for a voter that the operator's directory did not list. They were chosen after reading had suggested that fault |
+| Repeating a command after its success | On 0.3.0, seed 37 rotated the certificates again during an interrupted `remove-node`. The leaving node never became ready after its restart, and the rotation held the lock that the removal needed. A rotation now refuses while a node is leaving |
 
-The first two rows were measured before the last change, which keeps a seed's actions and faults but moves
-the faults' times. Three planted defects (dropped updates, lost refused mass, a wrong rollback) were all
+The first two rows were measured with timed faults only; a seed's actions and faults
+are the same now. Three planted defects (dropped updates, lost refused mass, a wrong rollback) were all
 reported by seed 39.
 
 ## Wrong turns

@@ -1,14 +1,20 @@
 """Rotations and membership changes that overlap, are interrupted or use an old directory."""
 
 import shutil
+from contextlib import aclosing
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from sparsefed.cli.operations import rotate
 from sparsefed.cluster.config.cluster_config import PeerService, load_config
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.rotation.certificates import rotate_certificates
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.local_cluster.ports import reserve_port_block
+from sparsefed.storage.etcd_store import EtcdStore
 from tests.support.etcd import wait_for_reason
 from tests.support.peer_requests import is_answered
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
@@ -78,6 +84,20 @@ def test_interrupted_removal_after_a_preparation_revokes_all_files_of_the_node(c
     cluster.cluster.wait_until_ready(names=["node0"])
     for service in PeerService:
         assert not is_answered(cluster.config, service, removed.get_identity_path("node3", "peer"))
+
+
+async def test_rotation_refuses_at_once_while_a_removal_is_unfinished(cluster, tmp_path):
+    # A request could also finish the removal, so this writes its first step directly.
+    node = Node(cluster.config, "node0", tmp_path)
+    async with aclosing(node.create_etcd_client()) as client:
+        metadata = EtcdStore(client)
+        membership = replace(await node.membership.refresh(metadata), leaving_names={"node0"})
+        await metadata.transact({}, {MEMBERSHIP_KEY: msgspec.json.encode(membership)})
+
+    error = cluster.read_error("rotate", "certificates")
+
+    assert "run 'sparsefed cluster remove-node node0' first" in error
+    assert read_gateway_keys(load_config(tmp_path / "node0")) == []
 
 
 def test_node_that_is_added_during_a_rotation_joins(tmp_path):

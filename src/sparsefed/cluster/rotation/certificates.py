@@ -6,6 +6,7 @@ etcd reads its authorities only at its start, so each step restarts the nodes, o
 
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -16,6 +17,7 @@ from sparsefed.cluster.config.cluster_config import (
     NodeConfig,
     create_operator_client,
 )
+from sparsefed.cluster.node.membership import MEMBERSHIP_PATH, Membership
 from sparsefed.cluster.rotation.certificate_route import CERTIFICATES_PATH, PROGRESS_PATH
 from sparsefed.cluster.rotation.certificate_update import (
     CertificateUpdate,
@@ -25,6 +27,7 @@ from sparsefed.cluster.rotation.certificate_update import (
 from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
 from sparsefed.cluster.rotation.staging import StagedRotation
 from sparsefed.errors import InputError
+from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import UnknownRouteError
 
 _POLL_SECONDS = 0.2
@@ -130,6 +133,7 @@ def _wait_until_ready(config: ClusterConfig, timeout_seconds: float) -> None:
     deadline = time.monotonic() + timeout_seconds
     with create_operator_client(config, timeout_seconds) as client:
         while True:
+            _check_no_node_is_leaving(client)
             nodes = client.get_status().nodes
             if {node.name for node in nodes} != {node.name for node in config.nodes}:
                 raise InputError("a node was added or removed meanwhile; repeat the command")
@@ -141,3 +145,13 @@ def _wait_until_ready(config: ClusterConfig, timeout_seconds: float) -> None:
                     "ready or removed, repeat the command"
                 )
             time.sleep(_POLL_SECONDS)
+
+
+def _check_no_node_is_leaving(client: OperatorClient) -> None:
+    """Such a node must not get new keys, and does not become ready again after a restart."""
+    with suppress(UnknownRouteError):  # A single node has no such route.
+        if names := client.request("GET", MEMBERSHIP_PATH, None, Membership).leaving_names:
+            raise InputError(
+                f"the removal of {min(names)} is unfinished; "
+                f"run 'sparsefed cluster remove-node {min(names)}' first"
+            )
