@@ -21,7 +21,7 @@ def test_release_is_active_only_after_the_last_member_has_registered(tmp_path):
     async def register_node(name, metadata):
         cache = MembershipCache(tmp_path / f"{name}.json", MEMBERS)
         node = SimpleNamespace(name=name, membership=cache, state=SimpleNamespace(incarnation=0))
-        await _apply_membership(node, metadata)
+        await _apply_membership(node, metadata, asyncio.Event())
         return await is_release_active(metadata, RELEASE_0_3)
 
     async def run_upgrade(metadata):
