@@ -257,7 +257,10 @@ class MemberService:
         return await self._prepare_empty_start(peer_urls, start_time)
 
     async def _find_quorum_member(self, membership: Membership) -> NodeConfig:
-        address = (await self._client.probe_quorum()).address
+        endpoint = await self._client.probe_quorum()
+        # A retry asks another member, because this one's node may not answer.
+        self._client.demote_endpoint(endpoint)
+        address = endpoint.address
         for node in membership.voters:
             if node.get_peer_address(PeerService.ETCD_CLIENT) == address:
                 return node
