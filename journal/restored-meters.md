@@ -18,9 +18,16 @@ Only the last was built.
 | **Two anchors in turn** | The meter names the spare one, and then the old one is touched. After a crash at any point the saved meter names a valid anchor |
 
 The anchors switch only when the saved count rises, and at the first save after a start: a copy that counts
-at least as many bytes is harmless. Each switch is one `fsync` of an inode. On the second day of
-`experiments.device.flash_writes --tier 128 --days 2`, the agent wrote 16.9 MB, and 0.2.0 wrote 15.9 MB (one run each).
+at least as many bytes is harmless.
 A copy that is made and outdated within one tick of the file system's clock is not noticed.
+
+| The old anchor's `fsync` | MB on days 1 to 3; the limit is 15 |
+|---|---|
+| Right after its touch, which is one more journal commit | 14.3, 15.7, 15.8 |
+| **Just before the meter names it again**, when another commit has usually covered it | 13.4, 14.8, 14.9 |
+
+One run each of `experiments.device.flash_writes --tier 128 --daily-contacts 43`. The price: after a power
+loss before that commit, a copy from just before the last rise stays valid until the next start.
 
 ## Related decisions
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.anchors import Anchor, renew_anchor
+from sparsefed.device.state.anchors import Anchor, sync_anchor, touch_anchor
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
@@ -216,10 +216,11 @@ class WireMeter:
         else:
             index = self._anchor.index if self._anchor else 0
             # A failed write may have stored this anchor, so a retry must not renew it.
-            self._next_anchor = self._next_anchor or renew_anchor(storage, 1 - index)
+            self._next_anchor = self._next_anchor or touch_anchor(storage, 1 - index)
+            sync_anchor(storage, self._next_anchor)
             overwrite_record(storage, METER_FILE_NAME, replace(state, anchor=self._next_anchor))
             self._anchor, self._next_anchor = self._next_anchor, None
-            self._next_anchor = renew_anchor(storage, index)
+            self._next_anchor = touch_anchor(storage, index)
         self._saved_state = state
 
     def _add_usage(self, size: int, duration_seconds: float) -> MeterState:

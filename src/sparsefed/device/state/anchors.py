@@ -28,11 +28,15 @@ def is_anchor_current(storage: DirectoryStorage, anchor: Anchor) -> bool:
         return False
 
 
-def renew_anchor(storage: DirectoryStorage, index: int) -> Anchor:
-    """Give an anchor a new, durable change time."""
+def touch_anchor(storage: DirectoryStorage, index: int) -> Anchor:
+    """Give an anchor a new change time. A record may name it only after `sync_anchor`."""
     name = ANCHOR_FILE_NAMES[index]
     if not (path := storage.directory / name).exists():
         storage.replace(name, [])
     path.touch()
-    storage.append(name, b"")
     return read_anchor(storage, index)
+
+
+def sync_anchor(storage: DirectoryStorage, anchor: Anchor) -> None:
+    """This writes nothing if another file's journal commit has followed `touch_anchor`."""
+    storage.append(ANCHOR_FILE_NAMES[anchor.index], b"")
