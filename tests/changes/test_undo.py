@@ -1,6 +1,7 @@
 """`sparsefed replace-model --undo`, and other returns to an earlier model."""
 
 import shutil
+import subprocess
 
 import numpy as np
 import safetensors.numpy
@@ -12,6 +13,13 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.layout import flatten_slice
 from sparsefed.operations.changes.requests import replace_model
+from tests.support.devices.device_processes import (
+    EVERY_SECOND,
+    EXAMPLE_TELEMETRY_PATH,
+    SPARSEFED,
+    enroll_device,
+    start_agent,
+)
 from tests.support.devices.replacing_agent import (
     LARGER,
     SAME_SIZE,
@@ -114,6 +122,52 @@ def test_unit_with_a_newer_image_trains_after_a_restore_of_the_first_model(tmp_p
         agent.train_once()
         assert agent.retirement_count == 1
         agent.check_export(cluster)
+
+
+def test_devices_that_were_enrolled_with_a_misspelled_column_follow_the_undo(tmp_path):
+    config = create_config(tmp_path, create_manifest(ForecasterConfig(15_000)), EVERY_SECOND, 1)
+    with run_separate_nodes(config) as cluster:
+        cluster.read_output("replace-model", "--feature-columns=downlink_mbps,client_cuont")
+        enrolled, provisioned = enroll_device(cluster, tmp_path / "a", 128), tmp_path / "b"
+        cluster.read_output("provision", "--image-directory", provisioned)
+        (provisioned / "factory.key").write_text("b" * 32)
+        cluster.provision_unit(provisioned)
+        for directory in (enrolled, provisioned):
+            command = [*SPARSEFED, "device", directory, "--telemetry", EXAMPLE_TELEMETRY_PATH]
+            result = subprocess.run(command, capture_output=True, text=True)
+            assert (result.returncode, "client_cuont" in result.stderr) == (1, True)
+        undo_replacement(cluster)
+
+        def run_until_update(directory):
+            """Return whether the agent has trained, instead of exiting."""
+
+            def has_trained():
+                return cluster.client.get_device(directory.name).last_verdict_version
+
+            with start_agent(directory) as process:
+                wait_until(lambda: process.poll() is not None or has_trained())
+            return has_trained()
+
+        wait_until(lambda: run_until_update(enrolled))
+        wait_until(lambda: run_until_update(provisioned))
+
+
+def test_undo_returns_to_the_trained_weights_of_a_model_that_was_started_again(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        moved, offline = ReplacingAgent(cluster, "moved"), ReplacingAgent(cluster, "offline")
+        for agent in (moved, offline, moved):
+            agent.train_once()
+        weights = export_weights(cluster)
+        for manifest in (LARGER, MANIFEST):
+            replace_manifest(cluster, manifest)
+        for _ in range(2):
+            moved.train_once()
+        undo_replacement(cluster)
+
+        assert np.array_equal(export_weights(cluster), weights)
+        for agent in (moved, offline):
+            agent.train_once()
+            agent.check_export(cluster)
 
 
 def test_pace_follows_the_age_of_the_current_model(tmp_path):

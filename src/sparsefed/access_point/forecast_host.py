@@ -38,6 +38,14 @@ _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds t
 _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
+def check_model_columns(path: Path, read_options: ReadOptions, manifest: Manifest) -> None:
+    """Raise InputError unless the forecaster of `manifest` can read the telemetry in `path`."""
+    columns = ForecasterConfig.from_manifest(manifest).columns
+    with closing(TelemetryFollower(path, columns, read_options)) as follower:
+        if not np.isfinite(follower.start().get_column(columns[0])).any():
+            raise InputError(f"{path} has no value in the column {columns[0]!r}")
+
+
 class ForecastHost(Host):
     """Writes each due forecast to `output`, and the newest one to `forecast_path`.
 
@@ -94,13 +102,8 @@ class ForecastHost(Host):
 
     def check_model(self, manifest: Manifest) -> None:
         """The old model keeps forecasting until the file has the columns of the new one."""
-        columns = ForecasterConfig.from_manifest(manifest).columns
-        if columns == self.source.get_telemetry().columns:
-            return
-        path = self._telemetry_path
-        with closing(TelemetryFollower(path, columns, self._read_options)) as follower:
-            if not np.isfinite(follower.start().get_column(columns[0])).any():
-                raise InputError(f"{path} has no value in the column {columns[0]!r}")
+        if ForecasterConfig.from_manifest(manifest).columns != self.source.get_telemetry().columns:
+            check_model_columns(self._telemetry_path, self._read_options, manifest)
 
     def get_interval_seconds(self) -> int:
         # The first rows of a file do not show its interval reliably.

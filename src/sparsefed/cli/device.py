@@ -7,9 +7,11 @@ import os
 import signal
 import sys
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
-from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.failed_start import FailedStartHost
+from sparsefed.access_point.forecast_host import ForecastHost, check_model_columns
 from sparsefed.access_point.heap import limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
@@ -81,16 +83,20 @@ def run_command(arguments: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     options, output = get_read_options(arguments), NonBlockingOutput(sys.stdout)
 
-    def create_host(agent: Agent) -> ForecastHost:
-        return ForecastHost(
-            agent,
-            arguments.telemetry,
-            options,
-            output,
-            arguments.busy_file,
-            forecast_path,
-            arguments.false_alarms_per_day,
-        )
+    def create_host(agent: Agent) -> ForecastHost | FailedStartHost:
+        try:
+            return ForecastHost(
+                agent,
+                arguments.telemetry,
+                options,
+                output,
+                arguments.busy_file,
+                forecast_path,
+                arguments.false_alarms_per_day,
+            )
+        except InputError as error:
+            check_model = partial(check_model_columns, arguments.telemetry, options)
+            return FailedStartHost(agent, error, check_model)
 
     while True:
         with contextlib.suppress(EnrollmentChanged):
@@ -98,11 +104,15 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _run_device(
-    directory: Path, create_host: Callable[[Agent], ForecastHost], proxy: Proxy | None
+    directory: Path,
+    create_host: Callable[[Agent], ForecastHost | FailedStartHost],
+    proxy: Proxy | None,
 ) -> None:
     with open_agent(directory, create_host=create_host, proxy=proxy) as agent:
         limit_heap_growth(agent.credential.tier)
         host = create_host(agent)
+        if isinstance(host, FailedStartHost):
+            run_agent(agent, host, host, proxy)
         try:
             run_agent(agent, host.forecaster, host, proxy)
         finally:

@@ -56,6 +56,8 @@ class ContactSchedule:
         self.next_contact = self._regular_contact = now
         self._round_seconds = _DEFAULT_ROUND_SECONDS
         self._failure_count = 0
+        self.was_overdue = False
+        """Whether the saved schedule has a contact that was due before this start."""
         if record := load_record(storage, SCHEDULE_FILE_NAME, _ScheduleRecord, observer):
             # A wall clock that was reset says nothing, and one that jumped costs one early contact.
             save_uptime = now - max(host.get_wall_time() - record.wall_time, 0.0)
@@ -64,7 +66,8 @@ class ContactSchedule:
             self.next_contact = save_uptime + record.wait_seconds
             # The upgrade of the agent has most likely removed the cause of its failures.
             is_upgraded = record.failure_count and record.protocol_version != PROTOCOL_VERSION
-            if self.next_contact <= now or is_upgraded:
+            self.was_overdue = self.next_contact <= now
+            if self.was_overdue or is_upgraded:
                 self.next_contact = now + generator.uniform(
                     0, min(_SPREAD_SECONDS, self._round_seconds / 4)
                 )
