@@ -4,6 +4,7 @@ import dataclasses
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -79,12 +80,20 @@ def test_restored_meter_counts_the_day_as_spent(directory, command, backed_up_by
         assert start_meter(directory).get_spent_bytes() > backed_up_bytes + SPENT_BYTES
 
 
-@pytest.mark.parametrize(("method", "call_count"), [("append", 1), ("overwrite", 1), ("append", 2)])
+@pytest.mark.parametrize(
+    ("owner", "method", "call_count"),
+    [
+        (Path, "touch", 1),
+        (DirectoryStorage, "append", 1),
+        (DirectoryStorage, "overwrite", 1),
+        (Path, "touch", 2),
+    ],
+)
 def test_power_loss_during_a_save_is_not_mistaken_for_a_copy(
-    directory, monkeypatch, method, call_count
+    directory, monkeypatch, owner, method, call_count
 ):
     start_meter(directory).commit_bytes(1_000)
-    original, calls = getattr(DirectoryStorage, method), []
+    original, calls = getattr(owner, method), []
 
     def write_and_lose_power(*arguments):
         time.sleep(0.02)
@@ -92,7 +101,7 @@ def test_power_loss_during_a_save_is_not_mistaken_for_a_copy(
         if len(calls) == call_count:
             raise PowerLoss
 
-    monkeypatch.setattr(DirectoryStorage, method, write_and_lose_power)
+    monkeypatch.setattr(owner, method, write_and_lose_power)
     with pytest.raises(PowerLoss):
         start_meter(directory).commit_bytes(1_000)
     assert start_meter(directory).get_spent_bytes() in (1_000, 2_000)
@@ -152,6 +161,42 @@ def test_new_enrollment_has_no_telemetry_of_the_earlier_one(
         assert history.add_stored_rows(new_rows).row_count == 2
 
 
+def store_history(directory):
+    telemetry = generate_telemetry(0, 0, 0, day_count=1)
+    with sparsefed.open_agent(directory) as agent:
+        TelemetryHistory(agent.storage, telemetry.columns).save_rows(telemetry, 0)
+
+
+def starts_with_history(directory):
+    with sparsefed.open_agent(directory):
+        return (directory / "state" / "history").exists()
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+@pytest.mark.parametrize("site", ["site", "other"])
+def test_history_stays_only_at_the_same_site(cluster, tmp_path, site, is_revoked):
+    name = f"{site}-{is_revoked}"
+    command = ["enroll", f"--device={name}", "--tier=128", f"--output-directory={tmp_path}"]
+    cluster.read_output(*command, "--site=site")
+    store_history(tmp_path)
+    if is_revoked:
+        cluster.read_output("revoke", f"--device={name}")
+    cluster.read_output(*command, f"--site={site}", "--replace-revoked")
+    assert starts_with_history(tmp_path) == (site == "site")
+
+
+def test_unit_that_repeats_its_first_boot_keeps_its_history(cluster, tmp_path):
+    cluster.read_output("provision", "--image-directory", unit := tmp_path / "repeating")
+    (unit / "factory.key").write_text("repeating" * 4)
+    cluster.provision_unit(unit)
+    store_history(unit)
+    (unit / "credential.json").unlink()
+    (unit / "renewal").unlink()
+    assert starts_with_history(unit)
+    shutil.copy(enroll_device(cluster, tmp_path / "stranger", 512) / "credential.json", unit)
+    assert not starts_with_history(unit)
+
+
 def test_clone_of_a_booted_unit_enrolls_with_its_own_factory_key(cluster, tmp_path):
     source = tmp_path / "image"
     cluster.read_output("provision", "--image-directory", source)
@@ -163,7 +208,8 @@ def test_clone_of_a_booted_unit_enrolls_with_its_own_factory_key(cluster, tmp_pa
         assert agent.credential.device_id == name
     (source / "factory.key").write_text("damaged")
     agent.train_once()
-    assert len(cluster.list_events("factory_key_used")) == 2
+    device_ids = [event["device_id"] for event in cluster.list_events("factory_key_used")]
+    assert device_ids.count("original") == device_ids.count("clone") == 1
 
 
 @pytest.mark.parametrize("weights", [None, np.ones(LARGER.parameter_count, np.float32)])

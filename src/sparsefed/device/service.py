@@ -140,14 +140,12 @@ def _create_agent(
     file_digest, received_manifest = compute_model_digest(manifest, weights), None
 
     def load_received_manifest(is_in_use: bool) -> bytes | None:
-        discard_foreign_state(storage, credential.secret, observer, is_in_use)
+        discard_foreign_state(storage, credential, observer, is_in_use)
         return finish_installation(storage, observer, file_digest)
 
     def prepare_storage() -> None:
-        if (
-            load_received_manifest(is_in_use=True) != received_manifest
-        ):  # It was unreadable at the start.
-            raise ModelReplaced
+        if load_received_manifest(is_in_use=True) != received_manifest:
+            raise ModelReplaced  # It was unreadable at the start.
 
     with suppress(OSError):
         if received_manifest := load_received_manifest(is_in_use=False):

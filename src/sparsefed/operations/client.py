@@ -33,7 +33,7 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
-from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.credentials import Credential, compute_location_digest
 
 ItemT = TypeVar("ItemT")
 ResponseT = TypeVar("ResponseT")
@@ -242,6 +242,7 @@ class OperatorClient:
                 authority_certificate=response.authority_certificate,
                 day=response.day,
                 daily_bytes=response.site_daily_bytes.get(row.site, response.daily_bytes),
+                location_digest=compute_location_digest(row.device_id, row.site),
             )
             for row in body.devices
             if (issued := response.secrets.get(row.device_id))

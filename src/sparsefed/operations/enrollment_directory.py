@@ -20,6 +20,7 @@ from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import (
     CREDENTIAL_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,
+    LOCATION_FILE_NAME,
     MANIFEST_FILE_NAME,
     STATE_DIRECTORY_NAME,
     Credential,
@@ -104,6 +105,7 @@ def _write_device_files(
             _write_private_file(state_directory / name, content)
     (directory / INITIAL_WEIGHTS_FILE_NAME).unlink(missing_ok=True)  # An earlier model's.
     _write_private_file(directory / MANIFEST_FILE_NAME, manifest_text.encode())
+    _write_private_file(directory / LOCATION_FILE_NAME, credential.encode_location())
     _write_private_file(credential_path, credential.to_json().encode())
 
 

@@ -5,6 +5,7 @@ An enrollment directory holds `credential.json`, `manifest.json` and, for a pret
 the credential, which the device gets at its first boot for the key in `factory.key`.
 """
 
+import contextlib
 import dataclasses
 import hmac
 import json
@@ -22,6 +23,7 @@ from sparsefed.protocol.tiers import TIERS
 CREDENTIAL_FILE_NAME = "credential.json"
 BOOTSTRAP_FILE_NAME = "bootstrap.json"
 FACTORY_KEY_FILE_NAME = "factory.key"
+LOCATION_FILE_NAME = "location"
 MANIFEST_FILE_NAME = "manifest.json"
 INITIAL_WEIGHTS_FILE_NAME = "initial_weights.npy"
 STATE_DIRECTORY_NAME = "state"
@@ -48,9 +50,16 @@ class Credential:
     day: int
     """The coordinator's day index at enrollment, for the first wire meter."""
     daily_bytes: int
+    location_digest: bytes = dataclasses.field(default=b"", compare=False)
+    """Empty if unknown. It has its own file, because an agent of 0.2.0 refuses a new field."""
+
+    def encode_location(self) -> bytes:
+        """The prefix invalidates a file that is left over from another credential."""
+        return compute_digest(self.secret) + self.location_digest
 
     def to_json(self) -> str:
         fields = dataclasses.asdict(self) | {"secret": self.secret.hex()}
+        del fields["location_digest"]
         return json.dumps({"format_version": _FORMAT_VERSION, **fields}, indent=2)
 
     @classmethod
@@ -82,7 +91,17 @@ def _check_fields(fields: dict[str, Any]) -> None:
 
 
 def load_credential(enrollment_directory: Path) -> Credential:
-    return Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
+    credential = Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
+    with contextlib.suppress(OSError):
+        data = (enrollment_directory / LOCATION_FILE_NAME).read_bytes()
+        if data.startswith(prefix := credential.encode_location()):
+            return dataclasses.replace(credential, location_digest=data.removeprefix(prefix))
+    return credential
+
+
+def compute_location_digest(device_id: str, site: str) -> bytes:
+    """Identify whose telemetry a unit measures. A new enrollment does not change that."""
+    return compute_digest(f"{device_id}\0{site}".encode())
 
 
 def encode_bootstrap(

@@ -265,6 +265,7 @@ class IssuedCredential:
     secret: bytes = field(repr=False)
     authority_certificate: str | None = None
     """Set if the connection has used a retired one."""
+    location_digest: bytes = b""
 
 
 def compute_fingerprint(identity: Identity) -> int:

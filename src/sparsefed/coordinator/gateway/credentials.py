@@ -30,6 +30,7 @@ from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_w
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
     compute_factory_key_digest,
+    compute_location_digest,
     derive_device_secret,
     generate_enrollment_id,
 )
@@ -176,4 +177,5 @@ def _refuse_unknown_device(view: ClusterView, rejection: Rejection) -> NoReturn:
 def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
     cluster_secret = read.secrets.list_secrets()[record.secret_generation]
     secret = derive_device_secret(cluster_secret, read.number, record.enrollment_id)
-    return IssuedCredential(record.device_id, read.number, record.tier, secret)
+    location = compute_location_digest(record.device_id, record.site)
+    return IssuedCredential(record.device_id, read.number, record.tier, secret, None, location)

@@ -14,7 +14,12 @@ from sparsefed.device.transport import Transport
 from sparsefed.files import write_atomically
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, decode_record
-from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, STATE_DIRECTORY_NAME, Credential
+from sparsefed.protocol.credentials import (
+    CREDENTIAL_FILE_NAME,
+    LOCATION_FILE_NAME,
+    STATE_DIRECTORY_NAME,
+    Credential,
+)
 from sparsefed.protocol.messages import (
     FactoryEnrollment,
     IssuedCredential,
@@ -102,4 +107,5 @@ def request_credential(
 
 
 def write_credential(directory: Path, credential: Credential) -> None:
+    write_atomically(directory / LOCATION_FILE_NAME, [credential.encode_location()])
     write_atomically(directory / CREDENTIAL_FILE_NAME, [credential.to_json().encode()])

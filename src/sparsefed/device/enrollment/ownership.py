@@ -16,6 +16,7 @@ from sparsefed.protocol.messages import compute_digest
 
 _OWNER_FILE_NAME = "owner"
 _UNIT_FILE_NAME = "unit"
+_TELEMETRY_FILE_NAMES = {"history", "surges"}
 # Bytes count across enrollments. The last two are here only if the enrollment is read-only.
 _KEPT_FILE_NAMES = {
     METER_FILE_NAME,
@@ -35,11 +36,23 @@ class EnrollmentChanged(SystemExit):
 class _OwnerRecord:
     secret_digest: bytes
     enrollment_id: int = 0
+    location_digest: bytes = b""
 
     def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
         """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
         has_same_id = self.enrollment_id == other.enrollment_id != 0
         return has_same_id or self.secret_digest == other.secret_digest
+
+    def select_foreign_names(self, names: set[str], successor: "_OwnerRecord") -> set[str]:
+        """Return the state files that `successor` must not read."""
+        is_same_location = is_same_enrollment = self.is_same_enrollment(successor)
+        if self.location_digest and successor.location_digest:
+            is_same_location = self.location_digest == successor.location_digest
+        return {
+            name
+            for name in names - _KEPT_FILE_NAMES
+            if not (is_same_location if name in _TELEMETRY_FILE_NAMES else is_same_enrollment)
+        }
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,16 +62,20 @@ class _UnitRecord:
 
 
 def discard_foreign_state(
-    storage: DirectoryStorage, secret: bytes, observer: Observer, is_in_use: bool
+    storage: DirectoryStorage,
+    credential: credentials.Credential,
+    observer: Observer,
+    is_in_use: bool,
 ) -> None:
-    """Delete the state of an earlier enrollment, which can be another customer's.
+    """Delete the state of an earlier enrollment, and the telemetry of another location.
 
     With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
     """
-    owner = _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
+    secret, location = credential.secret, credential.location_digest
+    owner = _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret), location)
     stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
-    if stored_owner and not stored_owner.is_same_enrollment(owner):
-        names = sorted(set(storage.list_names()) - _KEPT_FILE_NAMES)
+    if stored_owner and stored_owner != owner:
+        names = sorted(stored_owner.select_foreign_names(set(storage.list_names()), owner))
         for name in names:
             check_format(storage, name)
         for name in names:
