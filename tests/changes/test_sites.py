@@ -1,5 +1,6 @@
 """`sparsefed configure --site`, and busy devices."""
 
+import dataclasses
 import re
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -12,6 +13,7 @@ from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.selection import advance_due_time
 from sparsefed.coordinator.gateway.sites import find_site_exclusion
+from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.records import Clock, Control, DeviceRecord, Head
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
@@ -19,6 +21,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.requests import update_site
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
+from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
@@ -111,6 +114,16 @@ def test_site_name_and_budget_must_stay_usable(tmp_path):
         update_site(cluster.client, "small", daily_bytes=minimum_bytes)
         assert "'small'" in cluster.read_error("configure", "--daily-bytes=10000000")
         assert "printable" in cluster.read_error("configure", "--site=a\nb", "--pause")
+
+
+async def test_stored_budget_below_the_minimum_does_not_block_other_settings(tmp_path):
+    manifest, settings = create_manifest(ForecasterConfig(162_500)), Settings(daily_bytes=100_000)
+    harness = await CoordinatorHarness.create(tmp_path, settings=settings, manifest=manifest)
+    sites = {"small": SiteSettings(daily_bytes=4_400)}
+    view = dataclasses.replace(await harness.read_view(), sites=sites)
+    await harness.context.metadata.close()
+
+    assert apply_settings(manifest, view, Settings(daily_bytes=80_000)).plan.daily_bytes == 80_000
 
 
 def test_busy_device_gets_a_rollback_without_training(tmp_path):

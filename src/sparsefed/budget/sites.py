@@ -65,14 +65,18 @@ class SiteSettings(
 DEFAULT_SITE_SETTINGS = SiteSettings()
 
 
-def check_site_budgets(sites: Mapping[str, SiteSettings], manifest: Manifest, plan: Plan) -> None:
-    """Raise InputError unless the devices of each site can train the narrowest slice daily."""
+def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
+    """Return the smallest daily budget with which a device trains the narrowest slice daily."""
     shell = plan.shells[0]
     download_bytes = estimate_download_bytes(
         manifest, plan.recipe.downlink, 0, shell.move_limit, plan.rounds_per_day
     )
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
-    minimum_bytes = min(math.ceil(contact_bytes / _SPENDABLE_SHARE), plan.daily_bytes)
+    return min(math.ceil(contact_bytes / _SPENDABLE_SHARE), plan.daily_bytes)
+
+
+def check_site_budgets(sites: Mapping[str, SiteSettings], manifest: Manifest, plan: Plan) -> None:
+    minimum_bytes = compute_minimum_site_bytes(manifest, plan)
     for name, site in sites.items():
         size = site.daily_bytes
         if size is not None and not minimum_bytes <= size <= MAXIMUM_DAILY_BYTES:

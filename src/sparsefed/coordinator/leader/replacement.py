@@ -43,7 +43,8 @@ def plan_new_model(
         settings = _revert_settings(settings, resumed)
     view = dataclasses.replace(view, control=replace(view.control, progress=Progress(Pace.FAST)))
     control = apply_settings(manifest, view, apply_changes(settings, changes))
-    check_site_budgets(view.sites, manifest, control.plan)
+    if not resumed:
+        check_site_budgets(view.sites, manifest, control.plan)
     return control
 
 

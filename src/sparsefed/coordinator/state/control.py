@@ -11,7 +11,7 @@ from sparsefed.budget.planner import check_cohort_size, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import downgrade_recipe
 from sparsefed.budget.settings import Settings
-from sparsefed.budget.sites import check_site_budgets
+from sparsefed.budget.sites import check_site_budgets, compute_minimum_site_bytes
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.head_transitions import request_rollback
 from sparsefed.coordinator.state.records import (
@@ -86,7 +86,14 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
-        check_site_budgets(view.sites, manifest, control.plan)
+        # A budget that is already too small, such as one from 0.2.0, must not block other changes.
+        minimum_bytes = compute_minimum_site_bytes(manifest, view.control.plan)
+        funded_sites = {
+            name: site
+            for name, site in view.sites.items()
+            if (site.daily_bytes or 0) >= minimum_bytes
+        }
+        check_site_budgets(funded_sites, manifest, control.plan)
     return control
 
 
