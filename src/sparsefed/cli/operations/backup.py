@@ -8,11 +8,7 @@ from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.operations.backup.restore import count_devices
 from sparsefed.operations.backup.transfer import create_backup
-from sparsefed.process.output_files import (
-    STANDARD_STREAM,
-    check_output,
-    get_message_stream,
-)
+from sparsefed.process.output_files import STANDARD_STREAM, check_output, get_message_stream
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

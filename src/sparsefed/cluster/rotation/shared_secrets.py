@@ -4,9 +4,7 @@ import secrets
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.cluster.config.credential_files import encode_secrets, read_token
-from sparsefed.coordinator.state.records import (
-    ClusterSecrets,
-)
+from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.errors import InputError
 from sparsefed.files import sync_directory, write_atomically
 from sparsefed.operations.access.messages import (

@@ -127,9 +127,8 @@ async def read_view_with(
 def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
     if entry is None:
         raise MetadataUnavailableError("the settings of the sites are missing")
-    sites = _sites_by_digest[compute_digest(entry.value)] = decode_value(
-        Sites, entry.value
-    ).settings
+    sites = decode_value(Sites, entry.value).settings
+    _sites_by_digest[compute_digest(entry.value)] = sites
     return sites
 
 

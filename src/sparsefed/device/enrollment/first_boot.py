@@ -14,10 +14,7 @@ from sparsefed.device.enrollment.exchange import (
     write_credential,
 )
 from sparsefed.device.host import Host
-from sparsefed.device.meter import (
-    BudgetExhaustedError,
-    WireMeter,
-)
+from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.schedule import ContactSchedule

@@ -96,11 +96,10 @@ def list_updates(values: Mapping[str, bytes], first_version: int, head_version: 
 def find_incomplete_version(values: Mapping[str, bytes], updates: Updates) -> int | None:
     """Return a version whose successor in `values` was built from other than its `updates`."""
     for version, items in updates.items():
-        value = values.get(records.get_version_key(version + 1))
-        if value and records.decode_value(records.VersionRecord, value).update_counts[0] != len(
-            items
-        ):
-            return version
+        if value := values.get(records.get_version_key(version + 1)):
+            successor = records.decode_value(records.VersionRecord, value)
+            if successor.update_counts[0] != len(items):
+                return version
     return None
 
 

@@ -11,10 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import (
-    MODEL_KEY,
-    Clock,
-)
+from sparsefed.coordinator.state.records import MODEL_KEY, Clock
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
@@ -34,7 +31,7 @@ from sparsefed.operations.backup.messages import (
 from sparsefed.operations.backup.restore import count_devices, decode_view, merge_incarnations
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.connection import ClusterUnavailableError
+from sparsefed.operations.connection import ClusterUnavailableError, UnknownRouteError
 from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.process.output_files import STANDARD_STREAM
 
@@ -134,12 +131,10 @@ def _check_release(client: OperatorClient, header: BackupHeader) -> None:
             client.request_binary(
                 "GET", f"/v1/restore/releases/{header.required_release}", None, object
             )
-    except InputError as error:
-        if str(error).startswith("404"):
-            raise InputError(
-                "the backup needs the release that wrote it on every node; upgrade them first"
-            ) from error
-        raise
+    except UnknownRouteError as error:
+        raise InputError(
+            "the backup needs the release that wrote it on every node; upgrade them first"
+        ) from error
 
 
 def _has_devices(path: Path) -> bool:
