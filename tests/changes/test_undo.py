@@ -13,6 +13,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.layout import flatten_slice
 from sparsefed.operations.changes.requests import replace_model
+from tests.support.dashboard import run_rounds
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
@@ -28,7 +29,7 @@ from tests.support.devices.replacing_agent import (
     replace_manifest,
 )
 from tests.support.injection import inject_patch
-from tests.support.operated_cluster import MANIFEST
+from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 from tests.support.patches.short_retention import shorten_retention
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
@@ -168,6 +169,34 @@ def test_undo_returns_to_the_trained_weights_of_a_model_that_was_started_again(t
         for agent in (moved, offline):
             agent.train_once()
             agent.check_export(cluster)
+
+
+def test_undo_during_an_outage_does_not_let_the_remnant_train(tmp_path):
+    with run_operated_cluster(tmp_path / "cluster", 1) as cluster:
+        devices = cluster.enroll([(f"ap{index}", "site", 128) for index in range(8)])
+        cluster.read_output("configure", "--quorum=auto")
+        cluster.start_next_round()
+        run_rounds(cluster, devices, 18)
+
+        def run_remnant():
+            for _ in range(20):
+                if assignment := devices[0].check_in().assignment:
+                    devices[0].upload(assignment)
+                cluster.start_next_round()
+
+        run_remnant()
+        assert cluster.client.get_status().plan.quorum == 4
+        replace_model(cluster.client, SAME_SIZE, None, {}, True)
+        cluster.cluster.wait_until_ready()
+        devices[0].version = 0
+        run_remnant()
+        undo_replacement(cluster, "--allow-below-quorum")
+        cluster.cluster.wait_until_ready()
+        devices[0].version = 0
+        run_remnant()
+
+        status = cluster.client.get_status()
+        assert (status.version, status.staged_update_count) == (status.model_version, 1)
 
 
 def test_pace_follows_the_age_of_the_current_model(tmp_path):

@@ -132,7 +132,8 @@ class FleetScan:
         self._classifier = DeviceClassifier(view)
         self._maximum_budget_share = 0.0
         self._contributor_counts: Counter[Activity] = Counter()
-        self._first_version = view.head.version - view.head.model_age
+        # After an undo, a device may have trained the current model at any earlier version.
+        self._first_version = 0 if view.head.resumed_age else view.head.model_version
         self._interval_counts: Counter[int] = Counter()
         self._distinct_reports: dict[ErrorReport, ErrorReport] = {}
         self.index = DeviceIndex()

@@ -38,10 +38,11 @@ def plan_new_model(
     resumed: records.PreviousModel | None,
 ) -> records.Control:
     """Return the control record with which `manifest` starts, or raise InputError."""
-    settings = view.control.settings
+    settings, control = view.control.settings, replace(view.control, progress=Progress(Pace.FAST))
     if resumed:
         settings = _revert_settings(settings, resumed)
-    view = dataclasses.replace(view, control=replace(view.control, progress=Progress(Pace.FAST)))
+        control = replace(control, participation_peak=resumed.participation_peak)
+    view = dataclasses.replace(view, control=control)
     control = apply_settings(manifest, view, apply_changes(settings, changes))
     if not resumed:
         check_site_budgets(view.sites, manifest, control.plan)
@@ -137,6 +138,7 @@ async def _retain_model(
         checkpoint=checkpoint,
         settings=settings,
         successor_settings=successor_settings,
+        participation_peak=view.control.participation_peak,
     )
     return previous, checkpoint.get_comparisons()
 

@@ -153,6 +153,7 @@ class PreviousModel(Record, frozen=True):
     settings: Settings
     successor_settings: Settings
     """Those with which the current model started. An undo keeps the changes since."""
+    participation_peak: ParticipationPeak
 
 
 class StoredModel(Record, frozen=True):
