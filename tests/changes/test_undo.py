@@ -30,6 +30,7 @@ from tests.support.devices.replacing_agent import (
 )
 from tests.support.injection import inject_patch
 from tests.support.operated_cluster import MANIFEST, run_operated_cluster
+from tests.support.patches.node_patches import omit_first_model_weights
 from tests.support.patches.short_retention import shorten_retention
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
@@ -85,6 +86,18 @@ def test_trained_pretrained_model_returns_after_a_long_run_a_restore_and_a_lost_
 
         undo_replacement(cluster)
         assert np.array_equal(export_weights(cluster), second_weights)
+
+
+def test_pretrained_model_returns_after_a_replacement_with_mixed_releases(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, omit_first_model_weights)
+    weights = np.linspace(-1, 1, MANIFEST.parameter_count, dtype=np.float32)
+    config = LocalCluster.create(
+        tmp_path / "cluster", 1, MANIFEST, FAST_ROUNDS, initial_weights=weights
+    ).config
+    with run_separate_nodes(config) as cluster:
+        replace_manifest(cluster, LARGER)
+        undo_replacement(cluster)
+        assert np.array_equal(export_weights(cluster), weights)
 
 
 def test_undo_reverts_only_the_settings_of_the_replacements(tmp_path):

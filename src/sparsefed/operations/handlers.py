@@ -20,6 +20,7 @@ from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.version_archive import read_version_history
 from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view
+from sparsefed.model.digest import compute_model_digest
 from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar
@@ -39,6 +40,7 @@ from sparsefed.operations.registry import (
     read_devices,
     require_devices,
 )
+from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError
 
@@ -184,8 +186,11 @@ class OperatorHandlers:
 
     async def get_initial_weights(self, request: web.Request) -> web.StreamResponse:
         if model := await read_stored_model(self._context.metadata):
-            blob = model.initial_weights
-            return web.Response(body=await self._context.blobs.read(blob) if blob else None)
+            if blob := model.initial_weights:
+                return web.Response(body=await self._context.blobs.read(blob))
+            if model.digest == compute_model_digest(decompress_manifest(model.manifest)):
+                return web.Response()
+        # An undo returns to the first model without its blob if 0.2.0 accepted the replacement.
         path = self._node.initial_weights_path
         return web.Response() if path is None else web.FileResponse(path)
 

@@ -9,6 +9,7 @@ from aiohttp.web_protocol import RequestHandler
 from sparsefed.cluster.etcd import report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
+from sparsefed.operations.changes import routes
 
 
 def capture_requests(directory):
@@ -40,6 +41,12 @@ def report_etcd_version(text):
 
 def set_progress_timeout(seconds):
     tls_stream.PROGRESS_TIMEOUT_SECONDS = seconds
+
+
+def omit_first_model_weights():
+    """Accept a replacement as release 0.2.0 does."""
+    request_model = routes.request_new_model
+    routes.request_new_model = lambda context, request, _: request_model(context, request, None)
 
 
 def report_no_history(node_name):
