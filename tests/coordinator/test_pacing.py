@@ -10,10 +10,11 @@ from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.publisher import Publisher
-from sparsefed.coordinator.state.control import change_settings
-from sparsefed.coordinator.state.records import CONTROL_KEY, MEMBERSHIP_KEY, encode_value
+from sparsefed.coordinator.state.control import change_settings, initialize_cluster
+from sparsefed.coordinator.state.records import CONTROL_KEY, HEAD_KEY, MEMBERSHIP_KEY, encode_value
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action
+from sparsefed.storage.metadata import get_key_range
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.coordinator_harness import CoordinatorHarness
 
@@ -97,6 +98,13 @@ async def test_released_cluster_changes_its_optimizer_after_the_last_upgrade(tmp
     )
     assert np.count_nonzero(earlier * later > 0) > 0.95 * np.count_nonzero(earlier) > 0
     await metadata.close()
+
+
+async def test_mixed_cluster_on_empty_disks_starts_with_the_released_optimizer(harness):
+    context, settings = harness.context, (await harness.read_view()).control.settings
+    await context.metadata.transact({}, {MEMBERSHIP_KEY: b"{}"}, [get_key_range(HEAD_KEY)])
+    await initialize_cluster(context, settings, None)
+    assert (await harness.read_view()).control.plan.recipe.server_optimizer is ServerOptimizer.RMS
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):

@@ -25,7 +25,7 @@ from sparsefed.coordinator.state.records import (
     Window,
     encode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.errors import InputError
@@ -43,9 +43,11 @@ async def initialize_cluster(
     start = time.time() if simulated_start_time is None else simulated_start_time
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
-    plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
+    release = RELEASE_0_3 if await is_release_active(context.metadata, RELEASE_0_3) else 0
+    settings, planned_settings = _limit_to_release(settings, release)
+    plan = create_plan(context.manifest, planned_settings, device_counts, pace=Pace.FAST)
     control = Control(
-        settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=RELEASE_0_3
+        settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=release
     )
     puts = {
         HEAD_KEY: encode_value(Head()),
@@ -55,6 +57,14 @@ async def initialize_cluster(
     await context.metadata.transact({HEAD_KEY: 0}, puts)
 
 
+def _limit_to_release(settings: Settings, release: int) -> tuple[Settings, Settings]:
+    """Return the settings to store and those to plan with, so that `release` can read both."""
+    if release >= RELEASE_0_3:
+        return settings, settings
+    planned_settings = replace(settings, recipe=downgrade_recipe(settings.get_recipe()))
+    return planned_settings if settings.recipe else settings, planned_settings
+
+
 def replan_control(
     manifest: Manifest, view: ClusterView, settings: Settings, device_counts: dict[int, int]
 ) -> Control:
@@ -62,10 +72,8 @@ def replan_control(
 
     Check-in times that devices already have stay valid: a device is selected once it is due.
     """
-    control, planned_settings = view.control, settings
-    if control.release < RELEASE_0_3:
-        planned_settings = replace(settings, recipe=downgrade_recipe(settings.get_recipe()))
-        settings = planned_settings if settings.recipe else settings
+    control = view.control
+    settings, planned_settings = _limit_to_release(settings, control.release)
     plan = create_plan(
         manifest, planned_settings, device_counts, control.participant_counts, control.progress.pace
     )
