@@ -1,4 +1,6 @@
 import asyncio
+import itertools
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -55,19 +57,21 @@ async def test_archived_records_leave_the_metadata_and_stay_readable(harness, hi
     assert [is_garbage(key, watermarks) for key in archive_keys] == [False, False]
 
 
+@pytest.mark.parametrize("read_index", range(4))
 async def test_backup_misses_no_record_that_is_archived_between_its_reads(
-    harness, history, monkeypatch
+    harness, history, monkeypatch, read_index
 ):
     context, read_range = harness.context, harness.context.metadata.read_range
+    read_indices, node = itertools.count(), mock.AsyncMock(device_authority_certificate="")
 
     async def read_and_archive(*arguments):
-        monkeypatch.undo()
         entries = await read_range(*arguments)
-        await archive_versions(context, OLDEST_VERSION)
+        if next(read_indices) == read_index:
+            await archive_versions(context, OLDEST_VERSION)
         return entries
 
     monkeypatch.setattr(context.metadata, "read_range", read_and_archive)
-    contents = await snapshot.read_contents(context, "backup", HEAD_VERSION, b"")
+    contents = await snapshot.read_contents(context, node, "backup", HEAD_VERSION)
 
     expected_keys = {records.get_archive_key(0), records.get_archive_key(1024)}
     expected_keys |= set(map(records.get_version_key, range(2048, HEAD_VERSION + 1)))
