@@ -1,9 +1,12 @@
 import pytest
 
 from sparsefed.coordinator.state.records import ModelHealth
+from sparsefed.operations.changes.requests import replace_model
 from sparsefed.operations.quality import Comparison, assess_model
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Verdict
+from tests.support.dashboard import run_rounds
+from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.polling import wait_until
 
 
@@ -63,6 +66,20 @@ def test_alert_names_a_version_that_rollback_accepts(cluster):
     cluster.read_output("rollback", 1)
     run_round(95)
     wait_until(lambda: not cluster.read_status()["is_worse_than_regression"])
+
+
+def test_reports_about_a_replaced_model_raise_no_alert(cluster):
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(12)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
+    wait_until(lambda: cluster.read_status()["is_worse_than_regression"])
+    replace_model(cluster.client, SAME_SIZE, None, {}, True)
+    cluster.cluster.wait_until_ready()
+    devices[0].version = cluster.client.get_status().version
+    devices[0].check_in(error_percent=80, regression_percent=95)
+
+    assert cluster.read_status()["fleet"]["total"]["regression_errors"]["report_count"] == 1
+    assert not cluster.read_status()["is_worse_than_regression"]
 
 
 def test_status_names_the_faults_that_a_device_reports(cluster, devices):
