@@ -33,7 +33,8 @@ _SATURATED_NORM_FACTOR = 3.0
 # Small enough that faulty devices cannot shape the reference, unless all updates are large.
 _LARGE_UPDATE_WEIGHT = 0.02
 
-_OVERLAP_LIMIT = 0.6
+_OVERLAP_LIMIT = 0.3
+_SATURATED_OVERLAP_LIMIT = 0.6
 _RANDOM_OVERLAP_LIMIT = 2.0
 _SIMILARITY_LIMIT = 0.52
 _SATURATED_SIMILARITY_LIMIT = 0.4
@@ -133,10 +134,11 @@ def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly |
     is_fleet_repeating = typical.similarity > _SIMILARITY_LIMIT
     if is_fleet_repeating and measurement.similarity < typical.similarity:
         return None
-    if measurement.overlap < min(_OVERLAP_LIMIT * typical.overlap, _RANDOM_OVERLAP_LIMIT):
-        return "unrelated"
     saturated_share = max(_SATURATED_NORM_FACTOR * typical.norm_share, _CLIPPED_NORM_SHARE)
     is_saturated = measurement.norm_share >= saturated_share
+    overlap_share = _SATURATED_OVERLAP_LIMIT if is_saturated else _OVERLAP_LIMIT
+    if measurement.overlap < min(overlap_share * typical.overlap, _RANDOM_OVERLAP_LIMIT):
+        return "unrelated"
     if is_saturated and measurement.agreement < _OPPOSITION_LIMIT:
         return "opposed"
     # Error feedback makes a healthy device's next update differ from its last one. They are alike
