@@ -81,7 +81,10 @@ a day.
 | Generator (6) | 0.996 to 1.015 | At most 0.81 | 1.08 | 52 to 58 (58) |
 | Generator, a lasting factor of 8 | 1.092 | 0.87 | 1.23 | 43 (58) |
 
-The last row is the price of not rescaling a real sixfold rise.
+With the final change share, a lasting rise by 1,000 on those `wifi` devices gives 1.065 of the clean error,
+1.009 of persistence's, and 1.48 for the worst device.
+
+The table's last row is the price of not rescaling a real sixfold rise.
 
 ## One device's flags after a missing day
 

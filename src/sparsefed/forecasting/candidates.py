@@ -50,14 +50,17 @@ def compute_candidates(
     `batches` are the network's inputs for `origin_rows`, if they were gathered before.
     """
     candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
+    floors = series.floors[origin_rows]
+    clamped: Floats = np.maximum(candidates, floors)
     if network is not None:
         series = series.cold_start or series
         batches = batches or (gather_batch(series, rows) for rows in split_batches(origin_rows))
         outputs = np.hstack([network.compute_outputs(batch) for batch in batches])
         outputs = np.nan_to_num(outputs).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
         widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
-        candidates = np.vstack([candidates, widths])
-    clamped: Floats = np.maximum(candidates, series.floors[origin_rows])
+        # The floor would hide from the guard how far a diverged model is off.
+        widths = np.where(outputs > -OUTPUT_LIMIT, np.maximum(widths, floors), widths)
+        clamped = np.vstack([clamped, widths])
     return clamped
 
 

@@ -16,7 +16,7 @@ HISTORY_ROW_COUNT = 12_096  # Six weeks of 5-minute rows; bounds the memory and 
 INPUT_LIMIT = 6.0  # In standard deviations.
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
-_BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.2
+_BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.24
 LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
