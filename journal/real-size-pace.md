@@ -1,5 +1,7 @@
 # Spending a real-size budget
 
+Release 0.3.0 replaced the lower rates and the fast pace below: see [the server optimizer](server-optimizer.md).
+
 Gains are in percent, from `tools.learning.sweep` on the tuning split of `wifi` with seed 101, unless
 stated. Single runs differ by about 0.2.
 

@@ -1,0 +1,86 @@
+# A server step that more bytes cannot destabilize
+
+Gains are in percent. Unless stated, they are from a fast copy of `tools.learning.sweep` that trains only
+shell 0, with real training, on tuning seed 101 and the inner splits of the real sets. Pairs are the
+built-in generator and `sessions2`. Most are one or two runs, which differ by about 0.2. Tuning took
+about 1,700 trials, 900 of them in three evolution strategies.
+
+## Problem
+
+With 4,000 devices, 10 MB a day learned more slowly than 100 kB. The RMS step gives every weight a step of
+about the same size. A ReLU layer's inputs have a large common part, so all weights of a row step the same
+way and overshoot. On 100 kB, the move limit let only a few of them move. A linear regression with such
+inputs shows it: at an ample budget, its loss rose 14-fold in the first published version.
+
+## The step
+
+| 1,500 devices, 10 MB, 60 s rounds, before tuning | Gain after 0.05 days |
+|---|---|
+| 0.2.0, with its own pace and local recipe | 7.1 |
+| SOAP: a second moment for each element of each kernel's eigenbasis | 11.3 |
+| The Kronecker product of the two factors as the second moment, each kernel normalized by itself | 11.4; but 0 to 2.5 after 0.2 days on `wifi` with 100 kB, where the others have 7 |
+| **The same, damped by the shell's mean** | Within noise of SOAP in 6 comparisons |
+
+SOAP stores moments by the index of an eigenvector, so its state means something else after another LAPACK
+has ordered or rotated nearly equal ones. The chosen step is a continuous function of the stored factors.
+Its `second_moment` also stays in the weights' own basis, so a released checkpoint needs no conversion: the
+two new arrays start at zero, and the first step from one sample is bounded.
+
+Blocks of 128 were as good as 256 at 1,625,000 parameters (11.95 against 11.90). At real size the step takes
+0.43 s instead of 0.06, half of it in `eigh`, and choosing the moves 0.3 s instead of 0.02. A new leader
+replays up to 15 steps, so it can need 6 s longer until its first version.
+
+## Each change alone
+
+Each row removes or adds one thing. The base changed as tuning went on, so only the differences compare.
+
+| Change | Difference after 0.05 days | Kept |
+|---|---|---|
+| Rounds of 60 s instead of 180 s; instead of 90 s | +3.2; +0.6 | Yes |
+| Rounds of 40 s | -0.1, and -0.3 after 0.1 days | No |
+| Decay of `master - published` | +0.75 | Yes |
+| Moves chosen in the curvature's metric | +0.3 | Yes |
+| A sixth of the input noise | +0.6, +0.6; but -0.4 to -0.7 after a day on one of two splits of `wifi` | By fleet size |
+| Local rate times 2.9 | +0.5 | Yes |
+| And times 1.8 again | +0.25, +0.15; but 100 devices lost up to 4 points of recall at twice the rate | By fleet size |
+| Heads' change times 5 | +0.3 | Times 3 |
+| Hidden kernels' change times 3 | +0.1, +0.1, and +0.4, +0.15 after 0.1 days | Yes |
+| Damping partly by the block's own mean | 0 at 162,500 parameters, +0.3 at 1,625,000 | Yes |
+| Limit on the norm of a device's change | -0.1, +0.1 | Yes, for [quarantine](quarantine.md) |
+| First layer's lattice step times 0.6 | +0.1, +0.1; but -1.0, -0.3 on 100 kB | No |
+| Heads preconditioned as one block (`head_block`) | -0.6, -0.3 | No |
+| Metric power 0.5 instead of 0.22 (`strong_metric`) | -1.7, -1.3 | No |
+| Each device whitens its first layer's gradient | -0.5 to -1.0 | No |
+| Exact downlink | -0.15, and +0.3 after 0.1 days | A limit |
+| 24 local steps in the same time | +0.6 | No: the simulator would not charge for them |
+| Uplink of 3%; exact uplink | +0.8; +1.3 | No: 1% is required |
+
+The uplink is now the limit. With 162,500 parameters on 10 MB, `uplink_density = 0.03` is affordable.
+`experiments/server_optimizers.py` runs the variants named in parentheses, and an approximation of
+the normalization by kernel.
+
+## Wrong guesses and failures
+
+- **Dips of 1 to 2 points looked like the heads' fault**, because they have no preconditioner. Giving them one
+  made things worse. Lowering the rate from 1.0 to 0.6 removed most dips.
+- **Choosing moves in 8 passes instead of one by one was unstable.** All moves of a pass corrected the same
+  error, and the next pass overshot the other way. Fleet runs hid it at the weak metric that tuning chose.
+  The regression above showed it: the published loss was 10 times the master's. A pass now keeps only
+  the share of its moves that a line search allows. Fleet gains did not change.
+- **A better metric was worse.** The factors have few samples, so they call unexplored directions free. The
+  lattice wanders there, and the decay of the gap makes that permanent. This explanation is untested.
+- **The planner's norm bound did not reach the assignments** in the first version. Only a replay of
+  recorded updates showed it, because the gain hardly depends on the bound.
+
+## The pace
+
+A version with hundreds of updates has little noise, so the number of versions decides. A median device takes
+only 4 of its 12 steps in 60 s, and that still wins.
+
+On 100 kB there was no fast pace, and a pilot of 16 devices waited 48 minutes for version 2. The fast pace now
+borrows 45% of its day. Borrowing only contacts failed completely: with 30 moves a version, no head ever
+moved, or too few, and the gain stayed at that of no model (3.1). With the downlink borrowed too it was 10.4.
+Shorter rounds during the repayment gained nothing on 100 devices (8.05 against 8.23 on `wifi`).
+
+When the pace changed, every device skipped the slots in the next half period, and 5 of the following 10 rounds
+aborted. A device that is on time now takes its first slot of a new schedule.
