@@ -47,6 +47,9 @@ Tokens that 0.2.0 rotated have no time. The first version let a plurality decide
 upgrade of a cluster whose first node had a stale token, that node saw a tie of one to one and stored the
 stale token for all. Such a token now needs a majority of all voters, or the node stops and names the remedy.
 
+At first, any starting node also stored a later token from its file, for the case of an old disk. One file
+from another cluster then replaced the token on every node. Over a stored token, that too needs a majority.
+
 Storing the ended overlaps was not sufficient. Until the leader has read the clocks, a restored cluster's
 time is that of the backup, at which the overlap was still open. An exchange now waits for the exact time.
 

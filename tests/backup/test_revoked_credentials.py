@@ -10,7 +10,7 @@ from sparsefed.coordinator.gateway.credentials import DeviceCredentials, SignedM
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.cluster_secrets import rotate_secret
 from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
-from sparsefed.operations.access.tokens import derive_metrics_token
+from sparsefed.operations.access.tokens import derive_metrics_token, generate_next_token
 from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import SecretExchange
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -104,6 +104,19 @@ def test_majority_decides_between_tokens_without_an_issue_time(tmp_path):
         restart_nodes(cluster, wipes_disks=True)
         logs = [node.log_path for node in cluster.cluster.nodes.values()]
         wait_until(lambda: any("copy the current one" in log.read_text() for log in logs))
+
+
+def test_later_token_in_the_files_needs_a_majority_of_the_voters(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        first_token, later_token = cluster.config.load_operator_token(), generate_next_token("")
+        for names, token in [(["node0"], first_token), (cluster.cluster.nodes, later_token)]:
+            cluster.wait_for_saved_secrets()
+            cluster.cluster.stop()
+            for name in names:
+                (tmp_path / name / "operator.token").write_text(later_token)
+            cluster.cluster.start()
+            cluster.cluster.wait_until_ready()
+            assert cluster.list_statuses(token) == [200] * 3
 
 
 def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):

@@ -65,7 +65,7 @@ async def check_secret(node: Node, metadata: MetadataStore) -> None:
         )
         if not have_same_history(own.secrets, stored.secrets):
             _refuse_secret(node)
-        newest = _add_rotations(stored, own)
+        newest = await _add_rotations(node, stored, own)
         if token and secrets and newest == stored:
             return
         await metadata.transact(
@@ -77,10 +77,15 @@ async def check_secret(node: Node, metadata: MetadataStore) -> None:
         )
 
 
-def _add_rotations(stored: _Credentials, own: _Credentials) -> _Credentials:
+async def _add_rotations(node: Node, stored: _Credentials, own: _Credentials) -> _Credentials:
+    """Unlike a secret, a token does not name its cluster, so one node's file is no proof."""
+    token = stored.token
+    if get_issue_time(own.token) > get_issue_time(token):
+        tokens = [item and item.token for item in await _fetch_voter_credentials(node, own)]
+        token = own.token if 2 * tokens.count(own.token) > len(tokens) else token
     has_later_secret = own.secrets.generation > stored.secrets.generation
     return _Credentials(
-        max(stored.token, own.token, key=get_issue_time),
+        token,
         merge_secrets(stored.secrets, own.secrets) if has_later_secret else stored.secrets,
     )
 
