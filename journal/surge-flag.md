@@ -47,6 +47,7 @@ wifi was 8.4, 8.6 and 8.5 on three seeds, against 8.4, 8.4 and 8.1 without train
 
 ## The threshold
 
+[The fleet threshold](fleet-threshold.md) has since replaced the alarm shares. In release 0.2.0,
 `python -m experiments.surge_rules SOURCE` applies each rule to one federated model. On abilene after
 one day, with the first form of the feedback:
 

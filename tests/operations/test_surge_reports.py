@@ -68,7 +68,7 @@ class AgentProcess:
         return outcomes
 
     def _start_process(self):
-        options = ["--telemetry", self._path, "--false-alarms-per-day", 8]
+        options = ["--telemetry", self._path, "--false-alarms-per-day", 24]
         process = start_process(*SPARSEFED, "device", self._directory, *options)
         self._process = self._stack.enter_context(process)
 

@@ -1,0 +1,55 @@
+# The surge classifier's inputs
+
+## Problem
+
+On other generated traffic, release 0.2.0 found 53% of onsets where 0.1.0 found 64%. The inputs and
+the built-in generator had been designed together. A figure here is the onset recall in %, with one
+threshold at 2 false alarms per device-day. Differences of 1 point are noise.
+
+## Finding the fault
+
+`tools/learning/client_sessions.py` was written without reading the inputs or the first generator.
+It did **not** show the fault: 18.0 for the classifier, against 17.0 for its forecast. The 0.2.0
+classifier read 4 rows of log changes, and the forecast of 0.1.0 reads 8 rows of levels, so
+`precursors.py` puts precursors 8 to 12 rows ahead. There the classifier had 22.8 with 2 columns and
+26.5 with 10, and the forecast of format 1 had 28.5 and 32.1. The original traffic was not available,
+so its cause may be another one.
+
+## Inputs
+
+Each change alone, with a dense RMS step instead of the codec; seed 101, real sets on the tuning split.
+
+| Window | precursors2 | precursors10 | sessions10 | builtin | wifi | cesnet | abilene |
+|---|---|---|---|---|---|---|---|
+| 4 log changes (0.2.0) | 21.8 | 28.1 | 17.9 | 52.3 | 17.7 | 12.1 | 39.4 |
+| 8 log changes | 27.8 | 37.7 | 17.8 | 52.5 | 18.1 | 11.4 | 40.0 |
+| 8 log anomalies | 30.6 | 38.2 | 17.8 | 52.8 | 18.9 | 11.5 | 39.1 |
+| 8 linear anomalies | 33.0 | 42.6 | 18.6 | 52.6 | 19.9 | 11.6 | 38.6 |
+| The same, and 2 pooled lags to row 14 | 35.3 | 45.0 | 18.5 | 53.0 | 19.8 | 11.7 | 37.8 |
+| 8 linear anomalies and the distances | 32.7 | 40.8 | 18.2 | 52.8 | 16.4 | 11.4 | 41.4 |
+| The same, distances times 0.4 | 32.3 | 41.6 | 18.3 | 52.4 | 19.4 | 11.8 | 40.5 |
+
+Format 3 has the linear anomalies, the pooled lags and the reduced distances. LightGBM on the same
+inputs was no better (36.2, 43.1, and 53.3 on builtin). The codec then lost 4 points on precursors.
+Doubling the anomalies, with two more lags, regained 1 to 4, and costs about 0.5 on wifi and 1 on abilene.
+
+## The local regression
+
+- With a shared network it reads only the onset inputs, which changed no set by more than 1 point.
+- A penalty of 500 suits wifi (19.9, against 18.9 with 40), and 40 suits abilene (41.3 against 39.1).
+  Each device now chooses by an information criterion: abilene rose from 35.5 to 38.0 (2 seeds,
+  federated), and wifi did not change.
+- The penalty kept part of a random shared logit: a log loss of up to 0.109, against 0.058 alone. A
+  network that is worse than a constant is now left out.
+
+## What failed
+
+| Change | Result |
+|---|---|
+| The network's forecast as an input of the local regression | -0.7 to +1.4, for 4,032 more passes per fit |
+| 24 or 8 units; input noise of 0.15 or 0.5 | Within 1.5 points, in both directions |
+| Whitening the gradient on the device; 4 times the samples | -1.0 to +1.3 |
+| 3 times the local rate, or twice the lattice step | -1.7 to +1.6 |
+
+So nothing in its structure keeps the classifier above the forecast: that is only measured.
+[The fleet threshold](fleet-threshold.md) has the test periods.
