@@ -115,6 +115,8 @@ def _merge_forecasts(
 ) -> None:
     """`output_path` may be one of the inputs, so it is replaced only after they are read."""
     paths = [directory / results.FORECASTS_FILE_NAME for directory in directories]
+    if paths == [output_path]:  # A report on one shard leaves that shard's own output as it is.
+        return
     if contents := [path.read_bytes().decode() for path in paths if path.is_file()]:
         text = merge_forecasts(contents, [shard.quality for shard in shards])
         write_output(output_path, [text.encode()])
