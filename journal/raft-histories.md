@@ -38,6 +38,8 @@ disk on a 0.2.0 node stopped the cluster; after the upgrade the two current disk
 
 - The first search of the database used the wrong protobuf tag and found no record. One test still passed,
   through the restore's entry in the log. Only the second restore of one backup showed it.
+- etcd writes its database every 2 s, so a young member's had no records, and its old disk won. The
+  restore's epoch is now also read from the log.
 - Logs that never had a leader must have no history. Otherwise two attempts to form a cluster conflict.
 - A running member's history is a field of its own. A voter that acts late on an agreement would
   otherwise pair an old log with the new history.
@@ -47,6 +49,6 @@ disk on a 0.2.0 node stopped the cluster; after the upgrade the two current disk
 All concern histories that 0.2.0 has formed.
 
 - Two restored ones have no order, so a majority of old disks wins.
-- Two restores of one backup look alike if the cluster loses power within 2 s of the second, and its
-  first transactions had the same order.
+- Two restores of one backup can look alike if a `replace-model` followed one of them, and their first
+  transactions had the same order.
 - With mixed releases, an old log of the same term and within 64 entries of the current ones is not noticed.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import load_config, save_config
+from sparsefed.cluster.etcd.history import read_history
 from sparsefed.local_cluster.ports import reserve_port_block
 from tests.support.etcd import wait_for_reason
 from tests.support.injection import inject_patch
@@ -70,7 +71,6 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
                 inject_patch(monkeypatch, tmp_path / "node0", report_no_history, "node0")
             cluster.restore_to_empty_disks(tmp_path / "backup")
             version = publish_version(cluster)
-            cluster.cluster.drain()  # etcd then writes its last batch to the database file.
             if is_mixed:
                 restart_nodes(cluster, ["node0"])
                 wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
@@ -79,6 +79,14 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
             restart_nodes(cluster, ["node0"])
 
             check_version(cluster, version)
+
+        # A young member's database has no records yet.
+        directory = cluster.cluster.nodes["node1"].data_directory / "etcd"
+        wait_until(lambda: "epoch@02 revision" in read_history(directory).identifiers)
+        cluster.cluster.stop()
+        expected = read_history(directory).identifiers["epoch@02"]
+        (directory / "member/snap/db").unlink()
+        assert read_history(directory).identifiers["epoch@02"] == expected
 
 
 def test_restore_after_a_node_replacement_ignores_old_lists_of_nodes(tmp_path):

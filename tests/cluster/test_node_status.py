@@ -10,7 +10,7 @@ TRUE_TIME = 1_800_000_000.0
 
 
 async def test_step_of_the_leaders_clock_does_not_move_the_other_nodes_times(monkeypatch):
-    async def fetch_status(node, stores, member):
+    async def fetch_status(node, stores, member, timeout_seconds):
         if member.name == "unreachable":
             await asyncio.sleep(0)
             monkeypatch.setattr(time, "time", lambda: TRUE_TIME + 1e9)

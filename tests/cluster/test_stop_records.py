@@ -123,7 +123,7 @@ async def test_directory_that_is_replaced_under_a_running_etcd_gets_no_record(
     node.pause()
     os.kill(node.get_process_id("etcd"), signal.SIGKILL)
     shutil.move(node.data_directory / "etcd", tmp_path / "current")
-    shutil.move(tmp_path / "snapshots/node1/etcd", node.data_directory / "etcd")
+    shutil.move(tmp_path / "snapshots/node1/disk/etcd", node.data_directory / "etcd")
     node.resume()
 
     await check_operator_is_needed(cluster, client)

@@ -49,8 +49,8 @@ def vote_with_old_disk():
 
     @wrap_function("cluster.services.member_service", "MemberService._wait_for_start")
     async def start_from_own_disk(original, self):
-        if self._summarize_log():
-            return EtcdStart({self._node.name: self._peer_url}, "existing")
+        if self._read_disk()[0]:
+            return EtcdStart({self._node.name: self._peer_url})
         return await original(self)
 
 

@@ -24,7 +24,7 @@ _VALUE_PREFIX = _VARINT + re.escape(MAGIC)
 # etcd's KeyValue after the key: the creation revision, the revision, the write count, the value.
 _RECORD_PATTERN = rb"\x10(%b)\x18(%b)\x20(%b)\x2a%b(.{8})" % (*[_VARINT] * 3, _VALUE_PREFIX)
 # etcd's PutRequest after the key.
-_PUT_PATTERN = rb"\x12" + _VALUE_PREFIX
+_PUT_PATTERN = rb"\x12%b(.{8})" % _VALUE_PREFIX
 
 
 class History(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,13 +67,30 @@ def read_history(data_directory: Path) -> History:
         records = search_file(get_database_path(data_directory), _encode_key(key), _RECORD_PATTERN)
         for creation_revision, revision, write_count, checksum in records:
             identifiers[key] = creation_revision.hex()
-            identifiers[f"{key}@{write_count.hex()}"] = (revision + checksum).hex()
+            identifiers[f"{key}@{write_count.hex()}"] = checksum.hex()
+            identifiers[f"{key}@{write_count.hex()} revision"] = revision.hex()
     # The database file lags the log by up to one batch interval.
     is_restored = RESTORE_KEY in identifiers or bool(
         search_file(log_path, _encode_key(RESTORE_KEY), _PUT_PATTERN)
     )
+    if is_restored:
+        _add_logged_epoch(identifiers, log_path)
     identifiers["is_restored"] = str(is_restored)
     return History(is_restored=is_restored, identifiers=identifiers)
+
+
+def _add_logged_epoch(identifiers: dict[str, str], log_path: Path) -> None:
+    """Take a restore's epoch, which is the second one, from the log if the database lacks it."""
+    first_key, second_key = f"{EPOCH_KEY}@01", f"{EPOCH_KEY}@02"
+    puts = search_file(log_path, _encode_key(EPOCH_KEY), _PUT_PATTERN)
+    checksums = [checksum.hex() for (checksum,) in puts]
+    has_later_epoch = any(
+        key.startswith(f"{EPOCH_KEY}@") and key >= second_key for key in identifiers
+    )
+    if checksums and not has_later_epoch:
+        later_checksums = set(checksums) - {identifiers.get(first_key, checksums[0])}
+        if len(later_checksums) == 1:  # Of several, the log does not show which has succeeded.
+            identifiers[second_key] = later_checksums.pop()
 
 
 def select_history_holders(histories: Mapping[str, History]) -> frozenset[str]:
