@@ -7,6 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
 from tests.support.etcd import serve_exchanges
@@ -157,6 +158,18 @@ async def test_new_report_cancels_a_decision_that_one_voter_has_acted_on(exchang
     started.publish_log(create_log(3, 10))
     *_, logs = [await exchange.poll_agreement() for exchange in exchanges]
     assert [log.position[1] for log in logs.values()] == [4, 9, 10]
+
+
+async def test_added_voter_without_a_log_does_not_raise_the_majority_of_a_history(tmp_path):
+    logs = [create_log(7, 99, (7, 8, 9)), create_log(2, 9), create_log(3, 9), None]
+    old, current = (History(start_time=item, identifiers={"id": str(item)}) for item in (1.0, 2.0))
+    async with serve_exchanges(tmp_path, logs) as exchanges:
+        for index, history in enumerate([old, current, current]):
+            exchanges[index].publish_log(logs[index], history)
+
+        *_, agreed_logs = [await exchange.poll_agreement() for exchange in exchanges]
+
+    assert plan_cold_start(agreed_logs).starter_names == {"node1", "node2"}
 
 
 async def test_voter_that_rejoins_blocks_a_cold_start(exchanges):

@@ -107,7 +107,7 @@ class ReportExchange:
         self.report.seen_report_ids = report_ids
         if any(report.seen_report_ids != report_ids for report in reports.values()):
             return None
-        return select_logs(reports, len(self.membership.voters))
+        return select_logs(reports)
 
     async def is_cold_start_requested(self) -> bool:
         """Return whether all voters are reachable and one waits with a report not yet acted on."""

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from sparsefed.cluster.config.cluster_config import VOTER_COUNTS
 from sparsefed.cluster.etcd.cold_start import Logs, is_highest_log_confirmed, is_new_cluster
 from sparsefed.cluster.etcd.history import History, select_history_holders
 from sparsefed.cluster.etcd.log import LogSummary
@@ -55,7 +56,7 @@ def select_membership(reports: Reports) -> Membership:
     return max(memberships, key=lambda item: (item.revision, memberships.count(item)))
 
 
-def select_logs(reports: Reports, voter_count: int) -> Logs:
+def select_logs(reports: Reports) -> Logs:
     """Return the logs of the one history that may start. The other disks count as empty."""
     foreign_names = _list_foreign_names({name: item.history for name, item in reports.items()})
     logs = {name: log for name, log in _get_logs(reports).items() if name not in foreign_names}
@@ -68,7 +69,9 @@ def select_logs(reports: Reports, voter_count: int) -> Logs:
             f"the disk of {', '.join(sorted(logs))} is from before a restore, and only "
             f"{', '.join(later_names)} has the later data"
         )
-    if 2 * len(logs) <= voter_count:
+    # An added voter counts only once it has joined etcd.
+    voter_ids = max(logs.values(), key=lambda log: log.position).committed_voter_ids
+    if 2 * len(logs) <= max(len(voter_ids), min(VOTER_COUNTS)):
         raise HistoryConflictError(
             f"a restore lies between the disk of {', '.join(foreign_names)} and that of "
             f"{', '.join(sorted(logs))}, and neither has a majority"
