@@ -121,3 +121,15 @@ def test_health_check_of_the_shipped_load_balancer_needs_no_authority():
 
     assert "check-ssl verify none" in text
     assert "ca-file" not in text
+
+
+def test_repeated_rotation_repairs_a_node_that_has_lost_the_new_authority(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=4)) as cluster:
+        original = copy_configuration(tmp_path / "node3", tmp_path / "original")
+        run_until_progress(cluster, "node0 uses its new certificates.", "rotate", "certificates")
+        cluster.cluster.nodes["node3"].kill()
+        copy_configuration(original.directory, tmp_path / "node3")
+        cluster.cluster.start()
+        cluster.cluster.wait_until_ready()
+
+        assert "node3 trusts only the new" in cluster.read_output("rotate", "certificates")

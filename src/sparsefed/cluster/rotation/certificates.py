@@ -52,6 +52,7 @@ def rotate_certificates(
     An unfinished rotation is continued. With `is_preparation`, stop after the first step.
     """
     check_authority_keys(config)
+    _repeat_widening(config)
     _wait_until_ready(config, _READINESS_TIMEOUT_SECONDS)
     listeners: set[Listener] = {"device", *host_listeners}
     rotation = StagedRotation(config)
@@ -90,6 +91,25 @@ def issue_current_certificates(config: ClusterConfig, node: NodeConfig) -> None:
         save_update(config, node.name, rotation.create_update(node, step))
 
 
+def _repeat_widening(config: ClusterConfig) -> None:
+    """A node that has returned with an old directory cannot reach those with new certificates."""
+    rotation = StagedRotation(config)
+    if not rotation.exists:
+        return
+    if (progress := register_authorities(config)).step is not RotationStep.REPLACEMENT:
+        return
+    for node in config.nodes:
+        update = replace(rotation.create_update(node, RotationStep.WIDENING), progress=progress)
+        node_config = replace(config, nodes=(node,))
+        # The caller's readiness check names a node that does not accept the update.
+        with (
+            create_operator_client(node_config, retry_seconds=0) as client,
+            suppress(ConnectionError, InputError),
+        ):
+            if not client.request("PUT", CERTIFICATES_PATH, update, bool):
+                _wait_for_restart(config, node, update)
+
+
 def _run_steps(
     config: ClusterConfig,
     rotation: StagedRotation,
@@ -122,10 +142,14 @@ def _record_progress(config: ClusterConfig, progress: RotationProgress) -> Rotat
 
 def _install_update(config: ClusterConfig, node: NodeConfig, update: CertificateUpdate) -> None:
     """Return once `node` runs with `update`, and the cluster can spare the next node."""
+    _wait_for_restart(config, node, update)
+    _wait_until_ready(config, _RESTART_TIMEOUT_SECONDS)
+
+
+def _wait_for_restart(config: ClusterConfig, node: NodeConfig, update: CertificateUpdate) -> None:
     with create_operator_client(replace(config, nodes=(node,)), _RESTART_TIMEOUT_SECONDS) as client:
         while not client.request("PUT", CERTIFICATES_PATH, update, bool, _UPDATE_TIMEOUT_SECONDS):
             time.sleep(_POLL_SECONDS)
-    _wait_until_ready(config, _RESTART_TIMEOUT_SECONDS)
 
 
 def _wait_until_ready(config: ClusterConfig, timeout_seconds: float) -> None:
