@@ -59,6 +59,10 @@ def test_simulation_trains_within_the_budget_and_can_be_reported_again(tmp_path)
     assert 0 < budget["overhead_share"] < 1
     assert updates["acknowledged"] == updates["applied"] + updates["staged"] > 0
     assert report["rounds"]["minimum_update_count"] >= report["rounds"]["quorum"]
+    first_usage, *_, last_usage = report["usage"]
+    assert 0 < first_usage["mean_wire_bytes"] < last_usage["mean_wire_bytes"]
+    update_count = last_usage["mean_update_count"] * report["device_count"]
+    assert 0.9 * updates["acknowledged"] < round(update_count) <= updates["acknowledged"]
     assert report["version_lag"][-1]["head_version"] > 0
     assert (report["violations"], report["audit_gaps"]) == ([], [])
 

@@ -3,7 +3,8 @@
     python -m tools.learning.summarize curves.svg LABEL:REPORT:REFERENCE...
 
 REPORT is a `report.json`, and REFERENCE the output of `reference` for the same scenario and seed.
-Runs with the same label share a color.
+Runs with the same label share a color. A run has reached the target "from" the day after which it
+stays above it. Wire bytes and contacts are a device's mean until that day.
 """
 
 import argparse
@@ -16,16 +17,17 @@ import numpy as np
 from matplotlib.figure import Figure
 
 
-def compute_margins(report: dict, target: dict) -> dict[str, list[float]]:
-    """Return the gain minus the target at each evaluation, pooled and for the worst tier."""
-    points = report["quality"]
-    return {
-        "pooled": [point["gain"] - target["gain"] for point in points],
-        "every tier": [
-            min(tier["gain"] - target["tiers"][name]["gain"] for name, tier in p["tiers"].items())
-            for p in points
-        ],
+def compute_margins(report: dict, reference: dict) -> dict[str, list[float]]:
+    """Return the gain minus the target at each evaluation: pooled, by tier, and the lowest."""
+    points, target = report["quality"], reference["target"]
+    margins = {"pooled": [point["gain"] - target["gain"] for point in points]}
+    if report["seed"] != reference["seed"]:  # The seed assigns the tiers.
+        return margins
+    tier_margins = {
+        f"tier {name}": [point["tiers"][name]["gain"] - tier["gain"] for point in points]
+        for name, tier in target["tiers"].items()
     }
+    return margins | tier_margins | {"every tier": np.min([*tier_margins.values()], 0).tolist()}
 
 
 def find_crossing_day(days: list[float], margins: list[float]) -> float:
@@ -42,20 +44,37 @@ def interpolate_crossing_day(days: list[float], margins: list[float]) -> float:
     return float(np.interp(0, margins[index - 1 : index + 1], days[index - 1 : index + 1]))
 
 
+def interpolate_first_day(days: list[float], margins: list[float]) -> float:
+    """Return the first crossing, even if a later margin is negative again."""
+    count = next((index + 1 for index, margin in enumerate(margins) if margin >= 0), len(days))
+    return interpolate_crossing_day(days[:count], margins[:count])
+
+
+def describe_usage(report: dict, day: float) -> str:
+    """Reports from before release 0.3.0 have no `usage`."""
+    if day == math.inf or not (points := report.get("usage")):
+        return ""
+    wire_bytes, update_count = (
+        np.interp(day, [point["day"] for point in points], [point[key] for point in points])
+        for key in ("mean_wire_bytes", "mean_update_count")
+    )
+    return f", after {wire_bytes / 1000:.1f} kB and {update_count:.1f} contacts with an update"
+
+
 def describe_run(report: dict, reference: dict) -> str:
     days = [point["day"] for point in report["quality"]]
-    margins = compute_margins(report, reference["target"])
-    if report["seed"] != reference["seed"]:
-        del margins["every tier"]  # The seed assigns the tiers.
-    crossings = "; ".join(
-        f"{name} from day {find_crossing_day(days, values):.3f} "
-        f"(interpolated: {interpolate_crossing_day(days, values):.3f})"
-        for name, values in margins.items()
-    )
-    return (
+    lines = [
         f"seed {report['seed']}: gain {report['quality'][-1]['gain']:.2%} on day {days[-1]:g}; "
-        f"target {reference['target']['gain']:.2%} (seed {reference['seed']}); {crossings}"
-    )
+        f"target {reference['target']['gain']:.2%} (seed {reference['seed']})"
+    ]
+    for name, margins in compute_margins(report, reference).items():
+        day = interpolate_crossing_day(days, margins)
+        first_day = interpolate_first_day(days, margins)
+        lines.append(
+            f"{name} from day {find_crossing_day(days, margins):.3f} (interpolated: {day:.3f})"
+            f"{describe_usage(report, day)}; first on day {first_day:.3f}"
+        )
+    return "\n  ".join(lines)
 
 
 def main() -> None:

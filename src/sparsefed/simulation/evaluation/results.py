@@ -89,6 +89,8 @@ class ShardResult(msgspec.Struct, frozen=True, kw_only=True):
     cluster: ClusterSummary | None
     faults: list[FaultOutcome] = []
     """The node faults of a local cluster, in the first shard's result."""
+    usage: dict[float, tuple[int, int]] = {}
+    """The devices' wire bytes and acknowledged updates until each evaluation day."""
 
 
 def write_result(directory: Path, result: ShardResult) -> None:

@@ -18,6 +18,7 @@ from sparsefed.simulation.evaluation.quality import merge_forecasts, summarize_q
 from sparsefed.simulation.evaluation.results import ShardResult
 from sparsefed.simulation.report.fleet_statistics import (
     summarize_participation,
+    summarize_usage,
     summarize_version_lag,
 )
 
@@ -105,6 +106,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
         ],
         "audit_gaps": audit.gaps,
         "participation": summarize_participation(devices),
+        "usage": summarize_usage(shards, len(devices)),
         "version_lag": summarize_version_lag(shards, versions),
         **summarize_quality([shard.quality for shard in shards]),
     }

@@ -46,6 +46,15 @@ def summarize_participation(devices: Sequence[DeviceTotals]) -> dict[str, Any]:
     }
 
 
+def summarize_usage(shards: Sequence[ShardResult], device_count: int) -> list[dict[str, float]]:
+    """Return a device's mean wire bytes and acknowledged updates until each evaluation day."""
+    points = []
+    for day in shards[0].usage:
+        means = np.sum([shard.usage[day] for shard in shards], axis=0) / device_count
+        points.append({"day": day, "mean_wire_bytes": means[0], "mean_update_count": means[1]})
+    return points
+
+
 def summarize_version_lag(
     shards: Sequence[ShardResult], versions: Sequence[VersionSummary]
 ) -> list[dict[str, Any]]:

@@ -74,6 +74,7 @@ class Shard:
         self._scheduler = DeviceScheduler(self._devices, self._task_loop, assignment.group_size)
         self._actions = self._list_actions()
         self._held_models: dict[float, list[results.HeldModel]] = {}
+        self._usage: dict[float, tuple[int, int]] = {}
         self._quality = QualityRecorder(
             setup.scenario, setup.telemetry.test_start_time, setup.telemetry.compute_gain_scale()
         )
@@ -182,6 +183,10 @@ class Shard:
             if device.join_time <= now
         )
         self._held_models[day] = [results.HeldModel(*key, count) for key, count in counts.items()]
+        self._usage[day] = (
+            sum(device.totals.wire_bytes for device in self._devices),
+            self._scheduler.acknowledged_count,
+        )
         if is_final and self._assignment.writes_forecasts:
             devices = self._select_devices(select_forecast_devices(self._setup.scenario))
             self._quality.write_forecasts(
@@ -214,6 +219,7 @@ class Shard:
             held_models=self._held_models,
             quality=self._quality.sums,
             cluster=cluster,
+            usage=self._usage,
         )
 
 
