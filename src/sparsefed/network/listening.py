@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import ctypes
 import socket
+import struct
 from collections.abc import Awaitable, Callable, Iterator
 
 from sparsefed.network.connection_limit import PeerAddress
 
 _ACCEPTS_PER_LOOP_ITERATION = 256
 _RETRY_SECONDS = 0.1
+_SO_ATTACH_REUSEPORT_CBPF = 51  # From asm-generic/socket.h.
+_BPF_RETURN_CONSTANT = 0x06
+_INVALID_SOCKET_INDEX = 2**32 - 1
 
 
 def create_server_socket(host: str, port: int, is_shared: bool = False) -> socket.socket:
@@ -19,6 +24,15 @@ def create_server_socket(host: str, port: int, is_shared: bool = False) -> socke
     )
     server_socket.setblocking(False)
     return server_socket
+
+
+def steer_connections(server_socket: socket.socket, is_concentrated: bool) -> None:
+    """Give a shared port's new connections to its first socket, or divide them as usual."""
+    index = 0 if is_concentrated else _INVALID_SOCKET_INDEX
+    instruction = ctypes.create_string_buffer(struct.pack("HxxI", _BPF_RETURN_CONSTANT, index))
+    program = struct.pack("HP", 1, ctypes.addressof(instruction))
+    with contextlib.suppress(OSError):  # A kernel without the option always divides them.
+        server_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, program)
 
 
 @contextlib.contextmanager

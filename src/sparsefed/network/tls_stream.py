@@ -26,6 +26,10 @@ HANDSHAKE_TIMEOUT_SECONDS = 30.0
 
 _MINIMUM_OPENSSL_VERSION = 0x4010_0000
 _RECORD_BYTES = 16_384
+_RECORD_HEADER_BYTES = 5
+_MAXIMUM_ENCRYPTED_RECORD_BYTES = _RECORD_HEADER_BYTES + _RECORD_BYTES + 256
+# The caller learns of a slow sender's progress after this time.
+_LOW_WATERMARK_SECONDS = 2.0
 # OpenSSL's SSL_MODE_ENABLE_PARTIAL_WRITE, with which a call returns after each record.
 _MODE_PARTIAL_WRITE = 1
 
@@ -77,7 +81,7 @@ class TlsStream:
         self._tls = SSL.Connection(context, connected_socket)
         self._tls.set_accept_state()
         self._loop = asyncio.get_running_loop()
-        self._is_watching_reads = False
+        self._is_watching_reads = self._is_between_records = False
         self._readable: asyncio.Future[None] | None = None
 
     @classmethod
@@ -105,6 +109,20 @@ class TlsStream:
         """Return the content of the next record, all of which must arrive in the timeout."""
         deadline = None if timeout_seconds is None else self._loop.time() + timeout_seconds
         return await self._retry(self._tls.recv, _RECORD_BYTES, deadline)
+
+    async def receive_from_slow_link(self, timeout_seconds: float, expected_bytes: int) -> bytes:
+        """Like `receive`, without a wakeup for each packet of a record or of `expected_bytes`."""
+        deadline = self._loop.time() + timeout_seconds
+        if self._is_between_records:
+            self._is_between_records = False
+            while (queued := self._peek_bytes()) is None:
+                await self._wait_until_readable(deadline - self._loop.time())
+            record_bytes = _RECORD_HEADER_BYTES + int.from_bytes(queued[3:_RECORD_HEADER_BYTES])
+            if _RECORD_HEADER_BYTES <= len(queued) < record_bytes:
+                await self._wait_for_bytes(max(record_bytes, expected_bytes))
+        data = await self._retry(self._tls.recv, _RECORD_BYTES, deadline)
+        self._is_between_records = True
+        return data
 
     async def send(self, chunks: Sequence[bytes | memoryview]) -> None:
         """Send `chunks` in as few records and packets as is cheap."""
@@ -154,6 +172,22 @@ class TlsStream:
             if seconds <= 0:
                 raise TimeoutError("the connection is too slow")
             await wait(seconds)
+
+    def _peek_bytes(self) -> bytes | None:
+        try:
+            return self._socket.recv(_MAXIMUM_ENCRYPTED_RECORD_BYTES, socket.MSG_PEEK)
+        except BlockingIOError:
+            return None
+        except OSError as error:
+            raise ConnectionError(f"the TLS connection ended: {error!r}") from None
+
+    async def _wait_for_bytes(self, byte_count: int) -> None:
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+        try:
+            with suppress(TimeoutError):
+                await self._wait_until_readable(_LOW_WATERMARK_SECONDS)
+        finally:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
     async def _wait_until_readable(self, timeout_seconds: float) -> None:
         # The registration outlasts the wait, because changing it takes several system calls.

@@ -28,8 +28,9 @@ HEARTBEATS_PER_ELECTION_TIMEOUT = 5  # The fewest that etcd accepts.
 # Printed for every hedged request that another member answered first.
 CANCELLED_REQUEST_WARNING = b"failed to write status"
 
-# Requests are few and batched, so a second thread would mostly be woken and put back to sleep.
-GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "1", "GOGC": "60"}
+# With one thread, a large fleet's compactions and garbage collections delay every request. Further
+# threads would mostly be woken and put back to sleep.
+GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "2", "GOGC": "60"}
 
 # After each wakeup, Go's runtime polls with sleeps of 20 microseconds, which this lengthens.
 TIMER_SLACK_NANOSECONDS = 1_000_000

@@ -17,7 +17,7 @@ from OpenSSL import SSL
 
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
-from sparsefed.network.listening import accept_connections
+from sparsefed.network.listening import accept_connections, steer_connections
 from sparsefed.network.tls_stream import TlsStream
 
 MAXIMUM_CONNECTION_COUNT = 16_384
@@ -34,6 +34,10 @@ _CAPACITY_POLL_SECONDS = 0.005
 # Under load, handshakes run in bursts, which saves wakeups and cache misses.
 _BUSY_REQUEST_COUNT = 16
 _ACCEPT_PAUSE_SECONDS = 0.1
+# Each gateway has its own batches, so a node uses one until that needs this share of a core.
+_SPREADING_CORE_SHARE = 0.7
+_CONCENTRATING_CORE_SHARE = 0.25
+_STEERING_SECONDS = 0.5
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -50,11 +54,25 @@ async def serve_devices(
     `on_activity` is called for each new connection and each authenticated request.
     """
     listener = Listener(gateway, tls_context, on_activity)
+    steering = asyncio.create_task(_steer_by_load(gateway, server_socket))
     try:
         with accept_connections(server_socket, listener.enqueue_connection, listener.choose_pause):
             yield listener
     finally:
+        steering.cancel()
         await listener.stop()
+
+
+async def _steer_by_load(gateway: Gateway, server_socket: socket.socket) -> None:
+    """Only a gateway that has requests decides, because an idle one cannot know the load."""
+    while True:
+        start_cpu_seconds = time.process_time()
+        await asyncio.sleep(_STEERING_SECONDS)
+        share = (time.process_time() - start_cpu_seconds) / _STEERING_SECONDS
+        if share > _SPREADING_CORE_SHARE or gateway.is_saturated():
+            steer_connections(server_socket, is_concentrated=False)
+        elif share < _CONCENTRATING_CORE_SHARE and gateway.count_waiting_requests():
+            steer_connections(server_socket, is_concentrated=True)
 
 
 class Listener:

@@ -74,7 +74,7 @@ class HttpConnection:
         """Return once the first bytes of the next request have arrived."""
         if not self._buffer:
             timeout_seconds = _KEEPALIVE_SECONDS if self._has_responded else REQUEST_TIMEOUT_SECONDS
-            self._buffer = await self._stream.receive(timeout_seconds)
+            self._buffer = await self._stream.receive_from_slow_link(timeout_seconds, 0)
 
     async def read_head(self) -> RequestHead:
         """Start the next request. The body of the previous one must have been read."""
@@ -97,7 +97,7 @@ class HttpConnection:
         while len(self._buffer) < missing_bytes:
             chunks.append(self._buffer)
             missing_bytes -= len(self._buffer)
-            self._buffer = await self._receive_record()
+            self._buffer = await self._receive_record(missing_bytes)
         chunks.append(self._buffer[:missing_bytes])
         self._buffer = self._buffer[missing_bytes:]
         return b"".join(chunks)
@@ -153,8 +153,9 @@ class HttpConnection:
                     self._buffer = await self._stream.receive()
                     await asyncio.sleep(0)  # A fast sender must not hold up the event loop.
 
-    async def _receive_record(self) -> bytes:
-        data = await self._stream.receive(self._deadline - time.monotonic())
+    async def _receive_record(self, expected_bytes: int = 0) -> bytes:
+        timeout_seconds = self._deadline - time.monotonic()
+        data = await self._stream.receive_from_slow_link(timeout_seconds, expected_bytes)
         self._receive_time = time.monotonic()
         self._deadline = min(
             self._deadline + len(data) / MINIMUM_BYTES_PER_SECOND,
