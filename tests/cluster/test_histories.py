@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import load_config, save_config
 from sparsefed.cluster.etcd.history import read_history
+from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.ports import reserve_port_block
 from tests.support.etcd import wait_for_reason
 from tests.support.injection import inject_patch
@@ -87,6 +88,18 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
         expected = read_history(directory).identifiers["epoch@02"]
         (directory / "member/snap/db").unlink()
         assert read_history(directory).identifiers["epoch@02"] == expected
+
+
+def test_recovery_refuses_old_disks_that_do_not_know_most_voters(tmp_path):
+    with run_separate_nodes(config := create_config(tmp_path)) as cluster:
+        later_nodes = map(create_local_node, ("node3", "node4"))
+        save_config(replace(config, nodes=(*config.nodes, *later_nodes)))
+        cluster.cluster.nodes["node2"].kill()
+
+        options = "--missing-node=node2", "--accept-data-loss"
+        assert "node2, node3, node4 are a majority" in cluster.read_error(
+            "cluster", "recover", *options
+        )
 
 
 def test_restore_after_a_node_replacement_ignores_old_lists_of_nodes(tmp_path):

@@ -124,6 +124,7 @@ async def start_without_voters(config: ClusterConfig, missing_names: Collection[
         answers = {
             node.name: item for node, item in zip(config.nodes, reports, strict=True) if item
         }
+        configured_names = {node.name for node in config.nodes if node.voter}
         if answers:
             config = replace(config, nodes=select_membership(answers).nodes)
         voters = [node for node in config.nodes if node.voter]
@@ -131,6 +132,12 @@ async def start_without_voters(config: ClusterConfig, missing_names: Collection[
         present_voters = [node for node in voters if node not in missing_nodes]
         if 2 * len(present_voters) <= len(voters):
             raise InputError(f"{len(present_voters)} of {len(voters)} voters are not a majority")
+        absent_names = configured_names - {node.name for node in present_voters}
+        if 2 * len(absent_names) > len(configured_names):
+            raise InputError(
+                f"{', '.join(sorted(absent_names))} are a majority of the voters in cluster.toml, "
+                "so the running ones may have old disks; start those voters"
+            )
         for node in voters:
             report = answers.get(node.name) or await call_voter(node, REPORT_PATH)
             if report is None and node in present_voters:
