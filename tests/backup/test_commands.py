@@ -1,9 +1,11 @@
 """`sparsefed backup` and `sparsefed restore` on real clusters, with scripted devices."""
 
 import os
+from unittest import mock
 
 import pytest
 
+from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
@@ -79,6 +81,21 @@ def test_interrupted_restore_serves_nothing_and_can_be_repeated(cluster, path, m
 
     cluster.cluster.wait_until_ready()
     assert_cluster_holds(cluster, path)
+
+
+def test_rotation_does_not_wait_for_an_interrupted_restore(cluster, path, monkeypatch):
+    def begin_restore(_progress):
+        call_after_request(monkeypatch, "begin", mock.Mock(side_effect=InterruptedError))
+        with pytest.raises(InterruptedError):
+            restore_backup(cluster.client, path)
+
+    lose_all_disks(cluster)
+    with pytest.raises(InputError, match=r"repeat 'sparsefed restore'\. Then repeat"):
+        rotate_certificates(cluster.config, begin_restore)
+
+    cluster.read_output("restore", path)
+    cluster.read_output("rotate", "certificates")
+    assert cluster.read_status()["version"] == 3
 
 
 def test_backup_outlasts_checkpoints_that_retire_its_segments(cluster, tmp_path, monkeypatch):

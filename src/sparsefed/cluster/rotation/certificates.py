@@ -26,9 +26,10 @@ from sparsefed.cluster.rotation.certificate_update import (
 )
 from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
 from sparsefed.cluster.rotation.staging import StagedRotation
+from sparsefed.coordinator.state.view import RestoreInProgressError
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.connection import UnknownRouteError
+from sparsefed.operations.connection import ClusterUnavailableError, UnknownRouteError
 
 _POLL_SECONDS = 0.2
 _READINESS_TIMEOUT_SECONDS = 10.0
@@ -155,10 +156,17 @@ def _wait_for_restart(config: ClusterConfig, node: NodeConfig, update: Certifica
 def _wait_until_ready(config: ClusterConfig, timeout_seconds: float) -> None:
     """A slow node counts as ready: it votes, and it serves devices again when it is needed."""
     deadline = time.monotonic() + timeout_seconds
-    with create_operator_client(config, timeout_seconds) as client:
+    with create_operator_client(config, _READINESS_TIMEOUT_SECONDS) as client:
         while True:
-            _check_no_node_is_leaving(client)
-            nodes = client.get_status().nodes
+            try:
+                _check_no_node_is_leaving(client)
+                nodes = client.get_status().nodes
+            except ClusterUnavailableError as error:
+                if (message := RestoreInProgressError.MESSAGE) in str(error):
+                    raise InputError(f"{message}. Then repeat this command") from error
+                if time.monotonic() > deadline:
+                    raise
+                continue
             if {node.name for node in nodes} != {node.name for node in config.nodes}:
                 raise InputError("a node was added or removed meanwhile; repeat the command")
             if not (names := [node.name for node in nodes if not (node.is_ready or node.is_slow)]):

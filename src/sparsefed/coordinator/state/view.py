@@ -37,6 +37,8 @@ class ModelChangedError(MetadataUnavailableError):
 class RestoreInProgressError(MetadataUnavailableError):
     """The cluster serves nothing until the restore of a backup is complete."""
 
+    MESSAGE = "a restore has not finished; if it was interrupted, repeat 'sparsefed restore'"
+
 
 @dataclass(frozen=True)
 class ClusterView:
@@ -93,9 +95,7 @@ async def read_view_with(
         [HEAD_KEY, CONTROL_KEY, CLOCK_KEY, *keys]
     )
     if head is not None and control is None:
-        raise RestoreInProgressError(
-            "a restore has not finished; if it was interrupted, repeat 'sparsefed restore'"
-        )
+        raise RestoreInProgressError(RestoreInProgressError.MESSAGE)
     if head is None or control is None or clock is None:
         raise MetadataUnavailableError("the cluster is not initialized yet")
     head_record, control_record = (
