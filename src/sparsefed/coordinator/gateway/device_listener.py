@@ -33,11 +33,12 @@ _HANDSHAKE_SECONDS = 1.0
 _CAPACITY_POLL_SECONDS = 0.005
 # Under load, handshakes run in bursts, which saves wakeups and cache misses.
 _BUSY_REQUEST_COUNT = 16
-_ACCEPT_PAUSE_SECONDS = 0.1
+_ACCEPT_PAUSE_SECONDS = 0.05
 # Each gateway has its own batches, so a node uses one until that needs this share of a core.
-_SPREADING_CORE_SHARE = 0.7
-_CONCENTRATING_CORE_SHARE = 0.25
+_SPREADING_CORE_SHARE = 0.35
 _STEERING_SECONDS = 0.5
+# Load comes in bursts, whose start would otherwise overload one gateway in every round.
+_SPREAD_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -65,14 +66,15 @@ async def serve_devices(
 
 async def _steer_by_load(gateway: Gateway, server_socket: socket.socket) -> None:
     """Only a gateway that has requests decides, because an idle one cannot know the load."""
+    spread_end_time = 0.0
     while True:
-        start_cpu_seconds = time.process_time()
+        start_cpu_seconds = time.thread_time()
         await asyncio.sleep(_STEERING_SECONDS)
-        share = (time.process_time() - start_cpu_seconds) / _STEERING_SECONDS
+        share = (time.thread_time() - start_cpu_seconds) / _STEERING_SECONDS
         if share > _SPREADING_CORE_SHARE or gateway.is_saturated():
-            steer_connections(server_socket, is_concentrated=False)
-        elif share < _CONCENTRATING_CORE_SHARE and gateway.count_waiting_requests():
-            steer_connections(server_socket, is_concentrated=True)
+            spread_end_time = time.monotonic() + _SPREAD_SECONDS
+        if gateway.count_waiting_requests():
+            steer_connections(server_socket, is_concentrated=time.monotonic() > spread_end_time)
 
 
 class Listener:

@@ -14,6 +14,11 @@ ResultT = TypeVar("ResultT")
 MAXIMUM_DELAY_SECONDS = 0.45
 
 _MAXIMUM_ROUND_SHARE = 0.05
+# Where the stores are slow, the delay shrinks until only this share of the requests is late.
+_LATE_SECONDS = 0.6
+_LATE_SHARE = 0.02
+_ADAPTATION_STEP_SECONDS = 0.003
+_MINIMUM_ADAPTED_SECONDS = 0.1
 # Arrivals have stopped after this many mean gaps without one, within the two limits.
 _IDLE_GAP_COUNT = 16
 _MINIMUM_IDLE_SECONDS = 0.04
@@ -35,6 +40,7 @@ class Pacer:
     def __init__(self) -> None:
         self.call_count = 0
         self._delay_seconds = MAXIMUM_DELAY_SECONDS
+        self._adapted_seconds = MAXIMUM_DELAY_SECONDS
         self._is_delaying = False
         self._arrival_time = 0.0
         self._mean_gap_seconds = 0.0
@@ -48,16 +54,20 @@ class Pacer:
 
     def limit_delay(self, round_seconds: float) -> None:
         """Keep the delay from using up a short round."""
-        self._delay_seconds = min(MAXIMUM_DELAY_SECONDS, _MAXIMUM_ROUND_SHARE * round_seconds)
+        self._delay_seconds = min(self._adapted_seconds, _MAXIMUM_ROUND_SHARE * round_seconds)
 
     async def track_call(self, call: Awaitable[ResultT]) -> ResultT:
         """Return the result of a request that has just arrived, and count it meanwhile."""
         self.record_arrival(is_overlapping=self.call_count > 0)
         self.call_count += 1
+        late_time = time.monotonic() + _LATE_SECONDS
         try:
             return await call
         finally:
             self.call_count -= 1
+            step = _ADAPTATION_STEP_SECONDS * (_LATE_SHARE - (time.monotonic() > late_time))
+            seconds = max(self._adapted_seconds + step, _MINIMUM_ADAPTED_SECONDS)
+            self._adapted_seconds = min(seconds, MAXIMUM_DELAY_SECONDS)
 
     def record_arrival(self, is_overlapping: bool) -> None:
         now = time.monotonic()
