@@ -103,3 +103,21 @@ def test_delay_is_short_only_while_the_gateway_is_saturated(clock, call_count, i
     pacer.call_count = 50
     pacer.record_arrival(is_overlapping=True)
     assert pacer.choose_delay(50, 0.2) > 0
+
+
+async def test_delay_shrinks_while_requests_are_late_and_then_recovers(clock):
+    pacer = pacing.Pacer()
+
+    async def advance_clock(seconds):
+        clock.now += seconds
+
+    async def is_delayed_after_calls(call_count, seconds):
+        for _ in range(call_count):
+            await pacer.track_call(advance_clock(seconds))
+        pacer.limit_delay(round_seconds=180)
+        pacer.record_arrival(is_overlapping=True)
+        return pacer.choose_delay(50, age_seconds=0.2) > 0
+
+    assert await is_delayed_after_calls(200, 0.5)
+    assert not await is_delayed_after_calls(200, 0.9)
+    assert await is_delayed_after_calls(5000, 0.3)
