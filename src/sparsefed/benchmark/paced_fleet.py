@@ -152,7 +152,7 @@ class FleetBenchmark:
     def _choose_settings(self) -> Settings:
         """At another pace than the planner's, the budget scales so that a contact is the same."""
         options, settings = self._options, self._fleet.client.get_status().settings
-        recipe = replace(settings.get_recipe(), initial_move_boost=0.0)
+        recipe = replace(self._fleet.read_default_recipe(), initial_move_boost=0.0)
         settings = replace(settings, recipe=recipe)
         if (rate := options.contacts_per_second) is None:
             return settings

@@ -12,13 +12,13 @@ from typing import Any, Literal
 
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from sparsefed.benchmark import first_version
 from sparsefed.benchmark.client import ContactResult, ReplayDevice
 from sparsefed.benchmark.fleet import ReplayFleet
 from sparsefed.benchmark.load import LoadGenerator
 from sparsefed.benchmark.resources import ResourceMonitor
-from sparsefed.budget.recipe import Recipe
 from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
@@ -92,6 +92,7 @@ class RoundBenchmark:
         status = fleet.client.get_status()
         if not status.is_simulated or status.version > 0:
             raise InputError("the benchmark needs a new cluster with a simulated clock")
+        recipe = fleet.read_default_recipe()
         fleet.enroll_devices(options.device_count)
         fleet.finish_window()
         if options.shard_index == 0:
@@ -104,7 +105,7 @@ class RoundBenchmark:
             cohort_size = min(options.update_count + len(TIERS), options.device_count)
             hour_count = SECONDS_PER_DAY / SECONDS_PER_HOUR * cohort_size / options.device_count
             fleet.client.update_settings(
-                recipe=Recipe(maximum_daily_contacts=1),
+                recipe=replace(recipe, maximum_daily_contacts=1),
                 daily_bytes=status.settings.daily_bytes,
                 round_seconds=max(math.ceil(hour_count), 2) * SECONDS_PER_HOUR,
                 cohort_size=cohort_size,
