@@ -30,6 +30,11 @@ The first two rows were measured with timed faults only; a seed's actions and fa
 are the same now. Three planted defects (dropped updates, lost refused mass, a wrong rollback) were all
 reported by seed 39.
 
+Of 80 new seeds, 75 then passed. In 5259, a cold start counted a voter that had never joined against the
+two current disks. In 5242, a rotation judged readiness by one node, whose old files kept it from reaching
+another. In 5200 and 5256, a rotation waited for nodes that an interrupted restore had made unready. One
+seed had not finished.
+
 ## Wrong turns
 
 - The first runs against 0.2.0 started its agents, but the current nodes. The process list showed it.
