@@ -30,14 +30,14 @@ def create_rows(seed, test_logit_shift):
     rows["origin_day"] = rows["outcome_day"] = np.arange(len(rows)) // ROWS_PER_DAY
     rows["is_test"] = rows["origin_day"] >= 7
     logits = generator.normal(generator.normal(-6, 1), 1.5, len(rows))
-    rows["probability"] = 1 / (1 + np.exp(-logits - test_logit_shift * rows["is_test"]))
-    rows["is_onset"] = generator.random(len(rows)) < rows["probability"]
+    rows["score"] = 1 / (1 + np.exp(-logits - test_logit_shift * rows["is_test"]))
+    rows["is_onset"] = generator.random(len(rows)) < rows["score"]
     return rows
 
 
 def replay_rows(tables, rate=2.0):
     devices = [
-        SurgeRows(f"ap{i}", ROWS_PER_DAY, rate, 0, t.tobytes()) for i, t in enumerate(tables)
+        SurgeRows(f"ap{i}", ROWS_PER_DAY, rate, True, t.tobytes()) for i, t in enumerate(tables)
     ]
     return np.concatenate(list(replay_fleet_threshold(devices).values()))
 
@@ -55,8 +55,8 @@ def test_threshold_holds_the_rate_and_matches_one_chosen_afterwards(rate, test_l
     rows = replay_rows([create_rows(seed, test_logit_shift) for seed in range(40)], rate)
     quiet, onsets = rows[~rows["is_onset"]], rows[rows["is_onset"]]
     assert ROWS_PER_DAY * quiet["flag"].sum() / len(rows) == pytest.approx(rate, rel=0.25)
-    pooled_threshold = np.sort(quiet["probability"])[-quiet["flag"].sum()]
-    assert onsets["flag"].mean() > np.mean(onsets["probability"] > pooled_threshold) - 0.02
+    pooled_threshold = np.sort(quiet["score"])[-quiet["flag"].sum()]
+    assert onsets["flag"].mean() > np.mean(onsets["score"] > pooled_threshold) - 0.02
 
 
 @pytest.mark.parametrize("rate", [1, 2, 20])

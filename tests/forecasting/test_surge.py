@@ -14,6 +14,7 @@ from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
+from tools.cleaning_cost import add_events, generate_office
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
@@ -162,3 +163,14 @@ def test_upper_forecast_covers_its_quantile_after_the_volatility_triples(zero_sh
         factor, rows, target[rows]
     )
     assert is_covered.mean() == pytest.approx(upper_forecast.UPPER_QUANTILE, abs=0.03)
+
+
+@pytest.mark.parametrize("name", ["nightly_backup", "weekly_backup", "lectures"])
+def test_scheduled_surge_on_a_quiet_link_is_flagged_in_a_busy_fleet(name, trained_weights):
+    telemetry, start = add_events(generate_office(1, 22), name), 21 * ROWS_PER_DAY
+    is_scheduled = telemetry.values[start + HORIZON_STEPS :, 0] > 20
+    for weights in (None, trained_weights):
+        surges, is_onset = predict_test_rows(telemetry, start, weights)
+        flags = surges.select_flags(fleet_threshold=0.35)  # That of the built-in generator's fleet.
+        assert set(flags[is_onset & is_scheduled]) == {True}
+        assert flags[~is_onset].sum() <= 2

@@ -120,7 +120,7 @@ class ForecastHost(Host):
         if state != self._counted_state and telemetry.row_count:
             self._counted_state = state
             with self._record_errors(DeviceFault.OUTPUT, "count the surges"):
-                predict = self.stream.predict_probabilities
+                predict = self.stream.predict_scores
                 self._surge_counts = self._surge_counter.create_counts(telemetry, predict)
             trim_heap()
         return self._surge_counts

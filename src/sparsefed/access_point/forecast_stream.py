@@ -114,10 +114,10 @@ class ForecastStream:
             )
         ]
 
-    def predict_probabilities(self, rows: Rows) -> Floats:
-        """Return the surge probabilities that the present classifier gives to past `rows`."""
+    def predict_scores(self, rows: Rows) -> Floats:
+        """Return the surge scores that the present classifier gives to past `rows`."""
         telemetry, rate = self._get_telemetry(), self._false_alarms_per_day
-        return self._predictor.predict_surges(telemetry, rows, rate).probabilities
+        return self._predictor.predict_surges(telemetry, rows, rate).compute_scores()
 
     def update_calibration(self) -> bool:
         """Do one short step of a due calibration. Return whether there was one to do."""

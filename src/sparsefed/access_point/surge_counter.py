@@ -77,7 +77,7 @@ class SurgeCounter:
                 counts.false_alarm_count += flag
 
     def create_counts(
-        self, telemetry: Telemetry, predict_probabilities: Callable[[Rows], Floats]
+        self, telemetry: Telemetry, predict_scores: Callable[[Rows], Floats]
     ) -> SurgeCounts:
         """Return the counts of the days before that of the newest row of `telemetry`."""
         last_day = get_last_finished_day(telemetry)
@@ -87,7 +87,7 @@ class SurgeCounter:
         quiet_rows, level_counts = rows[is_in_period & ~is_onset], tuple[int, ...]()
         if len(quiet_rows):
             day_count = int(is_in_period.sum()) * telemetry.interval_seconds / SECONDS_PER_DAY
-            level_counts = count_level_alarms(predict_probabilities(quiet_rows), day_count)
+            level_counts = count_level_alarms(predict_scores(quiet_rows), day_count)
         finished = [counts for day, counts in self._days.items() if day in period]
         return SurgeCounts(
             last_day,

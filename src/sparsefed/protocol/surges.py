@@ -31,13 +31,13 @@ class SurgeCounts:
     """From `count_level_alarms`, with the present classifier."""
 
 
-def count_level_alarms(probabilities: NDArray[np.floating], day_count: float) -> tuple[int, ...]:
+def count_level_alarms(scores: NDArray[np.floating], day_count: float) -> tuple[int, ...]:
     """Return the false alarms per `REPORT_DAY_COUNT` days at each of `LEVEL_LOGITS`.
 
-    `probabilities` are those of the rows without an onset in `day_count` days. The result is
+    `scores` are those of the rows without an onset in `day_count` days. The result is
     empty if these are too few.
     """
     if day_count < _MINIMUM_LEVEL_DAY_COUNT:
         return ()
-    counts = (np.count_nonzero(probabilities > level) for level in 1 / (1 + np.exp(-LEVEL_LOGITS)))
+    counts = (np.count_nonzero(scores > level) for level in 1 / (1 + np.exp(-LEVEL_LOGITS)))
     return tuple(round(count * REPORT_DAY_COUNT / day_count) for count in counts)

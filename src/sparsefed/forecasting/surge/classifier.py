@@ -36,7 +36,7 @@ class SurgeClassifier:
     coefficients: Floats
     """`[fold, input]`, each fitted without its fold. Past and new rows then have equally
     distributed logits, so that a threshold from the former holds for the latter."""
-    has_onsets: bool
+    onset_rate: float
     uses_network: bool
 
     def compute_logits(
@@ -104,7 +104,7 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
     penalties = CORRECTION_PENALTIES if network else LOCAL_PENALTIES
     _, coefficients = min(map(fit_penalty, penalties), key=lambda fit: fit[0])
     return SurgeClassifier(
-        examples.margin, means, coefficients, bool(is_onset.any()), bool(network)
+        examples.margin, means, coefficients, float(is_onset.mean()), bool(network)
     )
 
 

@@ -30,6 +30,9 @@ _TAIL_SCALE = 0.6
 """The rise of the threshold that divides the false alarms by about e."""
 _MINIMUM_LOGIT = -7.0
 _MINIMUM_LOGIT_WITHOUT_ONSETS = -1.0
+_EXCEPTIONAL_LIFT = 20.0
+"""Above this multiple of its onset rate, a device keeps its own flag. The ridge penalty holds the
+probability of a weekly job far below a busy fleet's threshold. See journal/fleet-threshold.md."""
 
 
 @dataclass(frozen=True)
@@ -39,7 +42,8 @@ class Surges:
     probabilities: Floats
     flags: Mask
     """With the device's own threshold."""
-    minimum_threshold: float = 1.0
+    onset_rate: float = 0.0
+    """The share of the device's past rows with an onset."""
 
     @classmethod
     def from_prior(cls, row_count: int) -> "Surges":
@@ -47,10 +51,13 @@ class Surges:
         logits = np.full(row_count, PRIOR_LOGIT, np.float32)
         return cls(apply_sigmoid(logits), np.zeros(row_count, np.bool_))
 
+    def compute_scores(self) -> Floats:
+        """Return what the fleet's threshold applies to: 1 is always a flag, and 0 never."""
+        is_exceptional = self.flags & (self.probabilities > _EXCEPTIONAL_LIFT * self.onset_rate)
+        return np.where(is_exceptional, np.float32(1), self.probabilities * (self.onset_rate > 0))
+
     def select_flags(self, fleet_threshold: float | None) -> Mask:
-        if fleet_threshold is None:
-            return self.flags
-        return self.probabilities > max(fleet_threshold, self.minimum_threshold)
+        return self.flags if fleet_threshold is None else self.compute_scores() > fleet_threshold
 
 
 def flag_surges(
@@ -67,14 +74,12 @@ def flag_surges(
     logits = classifier.compute_logits(network, examples, rows)
     is_quiet = np.zeros_like(examples.is_onset)
     is_quiet[examples.labelled_rows] = ~examples.is_onset[examples.labelled_rows]
-    minimum_logit = _MINIMUM_LOGIT if classifier.has_onsets else _MINIMUM_LOGIT_WITHOUT_ONSETS
+    minimum_logit = _MINIMUM_LOGIT if classifier.onset_rate else _MINIMUM_LOGIT_WITHOUT_ONSETS
     flags = _replay_flags(
         logits, is_quiet[rows], start - int(rows[0]), examples, false_alarms_per_day, minimum_logit
     )
     indices = origin_rows - rows[0]
-    return Surges(
-        apply_sigmoid(logits[indices]), flags[indices], 1 / (1 + math.exp(-minimum_logit))
-    )
+    return Surges(apply_sigmoid(logits[indices]), flags[indices], classifier.onset_rate)
 
 
 def _replay_flags(

@@ -60,7 +60,8 @@ class BuiltInModel:
                     model, classifier, view, origin_rows[mask], section.false_alarms_per_day
                 )
                 surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
-                surges = dataclasses.replace(surges, minimum_threshold=part.minimum_threshold)
+                if mask[0]:  # A later view depends on rows after the first origin.
+                    surges = dataclasses.replace(surges, onset_rate=part.onset_rate)
             return surges
 
         return DevicePredictor(predict, predict_surges, self._has_coordinator and model is not None)

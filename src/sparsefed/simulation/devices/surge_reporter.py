@@ -40,8 +40,8 @@ class SurgeReporter:
         times, flags = telemetry.timestamps[rows], surges.select_flags(self.fleet_threshold)
         new_flags = dict(zip(times[is_new].tolist(), flags[is_new].tolist(), strict=True))
         self._counter.record_flags(telemetry, new_flags)
-        self._flagged_row_count = telemetry.row_count
+        self._flagged_row_count, scores = telemetry.row_count, surges.compute_scores()
         self._counts = self._counter.create_counts(
-            telemetry, lambda quiet_rows: surges.probabilities.take(quiet_rows - start, mode="clip")
+            telemetry, lambda quiet_rows: scores.take(quiet_rows - start, mode="clip")
         )
         return self._counts

@@ -200,13 +200,16 @@ class DeviceEvaluation:
         days, table = telemetry.timestamps // SECONDS_PER_DAY, np.empty(len(rows), ROW_TYPE)
         table["origin_day"], table["outcome_day"] = days[rows], days[rows + horizon_steps]
         table["probability"], table["flag"] = surges.probabilities, surges.flags
-        table["is_onset"] = is_above[-1]
+        table["score"], table["is_onset"] = surges.compute_scores(), is_above[-1]
         table["lead_seconds"] = (is_above.argmax(axis=0) + 1) * telemetry.interval_seconds
         table["is_test"] = np.isin(rows, self._all_origin_rows)
         table["is_sampled"] = np.isin(rows, self.origin_rows)
-        minimum = surges.minimum_threshold if predictor.uses_fleet_threshold else None
         return SurgeRows(
-            self._device_id, rows_per_day, self._false_alarms_per_day, minimum, table.tobytes()
+            self._device_id,
+            rows_per_day,
+            self._false_alarms_per_day,
+            predictor.uses_fleet_threshold,
+            table.tobytes(),
         )
 
     def _fit_reference(self, target_scale: float) -> Predictor:

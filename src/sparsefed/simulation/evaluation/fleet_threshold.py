@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.state.surges import AlarmSums, compute_threshold, update_surge_report
-from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
 from sparsefed.units import MINUTES_PER_DAY
 
@@ -20,6 +19,7 @@ ROW_TYPE = np.dtype(
         ("origin_day", "<i4"),
         ("outcome_day", "<i4"),
         ("probability", "<f4"),
+        ("score", "<f4"),
         ("flag", "?"),
         ("is_onset", "?"),
         ("lead_seconds", "<f4"),
@@ -35,8 +35,7 @@ class SurgeRows(msgspec.Struct, frozen=True):
     device_id: str
     rows_per_day: float
     false_alarms_per_day: float
-    minimum_threshold: float | None
-    """None if the device keeps its own threshold."""
+    uses_fleet_threshold: bool
     rows: bytes
     """Of `ROW_TYPE`, with the flags of the device's own threshold."""
 
@@ -44,7 +43,7 @@ class SurgeRows(msgspec.Struct, frozen=True):
 def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np.void]]:
     """Return the test rows by device ID. Each day's flags depend only on earlier days' counts."""
     tables = [(device, np.frombuffer(device.rows, ROW_TYPE).copy()) for device in devices]
-    members = [pair for pair in tables if pair[0].minimum_threshold is not None]
+    members = [pair for pair in tables if pair[0].uses_fleet_threshold]
     test_days = {day for _, rows in members for day in rows["origin_day"][rows["is_test"]].tolist()}
     for day in sorted(test_days):
         sums = AlarmSums()
@@ -53,9 +52,8 @@ def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np
         curve = sums.compute_curve()
         for device, rows in members if curve else []:
             is_today = rows["origin_day"] == day
-            surges = Surges(rows["probability"], rows["flag"], device.minimum_threshold or 0.0)
             threshold = compute_threshold(curve, device.false_alarms_per_day)
-            rows["flag"][is_today] = surges.select_flags(threshold)[is_today]
+            rows["flag"][is_today] = rows["score"][is_today] > threshold
     return {device.device_id: rows[rows["is_test"]] for device, rows in tables}
 
 
@@ -69,5 +67,5 @@ def _create_counts(device: SurgeRows, rows: NDArray[np.void], day: int) -> Surge
         int((emitted["flag"] & emitted["is_onset"]).sum()),
         int((emitted["flag"] & ~emitted["is_onset"]).sum()),
         device.false_alarms_per_day,
-        count_level_alarms(rows["probability"][~rows["is_onset"]], len(rows) / device.rows_per_day),
+        count_level_alarms(rows["score"][~rows["is_onset"]], len(rows) / device.rows_per_day),
     )
