@@ -22,6 +22,7 @@ from sparsefed.simulation.evaluation.fleet_threshold import (
 ROWS_PER_DAY = 288
 LEVEL_COUNTS = count_level_alarms(np.random.default_rng(0).beta(0.3, 15, 7 * ROWS_PER_DAY), 7)
 COUNTS = SurgeCounts(20_000, 7 * 1_440, 40, 10, 14, 2.0, LEVEL_COUNTS)
+WRONG_FIELDS = {"level_counts": (2**62,) * len(LEVEL_COUNTS), "false_alarm_count": 600_000}
 
 
 def create_rows(seed, test_logit_shift):
@@ -78,7 +79,9 @@ def test_flags_depend_on_no_later_outcome():
 @pytest.mark.parametrize(
     "fields",
     [
-        {"level_counts": (2**62,) * len(LEVEL_COUNTS), "false_alarm_count": 600_000},
+        WRONG_FIELDS,
+        WRONG_FIELDS | {"false_alarms_per_day": 1_000.0},
+        {"false_alarms_per_day": 100.0},  # Valid, but a quiet device never uses this budget.
         {"level_counts": (1, 2)},
         {"false_alarms_per_day": 0.0},
         {"false_alarms_per_day": 1e300},
@@ -88,6 +91,12 @@ def test_flags_depend_on_no_later_outcome():
 def test_one_wrong_report_hardly_moves_the_threshold(fields):
     threshold = compute_fleet_threshold([COUNTS] * 1_000 + [replace(COUNTS, **fields)])
     assert threshold == pytest.approx(compute_fleet_threshold([COUNTS] * 1_000), rel=0.05)
+
+
+@pytest.mark.parametrize("device_count", [2, 10, 30])
+def test_wrong_report_that_would_silence_a_pilot_leaves_devices_their_own_thresholds(device_count):
+    counts = [COUNTS] * device_count + [replace(COUNTS, **WRONG_FIELDS)]
+    assert compute_fleet_threshold(counts) is None
 
 
 def test_repeated_counts_expire_seven_days_after_their_first_arrival():

@@ -53,9 +53,10 @@ async def decide_check_in(
     addresses = context.view.control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
         decision = decision._replace(reply=dataclasses.replace(decision.reply, addresses=addresses))
-    if report and (curve := context.view.control.alarm_curve):
-        threshold = compute_threshold(curve, report.false_alarms_per_day) / THRESHOLD_RESOLUTION
-        reply = dataclasses.replace(decision.reply, surge_threshold=round(threshold))
+    curve = context.view.control.alarm_curve
+    if report and (probability := compute_threshold(curve, report.false_alarms_per_day)):
+        threshold = round(probability / THRESHOLD_RESOLUTION)
+        reply = dataclasses.replace(decision.reply, surge_threshold=threshold)
         decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     if decision.record is None and (has_lost_meter or report != record.surge_report):

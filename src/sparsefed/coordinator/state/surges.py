@@ -2,7 +2,6 @@
 
 import math
 from dataclasses import astuple
-from operator import add
 
 import msgspec
 import numpy as np
@@ -18,6 +17,7 @@ _MAXIMUM_FEEDBACK = math.log(4)
 _MINIMUM_DEVICE_COUNT = 3
 _MAXIMUM_DEVICE_SHARE = 32
 """For the threshold, a device counts with at most this multiple of its `false_alarms_per_day`."""
+_FULL_WEIGHT_RATE = 2.0  # A device gains no influence from a higher `false_alarms_per_day`.
 _MAXIMUM_RATE = 1_000.0  # Above any valid `false_alarms_per_day`.
 
 
@@ -56,17 +56,20 @@ class AlarmSums:
 
     def __init__(self) -> None:
         self._device_count = 0
-        self._level_counts = [0] * len(LEVEL_LOGITS)
-        self._daily_budget = self._excess_count = 0.0
+        self._level_counts = np.zeros(len(LEVEL_LOGITS))
+        self._weight_sum = self._daily_budget = self._excess_count = 0.0
 
     def add_report(self, report: SurgeReport | None, day: int) -> None:
         if report is None or not report.level_counts or not _is_current(report, day):
             return
-        self._device_count += 1
-        self._level_counts = list(map(add, self._level_counts, report.level_counts))
-        self._daily_budget += report.false_alarms_per_day
         budget = report.false_alarms_per_day * report.minute_count / MINUTES_PER_DAY
-        self._excess_count += min(report.false_alarm_count, _MAXIMUM_DEVICE_SHARE * budget) - budget
+        excess_count = min(report.false_alarm_count, _MAXIMUM_DEVICE_SHARE * budget) - budget
+        weight = min(_FULL_WEIGHT_RATE / report.false_alarms_per_day, 1.0)
+        self._device_count += 1
+        self._weight_sum += weight
+        self._level_counts += np.multiply(weight, report.level_counts)
+        self._daily_budget += weight * report.false_alarms_per_day
+        self._excess_count += weight * excess_count
 
     def compute_curve(self) -> tuple[float, ...]:
         """Return the logarithm of the false alarms per device-day at each of `LEVEL_LOGITS`.
@@ -76,13 +79,15 @@ class AlarmSums:
         if self._device_count < _MINIMUM_DEVICE_COUNT:
             return ()
         feedback = FEEDBACK_GAIN * self._excess_count / self._daily_budget
-        rates = np.add(self._level_counts, 0.5) / (self._device_count * REPORT_DAY_COUNT)
-        curve = np.log(rates) + np.clip(feedback, -_MAXIMUM_FEEDBACK, _MAXIMUM_FEEDBACK)
-        return tuple(curve.tolist())
+        feedback = np.clip(feedback, -_MAXIMUM_FEEDBACK, _MAXIMUM_FEEDBACK)
+        mean_counts = self._level_counts / self._weight_sum + 0.5 / self._device_count
+        return tuple((np.log(mean_counts / REPORT_DAY_COUNT) + feedback).tolist())
 
 
-def compute_threshold(curve: tuple[float, ...], false_alarms_per_day: float) -> float:
-    """Return the probability above which `curve` expects `false_alarms_per_day`."""
+def compute_threshold(curve: tuple[float, ...], false_alarms_per_day: float) -> float | None:
+    """Return the probability above which `curve` expects `false_alarms_per_day`, if any."""
+    if not curve or curve[-1] > math.log(false_alarms_per_day):
+        return None
     logit = np.interp(math.log(false_alarms_per_day), curve[::-1], LEVEL_LOGITS[::-1])
     return 1 / (1 + math.exp(-logit))
 

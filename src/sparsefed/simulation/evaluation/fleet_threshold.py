@@ -50,10 +50,10 @@ def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np
         for device, rows in members:
             sums.add_report(update_surge_report(None, _create_counts(device, rows, day), day), day)
         curve = sums.compute_curve()
-        for device, rows in members if curve else []:
-            is_today = rows["origin_day"] == day
-            threshold = compute_threshold(curve, device.false_alarms_per_day)
-            rows["flag"][is_today] = rows["score"][is_today] > threshold
+        for device, rows in members:
+            if threshold := compute_threshold(curve, device.false_alarms_per_day):
+                is_today = rows["origin_day"] == day
+                rows["flag"][is_today] = rows["score"][is_today] > threshold
     return {device.device_id: rows[rows["is_test"]] for device, rows in tables}
 
 
