@@ -49,8 +49,9 @@ def test_scheduled_surge_on_a_quiet_link_is_flagged(name, hour):
 
 @pytest.mark.parametrize("idle_mbps", [0, 0.05])
 @pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
-def test_quiet_day_does_not_mute_the_forecast_of_a_nightly_backup(manifest, idle_mbps, monkeypatch):
-    telemetry = add_events(generate_office(1, 22, idle_mbps, idle_mbps), "nightly_backup")
+@pytest.mark.parametrize("name", ["nightly_backup", "weekly_backup"])
+def test_quiet_day_does_not_mute_the_forecast_of_a_backup(name, manifest, idle_mbps, monkeypatch):
+    telemetry = add_events(generate_office(1, 22, idle_mbps, idle_mbps), name)
     row = 21 * ROWS_PER_DAY + 24 - HORIZON_STEPS
     [actual], _ = replay_rows(manifest, telemetry, range(row, row + 1))
     monkeypatch.setattr(

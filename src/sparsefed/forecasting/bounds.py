@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows, fill_forward
-from sparsefed.forecasting.rolling import compute_changes, compute_rolling_means
+from sparsefed.forecasting.rolling import compute_rolling_means
 from sparsefed.forecasting.series import Series
 
 PEAK_FACTOR = 3.0
@@ -12,6 +12,7 @@ PEAK_FACTOR = 3.0
 
 _MINIMUM_WINDOW_ROW_COUNT = 24
 _MAXIMUM_SQUARE_RATIO = 2.5  # An exact forecast of a short burst has 2: its rise and its fall.
+_WEEKLY_SQUARE_RATIO = 100.0
 _IDLE_LEVEL = 0.003  # In target scales.
 _UNPRECEDENTED_FACTOR = 20.0
 
@@ -27,17 +28,30 @@ def compute_change_shares(series: Series) -> Floats:
     latest, scaling = series.latest_values, series.scaling
     levels = latest - scaling.standardize_target(np.zeros(1))
     changes = np.maximum(series.linear_forecasts, series.floors) - latest
-    changes -= compute_changes(changes, series.horizon_steps)  # At the rows of their outcomes.
+    past_changes = _delay_rows(changes, series.horizon_steps)  # At the rows of their outcomes.
     actual, predicted = (
-        compute_rolling_means(np.square(values), row_count) + 1e-30 for values in (levels, changes)
+        compute_rolling_means(np.square(values), row_count) + 1e-30
+        for values in (levels, past_changes)
     )
     shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
     if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
         shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
+    # A weekly job: a week ago, a day that was as quiet ended in at least the predicted rise.
+    week_row_count = round(7 * series.rows_per_day)
+    outcomes = _delay_rows(levels, max(week_row_count - series.horizon_steps, 0))
+    is_rise = np.square(outcomes) > np.maximum(
+        np.square(changes) / 4, _WEEKLY_SQUARE_RATIO * actual
+    )
+    shares[is_rise & (_delay_rows(actual, week_row_count) <= _MAXIMUM_SQUARE_RATIO * actual)] = 1
     loads, lag = np.abs(fill_forward(series.telemetry.values[:, 0])), row_count * 3 // 4
     earlier_peaks = np.maximum.accumulate(loads)[:-lag].clip(min=scaling.units[0])
     shares[lag:] *= loads[lag:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
     return shares
+
+
+def _delay_rows(values: Floats, row_count: int) -> Floats:
+    """Return `values` from `row_count` rows earlier, and 0 before the first row."""
+    return np.pad(values, (min(row_count, len(values)), 0))[: len(values)]
 
 
 def limit_forecasts(
