@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.budget.pace import Pace
+from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings
@@ -105,6 +105,20 @@ async def test_mixed_cluster_on_empty_disks_starts_with_the_released_optimizer(h
     await context.metadata.transact({}, {MEMBERSHIP_KEY: b"{}"}, [get_key_range(HEAD_KEY)])
     await initialize_cluster(context, settings, None)
     assert (await harness.read_view()).control.plan.recipe.server_optimizer is ServerOptimizer.RMS
+
+
+async def test_fast_pace_ends_on_time_although_rounds_abort(harness):
+    _, plan = await run_round(harness, 80, 0)
+    _, plan = await run_round(harness, 80, plan.fast_seconds)
+    assert plan.pace == Pace.REDUCED
+
+
+async def test_device_without_data_does_not_spend_its_budget_at_the_fast_pace(harness):
+    end_time, contact_count = (await harness.read_view()).time + SECONDS_PER_DAY, 0
+    while (reply := await harness.devices[0].check_in(can_train=False)).next_check_in < end_time:
+        await harness.set_time(reply.next_check_in)
+        contact_count += 1
+    assert 4 < contact_count <= NORMAL_DAILY_CONTACTS
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):

@@ -192,7 +192,9 @@ async def _start_transfer(
 ) -> Decision:
     head, plan = context.view.head, context.view.control.plan
     shells = check_in.shells[: context.get_shell_count(record)]
-    record = selection.advance_due_time(context, record)
+    record = selection.advance_due_time(
+        context, record, selection.find_backoff_time(context, record, exclusion)
+    )
     payload_limits = allowance.compute_payload_limits(context, record, check_in, len(shells))
     download_limits = [
         limit - (0 if exclusion else shell.upload_bytes)

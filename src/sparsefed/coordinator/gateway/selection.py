@@ -69,6 +69,15 @@ def _get_last_assignment_time(context: RequestContext) -> float:
     return context.view.schedule.get_deadline(context.time) - required_seconds
 
 
+def find_backoff_time(context: RequestContext, record: DeviceRecord, exclusion: Reason) -> float:
+    """Return the earliest next contact. A device that is excluded twice leaves the fast pace."""
+    period_seconds = context.view.control.plan.tiers[record.tier].later_period_seconds
+    if period_seconds is None or exclusion in (Reason.NONE, Reason.NOT_SELECTED):
+        return 0.0
+    is_repeated = record.contact is not None and record.contact.reason == exclusion
+    return context.time + period_seconds if is_repeated else 0.0
+
+
 def advance_due_time(
     context: RequestContext, record: DeviceRecord, earliest_time: float = 0.0
 ) -> DeviceRecord:

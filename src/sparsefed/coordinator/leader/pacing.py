@@ -65,8 +65,11 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         return None
     sampled = replace(progress, sample_time=now, sample_version=version)
     if progress.pace == Pace.FAST:
-        # Versions measure the time, because a cluster can wait days for its first devices.
+        # It starts with the first version, because a cluster can wait days for its devices.
+        if not progress.sample_time:
+            return replace(progress, sample_time=now) if view.head.model_age else None
         is_over = view.head.model_age * plan.round_seconds >= plan.fast_seconds
+        is_over |= abs(now - progress.sample_time) >= plan.fast_seconds
         next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL
         return replace(sampled, pace=next_pace) if is_over else None
     if progress.pace == Pace.REDUCED:
