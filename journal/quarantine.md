@@ -173,7 +173,7 @@ Recorded runs of 25 fleets, replayed through the rules, showed two causes.
 | Cause | Evidence | Change |
 |---|---|---|
 | A new model's heads start at zero, so its first updates have only heads, and norms then grow severalfold per version. Everything after them was large and `unrelated` | Versions 2 to 6, at 0.1 to 0.8 of the bound and 2 to 34 times the median | A large update has at least 38% of the bound. An unrelated one has at most twice the overlap of random indices |
-| The only device with periodic bursts has a large gradient that the fleet never follows, so it repeats | Norm 0.9 of the bound, similarity 0.54, agreement -0.09. A rare sign flip has 1.0, 0.5 and -0.14 | No threshold separates these. The forecaster now limits its own change to a third of the bound, which costs no gain |
+| The only device with periodic bursts has a large gradient that the fleet never follows, so it repeats | Norm 0.9 of the bound, similarity 0.54, agreement -0.09. A rare sign flip has 1.0, 0.5 and -0.14 | No threshold separates these. The forecaster now limits its own change to about a fifth of the bound, which costs no gain |
 
 Comparing with random indices also found a fault that the old rule missed: constant changes at 15,000
 parameters, 12 of 12 instead of none. That needed 60% of the median overlap instead of 30%. Applied to all large

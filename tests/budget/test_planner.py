@@ -90,7 +90,7 @@ def test_a_fixed_round_length_is_limited_only_by_the_budget():
 def test_assignments_get_the_norm_bound_of_the_planned_recipe():
     plan = create_plan(get_manifest(), Settings(), split_fleet(400))
     assert plan.shells[0].norm_bound == round(plan.recipe.norm_bound * SCALE)
-    assert plan.recipe.norm_bound == pytest.approx(3 * CHANGE_NORM_LIMIT)
+    assert plan.recipe.norm_bound > 4 * CHANGE_NORM_LIMIT
 
 
 def test_a_fixed_quorum_enlarges_the_cohort():

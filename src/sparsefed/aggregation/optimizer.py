@@ -21,6 +21,7 @@ GAP_DECAY = 0.085
 """The share of `master - published` that a full-rate version of the Kronecker optimizer discards.
 
 Devices compute their updates at the published weights, so they send an unpublished step again.
+The decay fades faster than the rate, or small but consistent steps would never leave the dead zone.
 """
 GROUP_DAMPING_POWER = 0.25
 """A block or tensor with larger updates than the rest of the shell is damped more."""
@@ -178,7 +179,7 @@ def _apply_kronecker_step(
     master, rate_share = state.master[shell], rate / recipe.server_rate
     steps -= (recipe.weight_decay or 0) * rate_share * master
     _move_master(master, steps, manifest.index_limit)
-    master -= GAP_DECAY * rate_share * (master - state.lattice[shell])
+    master -= GAP_DECAY * rate_share**2 * (master - state.lattice[shell])
 
 
 def _move_master(master: NDArray[np.float32], steps: NDArray[np.float32], limit: int) -> None:

@@ -44,7 +44,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     server_rate: Positive = 0.6
     rate_decay_versions: Positive = 65.0
     """The version at which the server rate has halved."""
-    rate_floor: Share = 0.2
+    rate_floor: Share = 0.1
     """The share of the server rate that remains, so that the model follows drift."""
     second_moment_decay: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.93
     damping: Positive = 1.3
@@ -82,7 +82,6 @@ _DEFAULTS_0_2 = Recipe(
     server_optimizer=ServerOptimizer.RMS,
     server_rate=0.9,
     rate_decay_versions=130.0,
-    rate_floor=0.1,
     second_moment_decay=0.98,
     damping=0.9,
     full_rate_update_count=60.0,
@@ -111,12 +110,11 @@ PRESETS: dict[Preset, Recipe] = {
     "stc": Recipe(
         compression=Compression.TENSOR_TERNARY,
         server_optimizer=ServerOptimizer.SGD,
-        learning_rate=0.4,
+        learning_rate=1.1,
         uplink_density=0.0024,
         norm_bound=0.4,
         server_rate=2.7,
         rate_decay_versions=120.0,
-        rate_floor=0.1,
         full_rate_update_count=14.0,
         downlink_shares=(0.39, 0.005, 0.003),
         downlink=Downlink.TERNARY,
@@ -124,7 +122,7 @@ PRESETS: dict[Preset, Recipe] = {
     ),
     "naive": Recipe(server_rate=150.0, downlink=Downlink.EXACT),
     "narrowest": Recipe(maximum_shell_count=1),
-    "local": Recipe(step_count=2),  # More steps overfit one device.
+    "local": Recipe(step_count=2, learning_rate=1.0),  # More steps overfit one device.
     "uncompressed": Recipe(
         compression=Compression.EXACT,
         uplink_density=1.0,

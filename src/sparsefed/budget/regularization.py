@@ -5,14 +5,15 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.model.manifest import Manifest
 
-_FLEET_WEIGHT_DECAY = 0.6
+_FLEET_WEIGHT_DECAY = 0.15
 _FULL_NOISE_FLEET_SIZE = 100
 _NOISE_EXPONENT = 0.6
 _MINIMUM_INPUT_NOISE = 0.15
-# The local rate rises as the noise falls, by up to a factor of 1.8.
-_LEARNING_RATE_EXPONENT = -0.3
+# The forecaster's local rate rises as the noise falls, to at most 1.8.
+_SMALL_FLEET_LEARNING_RATE = 0.5
+_LEARNING_RATE_EXPONENT = -0.67
 _TUNED_FORECASTER_FORMATS = (2, 3)
-_FORECASTER_NORM_BOUND = 0.6  # Three times the limit that these formats put on their change.
+_FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
 
 
 def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Recipe:
@@ -22,7 +23,9 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
     """
     changes = {"weight_decay": _FLEET_WEIGHT_DECAY / max(fleet_size, 10)}
     if manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS:
-        rate = recipe.learning_rate * compute_input_noise(fleet_size) ** _LEARNING_RATE_EXPONENT
+        rate = (
+            _SMALL_FLEET_LEARNING_RATE * compute_input_noise(fleet_size) ** _LEARNING_RATE_EXPONENT
+        )
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
     names = [name for name in changes if getattr(recipe, name) == getattr(Recipe(), name)]
     return replace(recipe, **{name: changes[name] for name in names})

@@ -61,7 +61,7 @@ DESIGNS = {
         ),
         regression_share=0.5,
         compute_scales=inputs.compute_local_scales,
-        rate_factor=0.1,
+        rate_factor=0.035,
         channel_groups=(inputs.generate_change_channels,),
         distance_groups=(inputs.generate_distances,),
         condition_groups=(inputs.generate_conditions, inputs.generate_times),

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.budget.recipe import upgrade_recipe
+from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
@@ -56,6 +57,16 @@ async def update_pace(
     return True
 
 
+async def _start_fast_pace(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
+    """Skip it if most devices lack data: it would spend the day's bytes on their first few rows."""
+    if (scan := await fleet.poll_scan(dataclasses.replace(view, time=now))) is None:
+        return None
+    total = scan.summary.total
+    lacks_data = total.activities.get(Activity.CANNOT_TRAIN, 0) > total.connected_count / 2
+    pace = Pace.NORMAL if lacks_data else Pace.FAST
+    return replace(view.control.progress, pace=pace, sample_time=now)
+
+
 async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
     """Return None if no sample is due."""
     control, version = view.control, view.head.version
@@ -67,7 +78,7 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
     if progress.pace == Pace.FAST:
         # It starts with the first version, because a cluster can wait days for its devices.
         if not progress.sample_time:
-            return replace(progress, sample_time=now) if view.head.model_age else None
+            return await _start_fast_pace(fleet, view, now) if view.head.model_age else None
         is_over = view.head.model_age * plan.round_seconds >= plan.fast_seconds
         is_over |= abs(now - progress.sample_time) >= plan.fast_seconds
         next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL

@@ -19,7 +19,7 @@ SURGE_UNIT_COUNT = 12
 SURGE_INPUT_NOISE = 0.3
 SURGE_STEP = 0.05
 """The kernel's lattice step, after `_WEIGHT_GAIN`."""
-SURGE_RATE_FACTOR = 0.25
+SURGE_RATE_FACTOR = 0.5
 """On the forecast's learning rate. It sets the kernel's share of an update's top-k entries."""
 
 _KERNEL_NAME = "surge.kernel"
