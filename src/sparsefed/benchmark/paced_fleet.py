@@ -152,7 +152,11 @@ class FleetBenchmark:
     def _choose_settings(self) -> Settings:
         """At another pace than the planner's, the budget scales so that a contact is the same."""
         options, settings = self._options, self._fleet.client.get_status().settings
-        recipe = replace(self._fleet.read_default_recipe(), initial_move_boost=0.0)
+        # Nodes of another release must accept the updates that this one has trained.
+        norm_bound = self._create_plan(settings).recipe.norm_bound
+        recipe = replace(
+            self._fleet.read_default_recipe(), initial_move_boost=0.0, norm_bound=norm_bound
+        )
         settings = replace(settings, recipe=recipe)
         if (rate := options.contacts_per_second) is None:
             return settings
