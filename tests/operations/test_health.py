@@ -176,8 +176,11 @@ def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, pag
         assert device.check_in(fingerprint=1).model_offer
     cause, advice = "cannot train the new model: 3 devices", "replace-model --undo"
     assert_health(cluster, page, UNHEALTHY, cause, advice, "SparsefedNeedsAttention")
-    states = cluster.read_status()["fleet"]["total"]["states"]
-    assert (states["active"], states["behind"]) == (0, 3)
+    total = cluster.read_status()["fleet"]["total"]
+    # The commands of 0.2.0, which stay in use during an upgrade, refuse any other key.
+    released_states = ("active", "silent", "never_seen", "revoked", "quarantined", "busy")
+    assert (total["states"], total["behind_count"]) == (dict.fromkeys(released_states, 0), 3)
+    assert cluster.read_status("--device", "a")["state"] == "behind"
 
 
 def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):

@@ -10,7 +10,6 @@ from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
 from sparsefed.coordinator.leader.loop import Leader
@@ -152,9 +151,9 @@ def _create_fleet_metrics(fleet: FleetSummary) -> Iterator[Metric]:
         "devices",
         "Enrolled devices.",
         {
-            (tier, state): group.states.get(state, 0)
+            (tier, state): count
             for tier, group in tiers
-            for state in DeviceState
+            for state, count in group.state_counts.items()
         },
         "tier",
         "state",

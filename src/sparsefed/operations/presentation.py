@@ -270,7 +270,7 @@ def _tabulate_groups(label: str, groups: Iterable[tuple[str, GroupSummary]]) -> 
     rows = [
         (
             name,
-            *(f"{group.states.get(state, 0):,}" for state in DeviceState),
+            *(f"{group.state_counts[state]:,}" for state in DeviceState),
             format_number(group.errors.mean_ratio),
             format_bytes(group.maximum_used_bytes),
             format_number(group.mean_version_lag, ",.0f"),

@@ -36,7 +36,7 @@ class GroupSummary(msgspec.Struct):
     states: dict[DeviceState, int] = msgspec.field(
         default_factory=lambda: {state: 0 for state in DeviceState if state != DeviceState.BEHIND}
     )
-    """`BEHIND` is absent while it is 0, because the commands of 0.2.0 refuse that key."""
+    """Without `BEHIND`, because the commands of 0.2.0 refuse that key. See `state_counts`."""
     errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
     """The latest report of each active device."""
     used_bytes: int = 0
@@ -55,6 +55,11 @@ class GroupSummary(msgspec.Struct):
     connected_count: int = 0
     """Devices that check in on schedule, also in quarantine."""
     surges: SurgeTotals = msgspec.field(default_factory=SurgeTotals)
+    behind_count: int = 0
+
+    @property
+    def state_counts(self) -> dict[DeviceState, int]:
+        return self.states | {DeviceState.BEHIND: self.behind_count}
 
     @property
     def gain(self) -> float | None:
@@ -70,7 +75,7 @@ class GroupSummary(msgspec.Struct):
 
     @property
     def device_count(self) -> int:
-        return sum(self.states.values()) - self.states[DeviceState.REVOKED]
+        return sum(self.state_counts.values()) - self.states[DeviceState.REVOKED]
 
     @property
     def mean_version_lag(self) -> float | None:
@@ -79,6 +84,7 @@ class GroupSummary(msgspec.Struct):
 
     def merge(self, other: "GroupSummary") -> None:
         _add_counts(self.states, other.states)
+        self.behind_count += other.behind_count
         self.errors.merge(other.errors)
         self.surges.merge(other.surges)
         self.used_bytes += other.used_bytes
@@ -148,7 +154,10 @@ class FleetScan:
         view, classifier, contact = self.view, self._classifier, record.contact
         group = self._groups[record.site, record.tier]
         state, activity = classifier.get_state(record), classifier.get_activity(record)
-        group.states[state] = group.states.get(state, 0) + 1
+        if state is DeviceState.BEHIND:
+            group.behind_count += 1
+        else:
+            group.states[state] += 1
         group.activities[activity] = group.activities.get(activity, 0) + 1
         used_bytes = 0 if record.revoked else classifier.get_used_bytes(record)
         used_share = used_bytes / classifier.get_daily_bytes(record)
