@@ -55,4 +55,5 @@ def test_agent_with_hourly_rows_among_others_has_a_fault(tmp_path):
         wait_until(lambda: client.get_device("hourly").last_reason == "cannot_train")
         device = client.get_device("hourly")
         assert (device.faults, "every 60 s" in device.diagnosis) == (["other_interval"], True)
+        assert (device.activity, "too few" in device.diagnosis) == ("other_interval", False)
         wait_until(lambda: client.get_device("first").faults == [])

@@ -75,8 +75,8 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
     if is_other_interval(record.interval_seconds, view.control.interval_seconds):
         faults |= DeviceFault.OTHER_INTERVAL
         diagnosis += (
-            f" Its rows are {record.interval_seconds} s apart, so it gets no assignment: write one"
-            f" every {view.control.interval_seconds} s, as the fleet does."
+            f" Its rows are {record.interval_seconds} s apart, and the fleet writes one"
+            f" every {view.control.interval_seconds} s."
         )
     return DeviceStatus(
         time=view.convert_to_utc(view.time),

@@ -13,7 +13,7 @@ from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.view import ClusterView
-from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.faults import DeviceFault, is_other_interval
 from sparsefed.protocol.messages import Reason
 
 # A device that misses its check-in tries again in each following round.
@@ -52,6 +52,7 @@ class Activity(StrEnum):
     SITE_PAUSED = auto()
     OUTSIDE_HOURS = auto()
     BUSY = auto()
+    OTHER_INTERVAL = auto()
     CANNOT_TRAIN = auto()
     OTHER_MODEL = auto()
     LATE_CHECK_IN = auto()
@@ -74,10 +75,6 @@ FAILED = frozenset({Activity.NO_UPDATE, Activity.INVALID_UPDATE})
 READY = frozenset({Activity.TRAINING, Activity.STAGED, Activity.IDLE})
 
 _BEHIND_REASONS = (Reason.IDENTITY_MISMATCH, Reason.CATCHING_UP)
-_CONTACT_ACTIVITIES = {
-    Reason.CANNOT_TRAIN: Activity.CANNOT_TRAIN,
-    Reason.IDENTITY_MISMATCH: Activity.OTHER_MODEL,
-}
 _DAILY_ACTIVITIES = {
     Reason.OVER_BUDGET: Activity.BUDGET_SPENT,
     Reason.TOO_MANY_REPEATS: Activity.REPEATED_TRANSFER,
@@ -160,8 +157,11 @@ class DeviceClassifier:
             return activity
         if record.faults & _BUSY_BIT:
             return Activity.BUSY
-        if activity := _CONTACT_ACTIVITIES.get(contact.reason):
-            return activity
+        if contact.reason == Reason.IDENTITY_MISMATCH:
+            return Activity.OTHER_MODEL
+        if contact.reason == Reason.CANNOT_TRAIN:
+            differs = is_other_interval(record.interval_seconds, self.view.control.interval_seconds)
+            return Activity.OTHER_INTERVAL if differs else Activity.CANNOT_TRAIN
         if self.view.time > max(contact.next_check_in, contact.time) + _LATE_SECONDS:
             return Activity.LATE_CHECK_IN
         if record.ledger.day != self.view.clock.day:

@@ -90,6 +90,11 @@ ACTIVITIES = {
         "Training continues once the firmware clears the busy signal.",
         Severity.WARNING,
     ),
+    Activity.OTHER_INTERVAL: ActivityRow(
+        "with another row interval",
+        "It gets no assignment, because its telemetry has another row interval than the fleet's.",
+        "Write the rows at the fleet's interval.",
+    ),
     Activity.CANNOT_TRAIN: ActivityRow(
         "without usable telemetry",
         "It cannot train, because it has too few usable telemetry rows.",
@@ -98,10 +103,11 @@ ACTIVITIES = {
     Activity.OTHER_MODEL: ActivityRow(
         "without the cluster's model",
         "It cannot train the cluster's model.",
-        "The agent's log names the cause. After 'sparsefed replace-model', supply the missing "
-        "telemetry column or model files, or run 'sparsefed replace-model --undo'. Otherwise copy "
-        "the model files of the enrollment again, or, if the cluster runs on data directories from "
-        "before a restore, use 'sparsefed backup' and 'sparsefed restore'.",
+        "The agent's log names the cause. After 'sparsefed replace-model', upgrade an older agent, "
+        "supply the missing telemetry column or model files, or run 'sparsefed replace-model "
+        "--undo'. Otherwise copy the model files of the enrollment again, or, if the cluster runs "
+        "on data directories from before a restore, use 'sparsefed backup' and 'sparsefed "
+        "restore'.",
     ),
     Activity.LATE_CHECK_IN: ActivityRow(
         "late for a check-in",

@@ -127,7 +127,7 @@ CONDITIONS = (
         CRITICAL,
         lambda facts: facts.is_model_untrainable and facts.count_devices(Activity.OTHER_MODEL),
         "The fleet cannot train the new model: {value:device} did not switch to it.",
-        "An agent's log names the cause, such as a missing telemetry column. "
+        "An agent's log names the cause, such as a missing telemetry column or an old agent. "
         "'sparsefed replace-model --undo' returns to the previous model.",
         query={"condition": Activity.OTHER_MODEL},
     ),
@@ -262,6 +262,7 @@ CONDITIONS = (
     *_create_device_conditions(Activity.QUARANTINED, 0.02, "SparsefedDevicesQuarantined"),
     *_create_device_conditions(Activity.NEVER_SEEN, 0.999),
     *_create_device_conditions(Activity.STATE_LOST, 0.3),
+    *_create_device_conditions(Activity.OTHER_INTERVAL, 0.3),
     *_create_device_conditions(Activity.CANNOT_TRAIN, 0.3),
     *_create_device_conditions(Activity.OTHER_MODEL, 0.3),
     *_create_device_conditions(Activity.CATCHING_UP, 1),
