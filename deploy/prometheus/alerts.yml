@@ -27,11 +27,11 @@ groups:
           summary: "The model is worse than most devices' own regression. {{ $labels.advice }}"
 
       - alert: SparsefedModelWorseThanPersistence
-        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedModelWorseThanPersistence"})
+        expr: max by (job, tier, advice) (sparsefed_condition{alert="SparsefedModelWorseThanPersistence"})
         for: 3h
         labels: {severity: warning}
         annotations:
-          summary: "The model's error exceeds persistence's. {{ $labels.advice }}"
+          summary: "In the {{ $labels.tier }} MB tier, the model's error exceeds persistence's. {{ $labels.advice }}"
 
       - alert: SparsefedDevicesQuarantined
         expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDevicesQuarantined"})
@@ -48,11 +48,11 @@ groups:
           summary: "Many devices have missed their check-in. {{ $labels.advice }}"
 
       - alert: SparsefedDiskLow
-        expr: max by (job, advice) (sparsefed_condition{alert="SparsefedDiskLow"})
+        expr: max by (job, node, advice) (sparsefed_condition{alert="SparsefedDiskLow"})
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A node is low on disk space. {{ $labels.advice }}"
+          summary: "{{ $labels.node }} is low on disk space. {{ $labels.advice }}"
 
       - alert: SparsefedClockSkew
         expr: max by (job, advice) (sparsefed_condition{alert="SparsefedClockSkew"})

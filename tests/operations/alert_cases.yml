@@ -23,11 +23,11 @@ tests:
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedMergeStalled"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNoNewVersion"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanRegression"}', values: 1x480}
-      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanPersistence"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedModelWorseThanPersistence", tier="128"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesQuarantined"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDevicesSilent"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedBackupNeeded"}', values: 1x480}
-      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDiskLow"}', values: 1x480}
+      - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedDiskLow", node="a"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedClockSkew"}', values: 1x480}
       - {series: 'sparsefed_condition{job="sparsefed", alert="SparsefedNeedsAttention"}', values: 1x480}
       - {series: 'sparsefed_rejected_credentials_total{job="sparsefed", reason="reused_secret"}', values: _x460 1x20}
@@ -52,6 +52,9 @@ tests:
           - {labels: '{alertname="SparsefedSecretReused"}', value: 1}
           - {labels: '{alertname="SparsefedCredentialsRejected"}', value: 1}
           - {labels: '{alertname="SparsefedNeedsAttention"}', value: 1}
+      - expr: count by (node, tier) (ALERTS{node!=""} or ALERTS{tier!=""})
+        eval_time: 8h
+        exp_samples: [{labels: '{node="a"}', value: 1}, {labels: '{tier="128"}', value: 1}]
 
   - name: failed scrapes do not repeat the alert for a reused secret, and hide no new rejection
     interval: 5m

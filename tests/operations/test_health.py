@@ -26,11 +26,11 @@ def page(cluster):
         yield dashboard_page
 
 
-def list_alerts(cluster):
+def list_alerts(cluster, label="advice"):
     authorization = f"Bearer {cluster.config.load_operator_token()}"
     text = cluster.send_request("GET", "/metrics", authorization)[2].decode()
     return [
-        (sample.labels["alert"], sample.labels["advice"])
+        (sample.labels["alert"], sample.labels[label])
         for family in text_string_to_metric_families(text)
         for sample in family.samples
         if sample.labels.get("alert")
@@ -189,6 +189,7 @@ def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):
     run_rounds(cluster, devices, 3, error_percent=120)
     cause, alert = "exceeds that of persistence", "SparsefedModelWorseThanPersistence"
     assert_health(cluster, page, ATTENTION, cause, "sparsefed rollback", alert)
+    assert list_alerts(cluster, "tier") == [(alert, tier) for tier in ("128", "256", "512")]
     cluster.read_output("rollback", 0)
     assert "sparsefed rollback" not in cluster.read_output("status")
     assert list_alerts(cluster) == []

@@ -128,15 +128,16 @@ def _create_round_metrics(status: ClusterStatus) -> Iterator[Metric]:
 
 
 def _create_health_metrics(findings: list[Finding]) -> Iterator[Metric]:
-    findings = findings or [Finding("healthy", Severity.NOTICE, "", "")]
+    names = ("condition", "severity", "alert", "advice", "node", "tier")
+    label_sets = (
+        {**finding._asdict(), **finding.labels, "severity": finding.severity.name.lower()}
+        for finding in findings or [Finding("healthy", Severity.NOTICE, "", "")]
+    )
     yield _create_gauge_family(
         "condition",
         "1 for each row of the health table that applies.",
-        {
-            (item.condition, item.severity.name.lower(), item.alert, item.advice): 1
-            for item in findings
-        },
-        *("condition", "severity", "alert", "advice"),
+        {tuple(labels.get(name, "") for name in names): 1 for labels in label_sets},
+        *names,
     )
 
 

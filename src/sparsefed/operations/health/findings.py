@@ -21,6 +21,7 @@ class Finding(NamedTuple):
     advice: str
     alert: str = ""
     query: Mapping[str, str] = {}
+    labels: Mapping[str, str] = {}
 
 
 class _Formatter(string.Formatter):
@@ -45,8 +46,9 @@ def list_findings(status: ClusterStatus, fleet: FleetSummary | None) -> list[Fin
         for value in result if isinstance(result, list) else filter(None, [result]):
             cause, advice = format_text(row.cause, value), format_text(row.advice, value)
             query = {name: format_text(text, value) for name, text in row.query.items()}
+            labels = {name: format_text(text, value) for name, text in row.labels.items()}
             alert = row.alert if row.severity else ""
-            findings.append(Finding(row.name, row.severity, cause, advice, alert, query))
+            findings.append(Finding(row.name, row.severity, cause, advice, alert, query, labels))
     return sorted(findings, key=lambda finding: -finding.severity)
 
 

@@ -14,7 +14,7 @@ NOTICE, WARNING, CRITICAL = Severity
 
 
 class Condition(NamedTuple):
-    """`cause`, `advice` and `query` are format strings with `status`, `facts` and `value`."""
+    """The texts, `query` and `labels` are format strings with `status`, `facts` and `value`."""
 
     name: str
     severity: Severity
@@ -27,6 +27,8 @@ class Condition(NamedTuple):
     """A rule of deploy/prometheus/alerts.yml. A notice raises no alert."""
     query: Mapping[str, str] = {}
     """Of the dashboard page that has the details."""
+    labels: Mapping[str, str] = {}
+    """The alert's `node` or `tier`."""
 
 
 def _create_stall_condition(activity: Activity) -> Condition:
@@ -175,6 +177,7 @@ CONDITIONS = (
         "If a few sites have a high error ratio, check their telemetry. If it rose at one "
         "version, run 'sparsefed rollback VERSION' with an earlier one.",
         "SparsefedModelWorseThanPersistence",
+        labels={"tier": "{value}"},
     ),
     Condition(
         "backup_needed",
@@ -212,6 +215,7 @@ CONDITIONS = (
         "{value.name} has less than 5 GB of free disk space.",
         "Free some on {value.name}, outside its data directory, or enlarge its disk.",
         "SparsefedDiskLow",
+        labels={"node": "{value.name}"},
     ),
     Condition(
         "clock_skew",
