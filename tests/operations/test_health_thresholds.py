@@ -1,5 +1,6 @@
 from msgspec.structs import replace
 
+from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.summary import GroupSummary
 from sparsefed.operations.health.findings import list_findings
@@ -27,6 +28,12 @@ def test_alerts_start_at_their_thresholds(cluster, devices):
     sealed = replace(status, is_sealed=True)
     assert list_alerts(sealed) == []
     assert list_alerts(replace(sealed, deadline=status.time - 1)) == ["SparsefedMergeStalled"]
+    stalled = replace(status, staged_update_count=0, aborted_count=100)
+    nightly = replace(stalled, sites={"Oslo": SiteSettings(training_hours="01:00-05:00")})
+    for changed, hours in ((stalled, 6), (nightly, 30)):
+        version_time = status.time - hours * 3600
+        assert list_alerts(replace(changed, version_time=version_time + 1)) == []
+        assert list_alerts(replace(changed, version_time=version_time)) == ["SparsefedNoNewVersion"]
     for state, activity, percent, alert in (
         (DeviceState.SILENT, "unreachable", 30, "SparsefedDevicesSilent"),
         (DeviceState.QUARANTINED, "quarantined", 2, "SparsefedDevicesQuarantined"),

@@ -7,9 +7,11 @@ from functools import cached_property
 from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
+from sparsefed.units import SECONDS_PER_DAY
 
 # After a round that is sealed early, the next version is due within two rounds.
 _VERSION_ROUND_COUNT = 2
+_STALL_SECONDS = 6 * 3600
 _MINIMUM_REPORT_COUNT = 5
 _MAXIMUM_SCAN_AGE_SECONDS = 1800
 _PLANNED = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS)
@@ -111,6 +113,18 @@ class Facts:
             and status.staged_update_count < plan.quorum
             and age_seconds >= _VERSION_ROUND_COUNT * plan.round_seconds
         )
+
+    @property
+    def is_stall_unexplained(self) -> bool:
+        """Whether devices that look ready have not completed the version for hours."""
+        status = self.status
+        if not self.is_version_late or self.stall_cause or self.is_model_protected:
+            return False
+        has_hours = any(site.training_hours for site in status.sites.values())
+        limit_seconds = _STALL_SECONDS + (SECONDS_PER_DAY if has_hours else 0)
+        # Version 0 has no time, and every aborted round so far was one of its rounds.
+        aborted_seconds = status.aborted_count * status.plan.round_seconds
+        return min(status.time - (status.version_time or 0), aborted_seconds) >= limit_seconds
 
     @cached_property
     def stall_cause(self) -> Activity | None:

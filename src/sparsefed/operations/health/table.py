@@ -144,6 +144,15 @@ CONDITIONS = (
         "the requirement halves every week.",
     ),
     Condition(
+        "stalled_without_cause",
+        WARNING,
+        lambda facts: facts.is_stall_unexplained,
+        "No version has been published for hours, although enough devices seem ready.",
+        "Return your own --quorum and --cohort-size to auto with 'sparsefed configure'. Otherwise "
+        "read the logs of the leader and of an agent.",
+        "SparsefedNoNewVersion",
+    ),
+    Condition(
         "version_late",
         NOTICE,
         lambda facts: facts.is_version_late and facts.stall_cause is None,
