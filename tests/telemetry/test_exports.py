@@ -156,6 +156,16 @@ def test_failed_poll_of_a_counter_is_no_traffic(read_lines, first_total, rows, v
     np.testing.assert_array_equal(loads, np.where(is_unknown, np.nan, LOADS))
 
 
+def test_failed_poll_just_before_a_wrap_is_no_traffic(read_lines):
+    increases = [10_000 if row == 27 else 1000 for row in range(60)]
+    totals = (np.cumsum(increases) - sum(increases[:34]) + 7) % 2**32
+    totals[30] = 0
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(totals)]
+    loads = read_lines("time,load", lines, counter_columns=("load",)).values[:, 0]
+    is_unknown = np.isin(range(60), [0, 30, 31])
+    np.testing.assert_array_equal(loads, np.where(is_unknown, np.nan, increases))
+
+
 @pytest.mark.parametrize("name", ["__init__/x", "a/" * 2000 + "b", "Europe", "../x", "\0"])
 def test_invalid_time_zone_is_an_input_error(name):
     with pytest.raises(InputError, match="not an installed IANA time zone"):

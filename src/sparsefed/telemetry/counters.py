@@ -57,6 +57,8 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     highest_rates = np.where(highest_rates < 0, rates.max(axis=1), highest_rates)
     wrapped = increases[rows] + (2.0**64 if (counter >= 2**32).any() else 2.0**32)
     has_wrapped = (wrapped >= 0) & (wrapped <= _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows])
+    # A poll that fails shortly before a wrap would pass for it, and its return for a surge.
+    has_wrapped &= (counter[rows + 1] > 0) | ~is_suspect[:, _NEIGHBOR_COUNT + 1]
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     return increases
