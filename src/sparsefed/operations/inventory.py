@@ -35,7 +35,10 @@ _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
 _COMMENT_MARKERS = ("#", "//", ";", "--")
-_DAMAGED_VALUE = re.compile(r"\d(?:[.,]\d+)?[Ee]\+\d+|#N/A|#[A-Z/0]+[!?]|##+")
+_DAMAGED_VALUE = re.compile(
+    r"\d[Ee]\+\d+|\d[.,]\d+[Ee]\+?\d+|\d{6,}[.,]0+"  # An integer that was read as a float.
+    r"|#N/[A-Z]|#NV|#\S+[!?]|##+|Err:\d{3}"  # An error value, also a translated one.
+)
 _SPREADSHEET_DIGIT_COUNT = 15
 
 
