@@ -1,6 +1,7 @@
 """The dashboard's login, and what an open page does when it loses its token or its node."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -9,6 +10,7 @@ from playwright.sync_api import Error as BrowserError
 from tests.support.browser import open_page
 from tests.support.dashboard import LOAD_ERRORS, install_clock, open_dashboard, wait_for_text
 from tests.support.operated_cluster import run_operated_cluster
+from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
 def trust_authority(home_directory, certificate_path):
@@ -96,3 +98,23 @@ def test_page_puts_the_action_for_a_cold_start_first(tmp_path):
         assert (response.status, "An operator must" in response.text()) == (503, True)
         missing.start()
         wait_for_text(page, "#summary", "3 of 3")
+
+
+def test_page_names_a_node_with_certificates_from_before_a_rotation(tmp_path):
+    with (
+        run_separate_nodes(create_config(tmp_path)) as cluster,
+        open_dashboard(cluster, 1280, expected_errors=LOAD_ERRORS) as page,
+    ):
+        _, outdated, missing = cluster.cluster.nodes.values()
+        ignore = shutil.ignore_patterns("data", "logs")
+        shutil.copytree(tmp_path / outdated.name, tmp_path / "original", ignore=ignore)
+        cluster.read_output("rotate", "certificates")
+        outdated.kill()
+        missing.kill()
+        shutil.copytree(tmp_path / "original", tmp_path / outdated.name, dirs_exist_ok=True)
+        outdated.start()
+        action = f"copy the current configuration directory to {outdated.name}"
+        wait_for_text(page, "#health li:first-child b", action)
+        text = page.locator("main").inner_text()
+        assert "empty disks" not in text
+        assert f"Start {outdated.name}" not in text

@@ -27,7 +27,8 @@ def explain_unavailability(
     elif lost_names:
         names = " and ".join(lost_names)
         cause = f"This node has no metadata quorum without {names}."
-        advice = f"Start {names}, or repair the network."
+        # A node that needs an operator may well be running.
+        advice = "" if texts else f"Start {names}, or repair the network."
     else:
         cause = "This node cannot read the metadata."
         advice = "If this lasts, read its log, and open the dashboard of another node."
