@@ -117,7 +117,8 @@ ACTIVITIES = {
     ),
     Activity.OVER_BUDGET: ActivityRow(
         "over budget",
-        "It has used more bytes today than the budget now in force.",
+        "Its count of today's bytes exceeds the budget now in force. After a power loss during a "
+        "transfer, that count includes reserved bytes that were never sent.",
         "This is expected on the day on which a budget is lowered. Training continues there on the "
         "next UTC day.",
         Severity.WARNING,
