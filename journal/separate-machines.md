@@ -102,3 +102,21 @@ after the exploratory runs, because it is less dominated by the time after the s
 
 One run aborted with 23,999 of 24,000 updates. The benchmark's device that stages version 1 had been
 given to another shard, which reused its sequence number. The benchmark now reads it from the cluster.
+
+## The unscaled fleet: a rehearsal on 10 hosts
+
+`scenarios/unscaled-fleet.toml` with 280 devices and seed 41, at `bf58173`, which has the recipe of 0.2.0. Three 2-core
+nodes, and seven 1-core shards with 40 devices each, as in the full run. No node fault was injected.
+
+| | Per shard | For 1,000 shards (computed) |
+|---|---|---|
+| Time for 4 simulated hours | 582 s, of which 335 s CPU (shard 0) | At least as long: a merge has 100 times the updates |
+| Memory, a third into the run | 1.1 to 1.6 GB | |
+| History | 22 MB of payloads, 0.1 MB of events | 22 GB |
+
+76 versions, 3,579 updates, no violation; the tiers gained 8.5, 6.6 and 7.4%. The histories were copied to one node, whose
+report took 13 s. The full run's audit is therefore at most about 45 CPU minutes on one host with 32 GB of disk, so I built no
+distributed audit. A linear fingerprint of each payload would shrink the histories, but needs a second kind of version digest.
+
+Each attached shard used to enroll its own devices. A cohort is a range of ranks, so 2,000 devices would have kept 50 of
+1,000 hosts busy (by reading). Shard 0 now enrolls the whole fleet in a random order.
