@@ -84,3 +84,24 @@ Shorter rounds during the repayment gained nothing on 100 devices (8.05 against 
 
 When the pace changed, every device skipped the slots in the next half period, and 5 of the following 10 rounds
 aborted. A device that is on time now takes its first slot of a new schedule.
+
+The fast pace was first measured in versions alone, as in 0.2.0. A fleet without history then spent 43 of
+its 100 kB on 4 updates, and gained -2.1 after a day, where 0.2.0 had 1.6. Ending it by the clock too, and
+delaying devices that are excluded twice in a row, gave -0.9. Skipping it for such a fleet gave 0.9. Without a
+version, these devices have -2.4, and had -1.9 with 0.2.0. Each is one run of `sparsefed simulate`.
+
+## Small fleets in long runs
+
+The first constants were tuned for at most a day. Means of days 3 to 4, on 100 devices with 100 kB; each row
+includes those above it:
+
+| | `wifi`, two splits | Built-in |
+|---|---|---|
+| 0.2.0 | 8.5, 9.0 | 11.7 |
+| First constants, with a rate floor of 0.1 | 8.4, 8.6 | 11.4 |
+| A quarter of the weight decay (8 times as much: 7.6, 7.6) | 8.4, 8.6 | 11.5 |
+| The gap's decay falls with the square of the rate | 8.2, 8.6 | 12.0 |
+| **Half the local rate, and the released share for the surge kernel** | 8.4, 9.2 | 11.8 |
+
+Late in a run, the gap's decay had kept small but consistent steps inside the dead zone. The last two rows also
+restored 1 to 1.5 points of onset recall. They cost 1,000 devices 0 to 0.5 points in their first 0.2 days.

@@ -121,6 +121,16 @@ async def test_device_without_data_does_not_spend_its_budget_at_the_fast_pace(ha
     assert 4 < contact_count <= NORMAL_DAILY_CONTACTS
 
 
+async def test_fleet_without_history_skips_the_fast_pace(harness):
+    for _ in range(2):
+        for device in harness.devices:
+            await device.check_in(can_train=False)
+        await harness.advance_time(SAMPLE_INTERVAL_SECONDS)
+    del harness.devices[1:]
+    _, plan = await run_round(harness, 80, 0)
+    assert plan.pace == Pace.NORMAL
+
+
 async def test_fast_pace_waits_for_the_first_devices(harness):
     await harness.advance_time(10 * SAMPLE_INTERVAL_SECONDS)
     _, plan = await run_round(harness, 80, 0)
