@@ -82,6 +82,7 @@ def replay_rows(
     """Poll after each of `last_rows`. Return the forecasts, and the faults that were reported."""
     rows, forecasts, kinds = telemetry, [], set()
     model = LocalModel(manifest, 1, MemoryStorage(), Observer(), weights)
+    model.load()
     config = ForecasterConfig.from_manifest(manifest)
     stream = ForecastStream(config, model, Forecaster(manifest, lambda: rows), lambda: rows)
     for last_row in last_rows:

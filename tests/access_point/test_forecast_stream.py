@@ -31,6 +31,7 @@ class Feed:
         self.telemetry = dataclasses.replace(telemetry, values=np.nan_to_num(telemetry.values))
         self.surge_count = 0
         self.model = model = LocalModel(MANIFEST, 1, MemoryStorage(), Observer(), initial_weights)
+        model.load()
         self.stream = ForecastStream(CONFIG, model, Forecaster(MANIFEST, self.read), self.read)
 
     def read(self):

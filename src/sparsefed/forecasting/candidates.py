@@ -56,7 +56,7 @@ def compute_candidates(
         series = series.cold_start or series
         batches = batches or (gather_batch(series, rows) for rows in split_batches(origin_rows))
         outputs = np.hstack([network.compute_outputs(batch) for batch in batches])
-        outputs = np.nan_to_num(outputs).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
+        outputs = np.nan_to_num(outputs, nan=OUTPUT_LIMIT).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
         widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
         # The floor would hide from the guard how far a diverged model is off.
         widths = np.where(outputs > -OUTPUT_LIMIT, np.maximum(widths, floors), widths)
