@@ -128,6 +128,7 @@ def test_outputs_are_at_most_ten_times_the_highest_row_so_far(
     peaks = np.maximum.accumulate(telemetry.values[:, 0])[rows.start : rows.stop]
     for forecast, peak in zip(forecasts, peaks, strict=True):
         assert 0 <= forecast.forecast <= forecast.upper_forecast <= 10 * peak
+        assert forecast.model_version == 0
 
 
 def test_upper_forecast_covers_nine_tenths_of_the_rows_that_are_not_idle():
@@ -136,3 +137,14 @@ def test_upper_forecast_covers_nine_tenths_of_the_rows_that_are_not_idle():
     outcomes = telemetry.values[start + HORIZON_STEPS :, 0][: len(forecasts)]
     is_covered = outcomes <= [forecast.upper_forecast for forecast in forecasts]
     assert is_covered[outcomes > 0].mean() == pytest.approx(0.9, abs=0.03)
+
+
+@pytest.mark.parametrize("earlier_rows", [[2_100], [700, 1_330]])
+@pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
+def test_forecasts_follow_a_crowd_that_is_not_the_first(manifest, earlier_rows):
+    telemetry, generator = generate_office(1, 10), np.random.default_rng(0)
+    for row in [*earlier_rows, 2_700]:
+        telemetry.values[row : row + 18] = generator.normal([200, 40], 2, (18, 2))
+    forecasts, _ = replay_rows(manifest, telemetry, range(2_700, 2_712))
+    assert min(forecast.upper_forecast for forecast in forecasts) > 190
+    assert [forecast.forecast for forecast in forecasts[2:]] == pytest.approx([200] * 10, rel=0.1)

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows, fill_forward
-from sparsefed.forecasting.rolling import compute_rolling_means
+from sparsefed.forecasting.rolling import compute_rolling_means, compute_rolling_minima
 from sparsefed.forecasting.series import Series
 
 PEAK_FACTOR = 3.0
@@ -15,13 +15,15 @@ _MAXIMUM_SQUARE_RATIO = 2.5  # An exact forecast of a short burst has 2: its ris
 _WEEKLY_SQUARE_RATIO = 100.0
 _IDLE_LEVEL = 0.003  # In target scales.
 _UNPRECEDENTED_FACTOR = 20.0
+_CROWD_LEVEL = 400.0  # In default target scales: about 100 times the busy load.
+_CROWD_ROW_COUNT = 3  # In real traffic, most shorter bursts end within the horizon.
 
 
 def compute_change_shares(series: Series) -> Floats:
     """Return the share of each row's predicted change to apply. A share of 0 is persistence.
 
     If the last day's predicted changes were larger than its load, they follow a level that has
-    gone. And no fit describes a load far above all earlier ones.
+    gone. And no fit describes a load far above all earlier ones, or a rare crowd.
     """
     # A whole day includes the previous run of a nightly job.
     row_count = max(round(series.rows_per_day), _MINIMUM_WINDOW_ROW_COUNT)
@@ -46,7 +48,17 @@ def compute_change_shares(series: Series) -> Floats:
     loads, lag = np.abs(fill_forward(series.telemetry.values[:, 0])), row_count * 3 // 4
     earlier_peaks = np.maximum.accumulate(loads)[:-lag].clip(min=scaling.units[0])
     shares[lag:] *= loads[lag:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
+    shares[_find_crowds(loads, series)] = 0
     return shares
+
+
+def _find_crowds(loads: Floats, series: Series) -> NDArray[np.bool_]:
+    """Return the rows of a steady, unscheduled load from which the usual rows predict a fall."""
+    lowest, highest = np.abs(compute_rolling_minima(np.array([loads, -loads]), _CROWD_ROW_COUNT))
+    lags = (round(day_count * series.rows_per_day) for day_count in (1, 7))
+    limits = np.max([highest, *(_delay_rows(loads, lag) for lag in lags)], axis=0) / 2
+    is_rare = lowest / _CROWD_LEVEL > series.scaling.default_target_scale
+    return np.asarray(is_rare & (lowest > limits))
 
 
 def _delay_rows(values: Floats, row_count: int) -> Floats:

@@ -27,6 +27,7 @@ class Scaling:
     units: Floats
     means: Floats
     deviations: Floats
+    default_target_scale: float
 
     def standardize_target(self, values: NDArray[np.floating]) -> Floats:
         logs = apply_log_scale(values, self.units[0])
@@ -71,13 +72,15 @@ def fit_scaling(telemetry: Telemetry, target_scale: float | None = None) -> Scal
     # A feature's unit is its geometric mean, so the inputs do not depend on the unit of the file.
     is_nonzero = magnitudes > 0
     units = np.exp(_compute_masked_means(np.log(np.where(is_nonzero, magnitudes, 1)), is_nonzero))
-    units[0] = target_scale or compute_target_scale(columns[0])
+    default_scale = compute_target_scale(columns[0])
+    units[0] = target_scale or default_scale
     logs = apply_log_scale(columns, units)
     observed = np.isfinite(logs)
     means = _compute_masked_means(logs, observed)
     deviations = np.sqrt(_compute_masked_means(np.square(logs - means), observed))
     # The floor keeps the rounding errors of a constant column from being magnified.
-    return Scaling(units, means, np.maximum(deviations, 1e-3 * np.abs(means) + np.float32(1e-12)))
+    deviations = np.maximum(deviations, 1e-3 * np.abs(means) + np.float32(1e-12))
+    return Scaling(units, means, deviations, default_scale)
 
 
 def compute_features(telemetry: Telemetry, scaling: Scaling, horizon_steps: int) -> Features:

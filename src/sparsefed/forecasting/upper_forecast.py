@@ -20,6 +20,7 @@ CALIBRATION_INTERVAL_ROW_COUNT = 72
 _MINIMUM_CALIBRATION_ROW_COUNT = 20
 _UNCALIBRATED_FACTOR = 1.5
 _MAXIMUM_FACTOR = 30.0
+_RARE_LEVEL = 12.0  # In target scales: about 3 times the busy load.
 _IDLE_SHARE = 0.002  # Of the target scale. Any forecast covers an idle row.
 
 
@@ -54,4 +55,7 @@ class UpperForecaster:
         """Return the upper forecasts, for a `factor` from `fit_factor`."""
         logs = apply_log_scale(forecasts, self._scale) + factor * self._spreads[origin_rows]
         uppers = self._scale * invert_log_scale(np.minimum(logs, LOG_LIMIT))
+        # The calibration has too few rare loads to rule out that one lasts.
+        loads = np.nan_to_num(self._target[origin_rows])
+        uppers = np.where(loads / _RARE_LEVEL > self._scale, np.maximum(uppers, loads), uppers)
         return limit_forecasts(np.maximum(uppers, forecasts), self._target, origin_rows)
