@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--rounds", action="store_true", help="also print each round")
     for command in (local, attach):
         command.add_argument("--agent-count", type=int, default=120)
+        command.add_argument("--device-count", type=int, default=0, help="default: one cohort")
         command.add_argument("--contacts-per-second", type=int, default=280)
         command.add_argument("--round-seconds", type=int, default=14, choices=range(2, 21))
         command.add_argument("--duration-seconds", type=float, default=60)
@@ -67,7 +68,7 @@ def record_run(
     options = FleetOptions(rate * arguments.round_seconds, arguments.duration_seconds, rate)
     with LoadGenerator(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
         fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
-        recording = fleet.record_rounds(arguments.agent_count, start_faults)
+        recording = fleet.record_rounds(arguments.agent_count, arguments.device_count, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))
 
 

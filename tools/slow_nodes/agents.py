@@ -19,7 +19,7 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, Verdict
+from sparsefed.protocol.messages import CheckIn, Reason, Reply, UpdateHeader, Verdict
 
 # Shares of a round. They spread the requests, so that a fault at any time interrupts some.
 _LATEST_START_SHARE = 0.25
@@ -33,6 +33,8 @@ class ContactRecord(msgspec.Struct):
     start_time: float
     check_in_seconds: float | None = None
     """Until the download is complete."""
+    assignment_seconds: float | None = None
+    """Until the reply with an assignment. It includes the wait for a late version."""
     upload_time: float | None = None
     verdict_seconds: float | None = None
     """From `upload_time`, the start of the first upload attempt."""
@@ -89,6 +91,12 @@ class _Device(Observer):
     def record_reply(self, message: CheckIn | UpdateHeader, reply: Reply) -> None:
         contact, pending = self._contact, self._agent.updates.pending
         contact.reason = (reply.verdict_reason or reply.reason).name.lower()
+        wait_seconds = reply.next_check_in - reply.time
+        self._is_version_late = (
+            reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
+        )
+        if reply.assignment and contact.assignment_seconds is None:
+            contact.assignment_seconds = time.time() - contact.start_time
         for part in reply.parts:
             self._download_bytes.setdefault((part.shell, part.to_version), part.length)
         if reply.verdict and pending and contact.upload_time and contact.verdict_seconds is None:
@@ -125,6 +133,7 @@ class _Device(Observer):
     def _run_contact(self) -> ContactRecord:
         contact = self._contact = ContactRecord(time.time())
         self._download_bytes: dict[tuple[int, int], int] = {}
+        self._is_version_late = False
         start_bytes = self._runner.meter.get_spent_bytes()
         while True:
             if self._agent.updates.pending and contact.upload_time is None:
@@ -134,7 +143,8 @@ class _Device(Observer):
                 self._finish_check_in()
             seconds = self._get_wait_seconds()
             is_over = time.time() + seconds > self._group.end_time + _LAST_CONTACT_SECONDS
-            if is_over or (seconds and error_count == len(contact.errors)):
+            is_retry = self._is_version_late or error_count != len(contact.errors)
+            if is_over or (seconds and not is_retry):
                 break
             time.sleep(seconds)
         self._finish_check_in()

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from sparsefed.benchmark.client import ReplayDevice
 from sparsefed.benchmark.paced_fleet import FleetBenchmark
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.scheduler import Schedule
@@ -38,7 +40,7 @@ class Recording(msgspec.Struct):
 
 class MixedFleet(FleetBenchmark):
     def record_rounds(
-        self, agent_count: int, inject_faults: Callable[[Schedule], FaultTimes]
+        self, agent_count: int, device_count: int, inject_faults: Callable[[Schedule], FaultTimes]
     ) -> Recording:
         fleet, round_seconds = self._fleet, self._plan.round_seconds
         process_count = math.ceil(agent_count / _AGENTS_PER_PROCESS)
@@ -48,11 +50,14 @@ class MixedFleet(FleetBenchmark):
             WorkerPool(process_count, "agents", run_agents) as pool,
         ):
             self._publish_history()
-            schedule = self._start_schedule()
+            self._start_schedule()
+            self._enroll_idle_devices(device_count)
             rows = [(f"agent-{i}", f"site-{i}", TIERS[i % len(TIERS)]) for i in range(agent_count)]
             credentials = list(fleet.client.enroll_devices(rows))
-            fleet.client.update_settings(cohort_size=len(fleet.devices) + agent_count)
+            cohort_size = fleet.client.get_status().device_count
+            fleet.client.update_settings(cohort_size=cohort_size, quorum=self._plan.quorum)
             schedule = fleet.read_schedule()
+            schedule = Schedule(schedule.plan, schedule.get_deadline(time.time()))
             end_time = schedule.get_slot_start(round_count)
             groups = [
                 AgentGroup(
@@ -72,6 +77,7 @@ class MixedFleet(FleetBenchmark):
                 if schedule.get_slot(time.time()) <= slot:
                     results = self._run_round(schedule, slot, slots, math.inf)
                     counts[slot] = sum(item.acknowledged_shell_count > 0 for item in results)
+                    self._rotate_devices()
             contacts = [contact for group in agents.result() for contact in group]
             fault_times = faults.result()
         fleet.publish_staged_updates()
@@ -81,8 +87,25 @@ class MixedFleet(FleetBenchmark):
             schedule.origin, round_seconds, counts, contacts, applied_count, fault_times
         )
 
+    def _enroll_idle_devices(self, device_count: int) -> None:
+        devices, active_count = self._fleet.devices, len(self._fleet.devices)
+        if device_count > active_count:
+            self._fleet.enroll_devices(device_count - active_count)
+        self._idle_devices: dict[int, deque[ReplayDevice]] = defaultdict(deque)
+        for device in devices[active_count:]:
+            self._idle_devices[len(device.shells)].append(device)
+        del devices[active_count:]
+
+    def _rotate_devices(self) -> None:
+        """Pass each model to an idle device of its tier, so that the load covers every record."""
+        for index, device in enumerate(self._fleet.devices):
+            queue = self._idle_devices[len(device.shells)]
+            queue.append(device)
+            successor = self._fleet.devices[index] = queue.popleft()
+            successor.shells, successor.identity = device.shells, device.identity
+
     def _choose_settings(self) -> Settings:
-        """Every device is in every round, whose length the agents' enrollment must not change."""
+        """Every device is due in each round, whose length the agents' enrollment must not change."""
         settings = super()._choose_settings()
         recipe = replace(settings.get_recipe(), maximum_daily_contacts=SECONDS_PER_DAY)
         return replace(

@@ -75,6 +75,7 @@ class Report:
         )
         return {
             "check_in_p99": _compute_p99(contact.check_in_seconds for contact in contacts),
+            "assignment_p99": _compute_p99(contact.assignment_seconds for contact in contacts),
             "verdict_p99": _compute_p99(contact.verdict_seconds for contact in contacts),
             "unacknowledged": Counter(item.reason for item in contacts if not item.is_acknowledged),
             "wasted_share": round(wasted_bytes / max(sum(c.wire_bytes for c in contacts), 1), 3),
