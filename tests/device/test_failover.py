@@ -27,10 +27,11 @@ def device(start_fleet):
 
 
 @pytest.fixture
-def nodes(device):
-    """Three addresses of one gateway. The device's first choice is the first."""
+def nodes(device, request):
+    """Several addresses of one gateway. The device's first choice is the first."""
     with contextlib.ExitStack() as stack:
-        relays = [stack.enter_context(Relay(*device.credential.addresses)) for _ in range(3)]
+        count = getattr(request, "param", 3)
+        relays = [stack.enter_context(Relay(*device.credential.addresses)) for _ in range(count)]
         replace_credential(device, addresses=tuple(relay.address for relay in relays))
         yield relays
 
@@ -69,9 +70,19 @@ def test_upload_leaves_a_paused_node_without_a_backoff_and_the_device_returns(de
 def test_timeout_grows_while_every_node_is_silent(device, nodes):
     for node in nodes:
         node.is_paused = True
+    while len(device.observer.failures) < 3:
+        device.run_step()
+    assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 1.2, 4.8)]
+
+
+@pytest.mark.parametrize("nodes", [5], indirect=True)
+def test_two_silent_nodes_of_five_cost_two_short_timeouts(device, nodes):
+    nodes[0].is_paused = nodes[1].is_paused = True
     while len(device.observer.failures) < 2:
         device.run_step()
-    assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 4.8)]
+    assert device.wake_time == device.host.time
+    run_until_trained(device)
+    assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 0.5)]
 
 
 def test_dead_node_is_tried_ever_less_often(device, nodes):

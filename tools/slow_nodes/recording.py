@@ -105,7 +105,7 @@ class MixedFleet(FleetBenchmark):
             successor.shells, successor.identity = device.shells, device.identity
 
     def _choose_settings(self) -> Settings:
-        """Every device is due in each round, whose length the agents' enrollment must not change."""
+        """Every device is due in each round, whose length later enrollments must not change."""
         settings = super()._choose_settings()
         recipe = replace(settings.get_recipe(), maximum_daily_contacts=SECONDS_PER_DAY)
         return replace(

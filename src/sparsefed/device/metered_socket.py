@@ -92,7 +92,7 @@ class MeteredSocket:
             )
         self._socket = raw_socket
         self._meter = meter
-        self._timeouts = timeouts
+        self.timeouts = timeouts
         self._host = host
         self._request_uptime = host.get_uptime()
         self._header_bytes = _PACKET_HEADER_BYTES[raw_socket.family]
@@ -119,7 +119,7 @@ class MeteredSocket:
             self._socket.setsockopt(level, option, value)
         # A reset is one packet instead of three, and the kernel sends nothing after it.
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        self._socket.settimeout(min(self._timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
+        self._socket.settimeout(min(self.timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
         self._socket.connect(address)
         self._socket.settimeout(_POLL_SECONDS)
 
@@ -211,11 +211,11 @@ class MeteredSocket:
         """A slow link has long round trips and old requests, so it gets a long timeout."""
         retransmission_seconds = (counters.rtt + 4 * counters.rttvar) / 1e6
         seconds = max(
-            self._timeouts.minimum_seconds,
+            self.timeouts.minimum_seconds,
             _RETRANSMISSION_TIMEOUT_COUNT * retransmission_seconds,
             _REQUEST_AGE_FACTOR * (self._host.get_uptime() - self._request_uptime),
         )
-        return min(seconds, self._timeouts.maximum_seconds)
+        return min(seconds, self.timeouts.maximum_seconds)
 
     def _reserve_bytes(self, counters: _Counters, outgoing_bytes: int) -> None:
         required_bytes = self._count_wire_bytes(counters) - self._committed_bytes

@@ -31,6 +31,9 @@ _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
 _TIMEOUT_GROWTH_FACTOR = 4
+# A cluster with this many further addresses can serve while a second node is dead too.
+_SPARE_ADDRESS_COUNT = 3
+_SPARE_HANDSHAKE_SECONDS = 0.5
 _STATUS_HINTS: dict[int, str] = {
     HTTPStatus.UNAUTHORIZED: ": the cluster refuses this credential; enroll or provision it",
     RENEWAL_REQUIRED_STATUS: ": the credential was rotated, and the agent renews it next",
@@ -146,6 +149,8 @@ class Transport:
         self._proxy = proxy
         shortest_seconds = _SHORTEST_PROXY_TIMEOUT_SECONDS if proxy else _SHORTEST_TIMEOUT_SECONDS
         self._timeouts = self._initial_timeouts = Timeouts(shortest_seconds, timeout_seconds)
+        self._spare_address_count = 0
+        """From a first failure until the next connection: the addresses that remain."""
         self._socket: MeteredSocket | None = None
         self._stream: _TlsStream | None = None
 
@@ -161,8 +166,12 @@ class Transport:
         endpoint = self._proxy.endpoint if self._proxy else gateway
         family, address = self.router.resolve_endpoint(endpoint, meter, host.get_uptime())
         raw_socket = self._create_socket(family)
+        timeouts = self._timeouts
+        if self._spare_address_count >= _SPARE_ADDRESS_COUNT and self._proxy is None:
+            timeouts = timeouts._replace(minimum_seconds=_SPARE_HANDSHAKE_SECONDS)
+        self._spare_address_count = 0
         try:
-            self._socket = MeteredSocket(raw_socket, meter, self._timeouts, host)
+            self._socket = MeteredSocket(raw_socket, meter, timeouts, host)
         except OSError:
             raw_socket.close()
             raise
@@ -179,6 +188,7 @@ class Transport:
                 f"TLS failed inside the proxy's tunnel ({error}); the proxy must neither terminate "
                 "TLS nor filter by its server name, which is absent or not a host name"
             ) from error
+        self._socket.timeouts = self._timeouts
 
     def post(self, body: bytes, response_bytes: int | None) -> Response:
         """Send a request and return its response, of which the caller must read the whole body."""
@@ -205,7 +215,8 @@ class Transport:
         """Close the connection, if there is one. `error` is the failure that ends it."""
         metered_socket, self._socket, self._stream = self._socket, None, None
         if metered_socket is not None:
-            if error is None or isinstance(error, TimeoutError):
+            # One silent node among several is no sign of a slow link.
+            if error is None or (isinstance(error, TimeoutError) and not self._spare_address_count):
                 self._scale_timeout(_TIMEOUT_GROWTH_FACTOR if error else 1 / 2)
             metered_socket.close(error)
 
@@ -215,13 +226,16 @@ class Transport:
         if isinstance(error, BudgetExhaustedError) or status == RENEWAL_REQUIRED_STATUS:
             return False
         self.router.record_failure(uptime)
+        is_first_failure = self.router.failure_count == 1
+        alternative_count = self.router.count_alternatives(uptime)
+        self._spare_address_count = alternative_count if is_first_failure else 0
         # A load balancer has other nodes behind the same address.
         if isinstance(error, TimeoutError | ConnectionResetError | BrokenPipeError):
-            return self.router.failure_count == 1 or self.router.has_alternative(uptime)
+            return is_first_failure or alternative_count > 0
         # An overloaded cluster gets at most one request before the time that it has named.
-        is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and self.router.failure_count == 1
+        is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and is_first_failure
         is_node_fault = isinstance(error, OSError) or is_unavailable
-        return is_node_fault and self.router.has_alternative(uptime)
+        return is_node_fault and alternative_count > 0
 
     def _scale_timeout(self, factor: float) -> None:
         shortest_seconds, longest_seconds = self._initial_timeouts

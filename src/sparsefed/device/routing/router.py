@@ -46,9 +46,10 @@ class Router:
         self._socket_address = None
         return self.endpoint
 
-    def has_alternative(self, uptime: float) -> bool:
-        """Return whether the next connection goes to an address without a recent failure."""
-        return any(self._endpoints.is_available(item, uptime) for item in self._list_endpoints())
+    def count_alternatives(self, uptime: float) -> int:
+        """Return the number of addresses without a recent failure."""
+        endpoints = set(self._list_endpoints())
+        return sum(self._endpoints.is_available(item, uptime) for item in endpoints)
 
     def resolve_endpoint(
         self, endpoint: Endpoint, meter: WireMeter, uptime: float
