@@ -1,14 +1,19 @@
 """A node that is much slower than the others leaves its work to them."""
 
 import socket
+from contextlib import closing, suppress
+from http import HTTPStatus
+from http.client import HTTPSConnection
 
 import pytest
 
 from sparsefed.cluster.health.comparison import Sample, SampleWindow
 from sparsefed.cluster.rotation.certificates import rotate_certificates
+from sparsefed.device.transport import create_ssl_context
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.operated_cluster import send_request
 from tests.support.polling import wait_until
 
 FAST = Sample(0.001, 0.005, segment_count=1_000)
@@ -103,6 +108,24 @@ def test_delayed_leader_gives_up_its_work_until_it_has_recovered(cluster, role):
         cluster.set_delays({})
         cluster.wait_until_ready()
         wait_until(lambda: is_port_open(cluster.config.get_node(name)))
+
+
+def test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected(cluster):
+    address = cluster.config.get_node("node0").device_address
+    context = create_ssl_context(cluster.config.load_authority("device"))
+
+    def get_status():
+        """Without isolation, this request is answered without any store."""
+        with suppress(ConnectionError):
+            return send_request(address, context, "GET", "/")[0]
+
+    with closing(HTTPSConnection(address, timeout=50, context=context)) as connection:
+        connection.request("POST", "/", headers={"Content-Length": "100"})
+        cluster.partition("node0")
+        wait_until(lambda: get_status() == HTTPStatus.SERVICE_UNAVAILABLE)
+        assert connection.getresponse().status == HTTPStatus.SERVICE_UNAVAILABLE
+    cluster.heal()
+    wait_until(lambda: get_status() == HTTPStatus.NOT_FOUND)
 
 
 def test_slow_node_serves_again_when_another_fails(cluster):

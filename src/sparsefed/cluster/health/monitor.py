@@ -1,8 +1,9 @@
-"""Keeps a node's `slow_reason` current, and moves etcd's leadership off a slow node."""
+"""Detects that a node is slow or isolated, and moves etcd's leadership off a slow node."""
 
 import asyncio
 import math
 import time
+from contextlib import suppress
 
 import msgspec
 import structlog
@@ -36,6 +37,7 @@ _OLDEST_REPORT_SECONDS = 4.0
 _FIRST_HOLD_SECONDS = 5.0
 _MAXIMUM_HOLD_SECONDS = 80.0
 _RECURRENCE_SECONDS = 20.0
+_ISOLATION_SECONDS = 0.7
 
 logger = structlog.get_logger()
 
@@ -52,6 +54,8 @@ class HealthMonitor:
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
         self._hold_seconds = _FIRST_HOLD_SECONDS
         self._transfer: asyncio.Task[None] | None = None
+        self._quorum_wait_time = math.inf
+        """The start of the running `_wait_for_quorum`."""
 
     def handle_request(self, body: BlobData) -> bytes:
         """Answer a `PeerProbe`."""
@@ -66,7 +70,9 @@ class HealthMonitor:
                 await self._wait_for_activity()
                 quorum = len(self._node.membership.load().voters) // 2 + 1
                 self._start_probes(tasks, quorum)
-                self._window.add_sample(await self._measure_sample(quorum))
+                sample = await self._measure_sample(quorum)
+                self._window.add_sample(sample)
+                self._detect_isolation(tasks, sample)
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
@@ -123,6 +129,25 @@ class HealthMonitor:
             retransmission_count=counts[1] - start_counts[1],
             is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
         )
+
+    def _detect_isolation(self, tasks: asyncio.TaskGroup, sample: Sample) -> None:
+        """An election or a slow disk stalls only etcd, and busy peers stall only the probes."""
+        now = time.monotonic()
+        if sample.round_trip_seconds > SLOW_SECONDS and self._quorum_wait_time == math.inf:
+            self._quorum_wait_time = now
+            tasks.create_task(self._wait_for_quorum())
+        if not sample.is_busy:
+            silent_seconds = min(sample.round_trip_seconds, now - self._quorum_wait_time)
+            self._node.set_isolated(silent_seconds > _ISOLATION_SECONDS)
+
+    async def _wait_for_quorum(self) -> None:
+        while True:
+            with suppress(MetadataUnavailableError):
+                await self._stores.etcd_client.probe_quorum()
+                break
+            await asyncio.sleep(SAMPLE_SECONDS)
+        self._quorum_wait_time = math.inf
+        self._node.set_isolated(False)
 
     def _collect_reports(self, maximum_age_seconds: float) -> dict[NodeConfig, HealthReport]:
         """Return the reports of the healthy voters."""

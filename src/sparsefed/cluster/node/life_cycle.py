@@ -7,7 +7,7 @@ import mmap
 import os
 import select
 import weakref
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from enum import Enum, IntEnum, auto
 
 import structlog
@@ -104,13 +104,17 @@ class LifeCycle:
         os.eventfd_write(self._change_descriptor, 1)
 
     async def wait_for_phase(self, *phases: Phase) -> None:
+        await self.wait_until(lambda: self.phase in phases)
+
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Whoever changes the result of `condition` must call `wake_waiters`."""
         loop, is_changed = asyncio.get_running_loop(), asyncio.Event()
         with select.epoll() as poller:
             # No process reads the eventfd, and each write triggers every waiter's own poller.
             poller.register(self._change_descriptor, select.EPOLLIN | select.EPOLLET)
             loop.add_reader(poller.fileno(), is_changed.set)
             try:
-                while self.phase not in phases:
+                while not condition():
                     await is_changed.wait()
                     poller.poll(0)
                     is_changed.clear()

@@ -57,6 +57,7 @@ class NodeState(ctypes.Structure):
         ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
+        ("is_isolated", ctypes.c_bool),
         ("device_activity_time", ctypes.c_double),
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
     )
@@ -103,13 +104,20 @@ class Node:
             return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
         if phase is Phase.SLOW:
             return SLOW_REASON_PREFIX + self.life_cycle.detail
-        return _UNREADY_REASONS.get(phase)
+        return _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)
 
     def is_waiting_for_quorum(self) -> bool:
         return self.life_cycle.phase is Phase.STARTING or bool(self.state.etcd_unready_reason)
 
     def is_slow(self) -> bool:
         return self.life_cycle.phase is Phase.SLOW
+
+    def set_isolated(self, is_isolated: bool) -> None:
+        """Tell the gateways whether this node is cut off from a quorum of the voters."""
+        if is_isolated != self.state.is_isolated:
+            self.state.is_isolated = is_isolated
+            self.life_cycle.wake_waiters()
+            logger.warning("node_isolation_changed", is_isolated=is_isolated)
 
     def record_device_activity(self) -> None:
         self.state.device_activity_time = time.monotonic()

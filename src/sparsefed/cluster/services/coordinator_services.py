@@ -1,7 +1,7 @@
 """The processes that run the coordinator: the gateways and the controller."""
 
 import asyncio
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from functools import cache, partial
 
 from aiohttp import web
@@ -53,9 +53,12 @@ _RETRY_SECONDS = 0.05
 
 async def run_gateway(node: Node) -> None:
     """Serve devices. While the node recovers or is slow the port is closed, so they try another."""
-    async with open_stores(node) as stores:
+    async with open_stores(node) as stores, AsyncExitStack() as stack:
         context = _create_context(node, stores)
         gateway = Gateway(context, node.cluster_config.load_authority("device"))
+        # The bytes of a simulated device must not depend on the speed of the host.
+        if node.cluster_config.simulated_start_time is None:
+            stack.callback(asyncio.create_task(_forward_isolation(node, gateway)).cancel)
         tls_context = create_gateway_context(node.cluster_config, node.name)
         await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
         await wait_for_cluster_time(context)
@@ -69,6 +72,14 @@ async def run_gateway(node: Node) -> None:
                 node.life_cycle.apply_event(Event.GATEWAY_STARTED)
                 await node.life_cycle.wait_for_phase(Phase.SLOW)
                 listener.reset_connections()
+
+
+async def _forward_isolation(node: Node, gateway: Gateway) -> None:
+    while True:
+        await node.life_cycle.wait_until(lambda: node.state.is_isolated)
+        gateway.set_isolated(True)
+        await node.life_cycle.wait_until(lambda: not node.state.is_isolated)
+        gateway.set_isolated(False)
 
 
 async def run_controller(node: Node) -> None:

@@ -1,10 +1,11 @@
 """Answers one request of a device: framing, authentication, size limits and load shedding."""
 
+import asyncio
 import contextlib
 import dataclasses
 import random
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -63,6 +64,14 @@ class Gateway:
         self._metrics = RequestMetrics(context.cache_directory)
         self._request_count = 0
         self._upload_bytes = 0
+        self._is_isolated = False
+        self._request_timeouts: set[asyncio.Timeout] = set()
+
+    def set_isolated(self, is_isolated: bool) -> None:
+        """While set, requests get status 503 at once, those in progress too."""
+        self._is_isolated = is_isolated
+        while is_isolated and self._request_timeouts:
+            self._request_timeouts.pop().reschedule(0)
 
     def count_waiting_requests(self) -> int:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
@@ -79,10 +88,11 @@ class Gateway:
         try:
             head = await connection.read_head()
             with connection.send_interim_responses(head):
-                signed = await self._authenticate_request(connection, head)
-                if not isinstance(signed.message, FactoryEnrollment):
-                    on_authenticated(signed.prefix.device_number)
-                response = await self._create_response(connection, head, signed)
+                async with self._abort_on_isolation():
+                    signed = await self._authenticate_request(connection, head)
+                    if not isinstance(signed.message, FactoryEnrollment):
+                        on_authenticated(signed.prefix.device_number)
+                    response = await self._create_response(connection, head, signed)
         except _RejectionError as error:
             status = error.status
         except RenewalRequiredError:
@@ -110,6 +120,22 @@ class Gateway:
         await connection.send_error(status, retry_seconds)
         await connection.discard_body()
         return False
+
+    @contextlib.asynccontextmanager
+    async def _abort_on_isolation(self) -> AsyncIterator[None]:
+        """An aborted request may still commit, like one whose connection is lost."""
+        if self._is_isolated:
+            raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._request_timeouts.add(timeout)
+                yield
+        except TimeoutError:
+            if timeout.expired():
+                raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE) from None
+            raise
+        finally:
+            self._request_timeouts.discard(timeout)
 
     async def _authenticate_request(
         self, connection: HttpConnection, head: RequestHead
