@@ -30,6 +30,12 @@ class RequestContext:
     def day_end(self) -> float:
         return get_day_end(self.view.clock)
 
+    @property
+    def is_version_closing(self) -> bool:
+        """Whether the head is sealed, or a late leader may seal it at any moment."""
+        head = self.view.head
+        return head.sealed or (head.deadline is not None and self.time >= head.deadline)
+
     def get_shell_count(self, record: DeviceRecord) -> int:
         """Return the widest slice that the device may download and train."""
         limit = self.view.control.plan.maximum_shell_count

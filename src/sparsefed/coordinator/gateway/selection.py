@@ -46,17 +46,17 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
     if not check_in.can_train:
         return Reason.CANNOT_TRAIN
     if record.acknowledged_version == view.head.version:
-        return Reason.ALREADY_CONTRIBUTED
+        return Reason.ROUND_CLOSING if context.is_version_closing else Reason.ALREADY_CONTRIBUTED
     if view.head.sealed or context.time > _get_last_assignment_time(context):
         return Reason.ROUND_CLOSING
     return Reason.NONE
 
 
 def find_retry_time(context: RequestContext) -> float | None:
-    """Return when a device that has found the head sealed may still train in this round."""
+    """Return when a device that has found the version closing may still train in this round."""
     view = context.view
     is_affordable = view.control.plan.daily_bytes >= _MINIMUM_RETRY_DAILY_BYTES
-    if not view.head.sealed or not is_affordable:
+    if not context.is_version_closing or not is_affordable:
         return None
     slot_start = view.schedule.get_slot_start(view.schedule.get_slot(context.time))
     retry_time = context.time + _RETRY_SECONDS + _RETRY_GROWTH * (context.time - slot_start)

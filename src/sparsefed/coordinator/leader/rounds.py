@@ -12,6 +12,8 @@ from sparsefed.coordinator.state.records import Head
 from sparsefed.coordinator.state.segments import Segments, count_updates
 from sparsefed.coordinator.state.view import ClusterView, write_head
 
+_TOLERATED_SEAL_DELAY_SECONDS = 1.0
+
 _logger = structlog.get_logger()
 
 
@@ -27,6 +29,8 @@ def decide_round(
     is_active = not view.control.settings.paused and any(view.control.device_counts.values())
     has_quorum = is_active and count_updates(segments) >= max(quorum, 1)
     if now >= head.deadline:
+        if has_quorum and _is_next_cohort_training(view, segments, now):
+            return head_transitions.set_deadline(head, deadline)
         if has_quorum:
             return head_transitions.seal_round(head, deadline, quorum)
         if is_active:
@@ -61,6 +65,18 @@ async def advance_round(
         elif head.aborted_count > view.head.aborted_count:
             _logger.info(RoundEvent.ABORTED, quorum=view.control.plan.quorum, **fields)
     return True
+
+
+def _is_next_cohort_training(view: ClusterView, segments: Segments, now: float) -> bool:
+    """Return whether a late seal would refuse many updates. True for one round of a version."""
+    schedule = view.schedule
+    slot = schedule.get_slot(now)
+    is_late = now > schedule.get_check_in_time(slot, rank=0) + _TOLERATED_SEAL_DELAY_SECONDS
+    # The devices of overlapping cohorts have contributed, so they wait for the next version.
+    device_count = sum(tier.device_count for tier in schedule.plan.tiers.values())
+    is_disjoint = schedule.count_cohort(slot - 1) + schedule.count_cohort(slot) <= device_count
+    slots = {update.scheduled_slot for segment in segments.values() for update in segment.updates}
+    return is_late and is_disjoint and slots - {None, slot} == {slot - 1}
 
 
 def _is_cohort_complete(view: ClusterView, segments: Segments, slot: int) -> bool:

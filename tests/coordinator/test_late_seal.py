@@ -1,0 +1,72 @@
+"""A leader that seals late, as after a failover, costs the next round no updates."""
+
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state.head_transitions import seal_round
+from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.view import write_head
+from sparsefed.protocol.messages import Reason, Verdict
+from tests.support.coordinator_harness import AMPLE_SETTINGS, ROUND_SECONDS, CoordinatorHarness
+
+LATE_SECONDS = ROUND_SECONDS / 10
+
+
+@pytest.fixture
+async def large_fleet(tmp_path):
+    """Its first cohort, of devices 0 and 1, has contributed. The seal is overdue."""
+    settings = replace(AMPLE_SETTINGS, cohort_size=2, quorum=1)
+    harness = await CoordinatorHarness.create(tmp_path, (512,) * 8, settings)
+    for device in harness.devices[:2]:
+        await device.contribute()
+    await delay_leader(harness)
+    yield harness
+    await harness.context.metadata.close()
+
+
+async def delay_leader(harness):
+    await harness.set_time((await harness.read_view()).head.deadline + LATE_SECONDS)
+
+
+async def count_staged(harness, version):
+    return count_updates(await read_segments(harness.context.metadata, version))
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+async def test_contributor_trains_on_the_late_version_in_the_same_round(harness, is_sealed):
+    for device in harness.devices[:2]:
+        await device.contribute()
+    await delay_leader(harness)
+    view = await harness.read_view()
+    deadline = view.schedule.get_deadline(view.time)
+    if is_sealed:
+        await write_head(harness.context, view, seal_round(view.head, deadline, 2))
+
+    reply = await device.check_in()
+
+    assert reply.reason is Reason.ROUND_CLOSING
+    assert reply.next_check_in < deadline
+    await harness.advance_time(reply.next_check_in - reply.time)
+    await device.contribute()
+    assert await count_staged(harness, version=1) == 1
+
+
+async def test_late_seal_waits_for_the_cohort_that_is_training(large_fleet):
+    device = large_fleet.devices[2]
+    update = await device.train()
+
+    await large_fleet.advance_time(1)
+
+    assert (await device.upload(*update)).verdict is Verdict.ACKNOWLEDGED
+    await large_fleet.advance_time(ROUND_SECONDS - LATE_SECONDS)
+    assert (await large_fleet.read_view()).head.version == 1
+    assert await count_staged(large_fleet, version=0) == 3
+
+
+async def test_leader_that_is_always_late_still_publishes(large_fleet):
+    await large_fleet.devices[2].contribute()
+    await large_fleet.advance_time(0)
+
+    await large_fleet.advance_time(ROUND_SECONDS)
+
+    assert (await large_fleet.read_view()).head.version == 1
