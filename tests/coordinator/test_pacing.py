@@ -122,11 +122,12 @@ async def test_device_without_data_does_not_spend_its_budget_at_the_fast_pace(ha
 
 
 async def test_fleet_without_history_skips_the_fast_pace(harness):
-    for _ in range(2):
+    for _ in range(2):  # Each device is due in the second period at the latest.
+        await harness.advance_time((await harness.read_view()).schedule.get_period_seconds(512))
         for device in harness.devices:
             await device.check_in(can_train=False)
-        await harness.advance_time(SAMPLE_INTERVAL_SECONDS)
     del harness.devices[1:]
+    await harness.change_record(harness.devices[0], due_time=0.0)
     _, plan = await run_round(harness, 80, 0)
     assert plan.pace == Pace.NORMAL
 
