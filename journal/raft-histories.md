@@ -28,8 +28,12 @@ causes a stop. Without clocks, a restored history of 0.2.0 is later than one tha
 ## Mixed releases
 
 A 0.2.0 voter reports no history, and starts with the highest log as soon as all voters agree. A new
-voter can only withhold its agreement. It does so unless a quorum has reached the highest log's term and
-is within 64 entries of it, as after any plain crash, and then asks for the upgrade that settles the question.
+voter can only withhold its agreement. The first rule agreed if a quorum had the highest log's term and was
+within 64 entries of it, but a short old history meets that too.
+
+The report does name the log's voters, and only founding members' IDs repeat in another history. So the
+first upgraded voter rejoins as a learner, and voters agree only if all logs share an ID of a later member.
+Otherwise they ask for the upgrade that settles the question.
 
 With real 0.2.0 nodes, a compacted log and a restore by 0.2.0: a mixed crash recovered by itself; the old
 disk on a 0.2.0 node stopped the cluster; after the upgrade the two current disks won.
@@ -51,4 +55,3 @@ All concern histories that 0.2.0 has formed.
 - Two restored ones have no order, so a majority of old disks wins.
 - Two restores of one backup can look alike if a `replace-model` followed one of them, and their first
   transactions had the same order.
-- With mixed releases, an old log of the same term and within 64 entries of the current ones is not noticed.

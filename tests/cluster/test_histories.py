@@ -32,6 +32,12 @@ def check_version(cluster, expected_version):
         assert client.get_status().version == expected_version
 
 
+def restart_gracefully(cluster, name):
+    cluster.cluster.nodes[name].drain()
+    cluster.cluster.start()
+    cluster.cluster.wait_until_ready()
+
+
 def snapshot_disks(cluster):
     """Each cold start raises the term, so that the snapshots outrank a young history."""
     restart_nodes(cluster)
@@ -66,6 +72,7 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
     inject_patch(monkeypatch, tmp_path, report_no_history, "node0")
     with run_separate_nodes(create_config(tmp_path)) as cluster:
         cluster.read_output("backup", "--output", tmp_path / "backup")
+        restart_gracefully(cluster, "node1")
         for is_mixed in (False, True):  # The second old disk is from a restore of the same backup.
             snapshot_disks(cluster)
             if is_mixed:
@@ -88,6 +95,20 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
         expected = read_history(directory).identifiers["epoch@02"]
         (directory / "member/snap/db").unlink()
         assert read_history(directory).identifiers["epoch@02"] == expected
+
+
+def test_earlier_release_never_starts_from_an_old_log_that_resembles_the_current_ones(
+    tmp_path, monkeypatch
+):
+    inject_patch(monkeypatch, tmp_path, report_no_history, "node0")
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        cluster.read_output("backup", "--output", tmp_path / "backup")
+        cluster.cluster.nodes["node0"].snapshot_disk()
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+
+        restart_nodes(cluster, ["node0"])
+
+        wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
 
 
 def test_recovery_refuses_old_disks_that_do_not_know_most_voters(tmp_path):

@@ -56,7 +56,7 @@ async def serve_exchanges(directory, logs):
         for node_config, log in zip(config.nodes, logs, strict=True):
             node = Node(config, node_config.name, directory)
             session = await stack.enter_async_context(create_peer_session(config, node.name))
-            exchange = ReportExchange(node.name, node.membership, session)
+            exchange = ReportExchange(node, session)
             await stack.enter_async_context(node.serve_reports(exchange.list_routes()))
             exchange.publish_log(log)
             exchanges.append(exchange)

@@ -16,9 +16,6 @@ from sparsefed.cluster.etcd.log import LogSummary
 Logs = Mapping[str, LogSummary]
 """By node name. All must be of one history."""
 
-# More than the proposals that a cluster's processes have in flight.
-_MAXIMUM_FOLLOWER_LAG = 64
-
 
 class StartPlan(NamedTuple):
     starter_names: frozenset[str] = frozenset()
@@ -30,18 +27,6 @@ class StartPlan(NamedTuple):
 def is_new_cluster(logs: Logs) -> bool:
     """Return whether none of `logs` has ever had a leader, so that all may be discarded."""
     return not any(log.has_had_leader for log in logs.values())
-
-
-def is_highest_log_confirmed(logs: Logs) -> bool:
-    """Return whether a quorum was following the highest log, which is then of their history."""
-    highest = max(logs.values(), key=lambda log: log.position)
-    term, index = highest.position
-    member_ids = {
-        log.member_id
-        for log in logs.values()
-        if log.vote[0] >= term and log.position[1] >= index - _MAXIMUM_FOLLOWER_LAG
-    }
-    return _is_quorum(member_ids, highest.committed_voter_ids)
 
 
 def plan_cold_start(logs: Logs) -> StartPlan:

@@ -27,8 +27,8 @@ from sparsefed.cluster.etcd.reports import (
 )
 from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
 from sparsefed.cluster.etcd.versions import get_local_version
-from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, Response, call_peer
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
 REPORT_PATH = "/v1/report"
@@ -40,9 +40,8 @@ HOLDER_TIMEOUT_SECONDS = 4.0
 
 
 class ReportExchange:
-    def __init__(
-        self, node_name: str, membership: MembershipCache, session: aiohttp.ClientSession
-    ) -> None:
+    def __init__(self, node: Node, session: aiohttp.ClientSession) -> None:
+        membership, self.cluster_id = node.membership, node.cluster_config.cluster_id
         self.report = Report(membership=membership.load(), wall_time=time.time())
         self.membership = membership.load()
         """The best of the last poll. Unlike the node's cache, it may be of another history."""
@@ -52,7 +51,7 @@ class ReportExchange:
         self.voter_reports: Reports = {}
         """The answers to the last poll, by node name."""
         self.stop_records = StopRecords()
-        self._node_name = node_name
+        self._node_name = node.name
         self._membership = membership
         self._reported_voters: set[NodeConfig] = set()
         self._session = session
@@ -99,7 +98,7 @@ class ReportExchange:
         report_ids = frozenset(report.report_id for report in reports.values() if report.report_id)
         if self.is_disk_current or self.missing_names or len(report_ids) < len(reports):
             return None
-        if list_unidentified_names(reports) and not self.excluded_names:
+        if list_unidentified_names(reports, self.cluster_id) and not self.excluded_names:
             return None
         # Any member may start from now on. And one that the plan leaves out must not start from
         # its record, because it could elect a member with an old disk.

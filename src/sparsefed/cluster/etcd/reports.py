@@ -6,9 +6,10 @@ from typing import Literal
 import msgspec
 
 from sparsefed.cluster.config.cluster_config import VOTER_COUNTS
-from sparsefed.cluster.etcd.cold_start import Logs, is_highest_log_confirmed, is_new_cluster
+from sparsefed.cluster.etcd.cold_start import Logs
 from sparsefed.cluster.etcd.history import History, select_history_holders
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.members import compute_founding_id
 from sparsefed.cluster.node.membership import Membership
 
 
@@ -79,16 +80,22 @@ def select_logs(reports: Reports) -> Logs:
     return logs
 
 
-def list_unidentified_names(reports: Reports) -> list[str]:
-    """Return the nodes of an earlier release, if the highest log may be of another history.
+def list_unique_ids(log: LogSummary, reports: Reports, cluster_id: str) -> frozenset[int]:
+    """Return the voters of `log` whose IDs no other history of release 0.2.0 can have."""
+    nodes = {node for report in reports.values() for node in report.membership.nodes}
+    founding_ids = {compute_founding_id(node, cluster_id) for node in nodes}
+    return (log.committed_voter_ids | log.latest_voter_ids) - founding_ids
+
+
+def list_unidentified_names(reports: Reports, cluster_id: str) -> list[str]:
+    """Return the nodes of an earlier release, unless a voter's ID proves one history for all logs.
 
     Such a node reports no history, and starts with the highest log as soon as the voters agree.
     """
     names = sorted(name for name, report in reports.items() if report.log and not report.wall_time)
-    foreign_names = _list_foreign_names({name: item.history for name, item in reports.items()})
-    logs = _get_logs(reports)
-    is_one_history = is_new_cluster(logs) or (is_highest_log_confirmed(logs) and not foreign_names)
-    return [] if is_one_history else names
+    logs = [log for log in _get_logs(reports).values() if log.has_had_leader]
+    unique_ids = [list_unique_ids(log, reports, cluster_id) for log in logs]
+    return names if unique_ids and not frozenset.intersection(*unique_ids) else []
 
 
 def _get_logs(reports: Reports) -> Logs:

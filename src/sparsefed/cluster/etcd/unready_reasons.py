@@ -14,7 +14,7 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     """Name the unreachable voters, and say whether only an operator can replace their logs."""
     reports = exchange.voter_reports
     if not exchange.missing_names:
-        if unidentified_names := ", ".join(list_unidentified_names(reports)):
+        if unidentified_names := ", ".join(list_unidentified_names(reports, exchange.cluster_id)):
             return (
                 f"etcd has no quorum: a disk may be from before a restore, which the release of "
                 f"{unidentified_names} cannot tell. An operator must upgrade {unidentified_names}"

@@ -23,7 +23,7 @@ from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_lo
 from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
 from sparsefed.cluster.etcd.report_exchange import HOLDER_TIMEOUT_SECONDS, ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError
+from sparsefed.cluster.etcd.reports import HistoryConflictError, list_unique_ids
 from sparsefed.cluster.etcd.run_marker import (
     clear_run_marker,
     create_run_marker,
@@ -59,6 +59,7 @@ LEARNER_WAIT_SECONDS = 3.0
 MAXIMUM_FAILED_START_COUNT = 2
 FAILED_START_RETRY_SECONDS = 20.0
 REJOIN_PREFERENCE_SECONDS = 2.0
+UNIQUE_ID_WAIT_SECONDS = 5.0
 MAXIMUM_FAILED_REJOIN_COUNT = 2
 REMOVED_MEMBER_EXIT_STATUS = 0
 
@@ -70,7 +71,7 @@ async def run_member_service(node: Node) -> None:
         session = await stack.enter_async_context(
             create_peer_session(node.cluster_config, node.name)
         )
-        exchange = ReportExchange(node.name, node.membership, session)
+        exchange = ReportExchange(node, session)
         routes = [*exchange.list_routes(), create_secret_route(node)]
         await stack.enter_async_context(node.serve_reports(routes))
         client = node.create_etcd_client(list_voters=exchange.list_possible_voters)
@@ -162,6 +163,10 @@ class MemberService:
                 except HistoryConflictError as error:
                     logs, reason = None, describe_history_conflict(error)
                 if self._exchange.is_disk_current:
+                    if self._needs_unique_id():
+                        await asyncio.wait([quorum], timeout=UNIQUE_ID_WAIT_SECONDS)
+                        if quorum.done():
+                            return await self._prepare_rejoin(quorum.result())
                     logger.info("etcd_restart")
                     return self._prepare_restart()
                 if logs is not None and (start := await self._prepare_cold_start(logs)):
@@ -182,6 +187,13 @@ class MemberService:
                 await asyncio.wait([quorum], timeout=POLL_SECONDS)
         finally:
             quorum.cancel()
+
+    def _needs_unique_id(self) -> bool:
+        """After one rejoin, the log that a voter of 0.2.0 reports shows its history."""
+        log, reports = self._exchange.report.log, self._exchange.voter_reports
+        if log is None or all(report.wall_time for report in reports.values()):
+            return False
+        return not list_unique_ids(log, reports, self._exchange.cluster_id)
 
     def _describe_wait(self, logs: Logs | None) -> str:
         has_run = self._exchange.membership.revision > 0
