@@ -52,6 +52,7 @@ disk on a 0.2.0 node stopped the cluster; after the upgrade the two current disk
 
 All concern histories that 0.2.0 has formed.
 
-- Two restored ones have no order, so a majority of old disks wins.
+- Two restored ones are ordered by when 0.3.0 first voted in them. If it has in neither, the cluster stops,
+  also for a single old disk.
 - Two restores of one backup can look alike if a `replace-model` followed one of them, and their first
   transactions had the same order.

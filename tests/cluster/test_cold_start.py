@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.reports import HistoryConflictError
 from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
 from tests.support.etcd import serve_exchanges
 
@@ -170,6 +171,24 @@ async def test_added_voter_without_a_log_does_not_raise_the_majority_of_a_histor
         *_, agreed_logs = [await exchange.poll_agreement() for exchange in exchanges]
 
     assert plan_cold_start(agreed_logs).starter_names == {"node1", "node2"}
+
+
+@pytest.mark.parametrize(
+    ("vote_time", "expected"), [(0.0, "0.2.0 lies between"), (1.0, "only node0 has the later")]
+)
+async def test_majority_that_may_be_the_earlier_of_two_restores_does_not_start(
+    tmp_path, vote_time, expected
+):
+    logs = [create_log(member_id, 9) for member_id in (1, 2, 3)]
+    old = History(is_restored=True, identifiers={"id": "old"})
+    current = History(is_restored=True, vote_time=vote_time, identifiers={"id": "current"})
+    async with serve_exchanges(tmp_path, logs) as exchanges:
+        for exchange, log, history in zip(exchanges, logs, [current, old, old], strict=True):
+            exchange.publish_log(log, history)
+        for exchange in exchanges[1:]:
+            assert await exchange.poll_agreement() is None
+        with pytest.raises(HistoryConflictError, match=expected):
+            await exchanges[0].poll_agreement()
 
 
 async def test_voter_that_rejoins_blocks_a_cold_start(exchanges):

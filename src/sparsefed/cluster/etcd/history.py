@@ -6,6 +6,7 @@ Releases before 0.3.0 reused one token, so records in the database identify thei
 """
 
 import re
+import time
 from collections.abc import Mapping
 from itertools import combinations
 from pathlib import Path
@@ -32,13 +33,15 @@ class History(msgspec.Struct, frozen=True, kw_only=True):
     """The median of the voters' wall clocks, or 0 for a history without a random token."""
     is_restored: bool = False
     """Known only without a `start_time`."""
+    vote_time: float = 0.0
+    """Without a `start_time`: when release 0.3.0 or a later one first voted with this disk."""
     identifiers: dict[str, str] = {}
     """Values that are equal on all disks of one history that have them."""
 
     @property
-    def order(self) -> tuple[float, bool]:
-        """Higher for a later history. Two that 0.2.0 has restored have no known order."""
-        return self.start_time, self.is_restored
+    def order(self) -> tuple[float, bool, float]:
+        """Higher for a later history. Two that only 0.2.0 has run can be equal."""
+        return self.start_time, self.is_restored, self.vote_time
 
     def conflicts_with(self, other: "History") -> bool:
         return any(
@@ -52,17 +55,22 @@ def save_start_time(data_directory: Path, start_time: float) -> None:
     write_checksummed_json(data_directory / _FILE_NAME, History(start_time=start_time))
 
 
-def read_start_time(data_directory: Path) -> float:
-    stored = read_checksummed_json(data_directory / _FILE_NAME, History)
-    return stored.start_time if stored else 0.0
+def read_history_times(data_directory: Path) -> History:
+    return read_checksummed_json(data_directory / _FILE_NAME, History) or History()
+
+
+def save_vote_time(data_directory: Path) -> None:
+    """Histories do not overlap, so any time at which one had a quorum orders it."""
+    if read_history_times(data_directory) == History():
+        write_checksummed_json(data_directory / _FILE_NAME, History(vote_time=time.time()))
 
 
 def read_history(data_directory: Path) -> History:
     """Return the history of a stopped member that has a log."""
     log_path = max(data_directory.glob("member/wal/*.wal"))
     identifiers = {"cluster_id": f"{read_cluster_id(log_path):x}"}
-    if start_time := read_start_time(data_directory):
-        return History(start_time=start_time, identifiers=identifiers)
+    if (times := read_history_times(data_directory)).start_time:
+        return History(start_time=times.start_time, identifiers=identifiers)
     for key in (RESTORE_KEY, EPOCH_KEY, MEMBERSHIP_KEY):
         records = search_file(get_database_path(data_directory), _encode_key(key), _RECORD_PATTERN)
         for creation_revision, revision, write_count, checksum in records:
@@ -76,7 +84,7 @@ def read_history(data_directory: Path) -> History:
     if is_restored:
         _add_logged_epoch(identifiers, log_path)
     identifiers["is_restored"] = str(is_restored)
-    return History(is_restored=is_restored, identifiers=identifiers)
+    return History(is_restored=is_restored, vote_time=times.vote_time, identifiers=identifiers)
 
 
 def _add_logged_epoch(identifiers: dict[str, str], log_path: Path) -> None:

@@ -12,7 +12,7 @@ from sparsefed.cluster.etcd.database_file import (
     check_database_file,
     read_applied_index,
 )
-from sparsefed.cluster.etcd.history import read_start_time
+from sparsefed.cluster.etcd.history import read_history_times
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
@@ -49,7 +49,7 @@ def _check_log(node: Node) -> tuple[str | None, float]:
         if log and log.position[1] < applied_index:
             problem = f"the database claims entry {applied_index}, after the log's end"
         check_database_file(node.etcd_directory)
-        read_start_time(node.etcd_directory)
+        read_history_times(node.etcd_directory)
     except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:
         problem = str(error)
     except OSError:

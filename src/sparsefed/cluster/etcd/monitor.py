@@ -11,7 +11,7 @@ import structlog
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.compaction import compact_history
-from sparsefed.cluster.etcd.history import read_history
+from sparsefed.cluster.etcd.history import read_history, save_vote_time
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
@@ -148,8 +148,11 @@ class MemberMonitor:
     async def _adopt_history(self) -> None:
         """Give a new cluster the membership that its voters have agreed on, and report both."""
         metadata, node = EtcdStore(self._client), self._node
+        (entry,) = await metadata.read([MEMBERSHIP_KEY])
+        with suppress(OSError):  # A full disk must not keep the member from voting.
+            save_vote_time(node.etcd_directory)
         history = await asyncio.to_thread(read_history, node.etcd_directory)
-        if await metadata.read([MEMBERSHIP_KEY]) == [None]:
+        if entry is None:
             membership = self._exchange.membership
             if history.start_time:  # No voter has an earlier release.
                 membership = membership.activate_release(RELEASE_0_3)

@@ -70,6 +70,11 @@ def select_logs(reports: Reports) -> Logs:
             f"the disk of {', '.join(sorted(logs))} is from before a restore, and only "
             f"{', '.join(later_names)} has the later data"
         )
+    if unordered_names := [name for name in foreign_names if orders[name] == own_order]:
+        raise HistoryConflictError(
+            f"a restore by release 0.2.0 lies between the disk of {', '.join(unordered_names)} and "
+            f"that of {', '.join(sorted(logs))}; empty the earlier ones if they are a minority"
+        )
     # An added voter counts only once it has joined etcd.
     voter_ids = max(logs.values(), key=lambda log: log.position).committed_voter_ids
     if 2 * len(logs) <= max(len(voter_ids), min(VOTER_COUNTS)):
