@@ -25,6 +25,9 @@ current one, so a later history in the minority stops the cluster. A list of anc
 cannot order two restores of one backup. The median of the voters' clocks can, and a wrong clock only
 causes a stop. Without clocks, a restored history of 0.2.0 is later than one that was never restored.
 
+A non-voter has no log, and its blobs prove nothing: they can be uncommitted or of another history. So it
+saves a voter's history and commit index, and the voters ask for that record before they agree.
+
 ## Mixed releases
 
 A 0.2.0 voter reports no history, and starts with the highest log as soon as all voters agree. A new

@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.cluster.config.cluster_config import load_config, save_config
+from sparsefed.campaign.recording.probes import send_request
+from sparsefed.cluster.config.cluster_config import PeerService, load_config, save_config
 from sparsefed.cluster.etcd.history import read_history
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.ports import reserve_port_block
@@ -109,6 +110,37 @@ def test_earlier_release_never_starts_from_an_old_log_that_resembles_the_current
         restart_nodes(cluster, ["node0"])
 
         wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_disk_of_a_non_voter_stops_voters_whose_disks_are_all_old(tmp_path, is_restored):
+    with run_separate_nodes(create_config(tmp_path, node_count=4)) as cluster:
+        *voters, witness = cluster.cluster.nodes.values()
+        for node in voters:
+            node.snapshot_disk()
+        if is_restored:
+            restore_new_backup(cluster, tmp_path / "backup")
+        version = publish_version(cluster)
+        for _ in range(2):  # The first write may have an earlier report.
+            (path := witness.data_directory / "witness.json").unlink(missing_ok=True)
+            wait_until(path.exists)
+        cluster.cluster.stop()
+        witness.start()
+        address = cluster.config.get_node("node3").get_peer_address(PeerService.COLD_START)
+        identity_path = cluster.config.get_identity_path("node0", "peer")
+        wait_until(
+            lambda: send_request(address, "/v1/witness", identity_path=identity_path)[0] == 200
+        )
+        for node in voters:
+            node.snapshot_disk("current")
+            node.restore_disk()
+        cluster.cluster.start()
+        wait_for_reason(cluster.cluster, "node0", "node3 has seen later data")
+
+        for node in voters:
+            node.restore_disk("current")
+        cluster.cluster.start()
+        check_version(cluster, version)
 
 
 def test_recovery_refuses_old_disks_that_do_not_know_most_voters(tmp_path):

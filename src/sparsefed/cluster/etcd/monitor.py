@@ -163,7 +163,9 @@ class MemberMonitor:
 
     async def _check_member(self) -> None:
         status = await etcd_members.fetch_member_status(self._local_client)
-        self._node.state.etcd_commit_index = status.commit_index
+        self._node.state.etcd_commit_index = self._exchange.report.commit_index = (
+            status.commit_index
+        )
         if not self.has_voted:
             await self._adopt_history()
         self.has_voted, self._revision = True, status.revision

@@ -19,8 +19,10 @@ from sparsefed.cluster.etcd.cold_start import Logs
 from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.etcd.reports import (
+    HistoryConflictError,
     Report,
     Reports,
+    WitnessRecord,
     list_unidentified_names,
     select_logs,
     select_membership,
@@ -34,6 +36,7 @@ from sparsefed.operations.json_bodies import create_json_response, read_json_bod
 REPORT_PATH = "/v1/report"
 EXCLUSIONS_PATH = "/v1/exclusions"
 TRANSFER_PATH = "/v1/stop-records/transfer"
+WITNESS_PATH = "/v1/witness"
 CLAIM_PATH = "/v1/stop-records/claim"
 # A timeout loses the record. Two of them fit in the time that the supervisor allows for a stop.
 HOLDER_TIMEOUT_SECONDS = 4.0
@@ -55,6 +58,7 @@ class ReportExchange:
         self._membership = membership
         self._reported_voters: set[NodeConfig] = set()
         self._session = session
+        self._configured_nodes = node.cluster_config.nodes
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -100,6 +104,8 @@ class ReportExchange:
             return None
         if list_unidentified_names(reports, self.cluster_id) and not self.excluded_names:
             return None
+        if self.report.seen_report_ids != report_ids and not self.excluded_names:
+            await asyncio.gather(*map(self._check_witness, self._list_non_voters()))
         # Any member may start from now on. And one that the plan leaves out must not start from
         # its record, because it could elect a member with an old disk.
         self.stop_records.clear()
@@ -107,6 +113,17 @@ class ReportExchange:
         if any(report.seen_report_ids != report_ids for report in reports.values()):
             return None
         return select_logs(reports)
+
+    def _list_non_voters(self) -> set[NodeConfig]:
+        return {
+            node for node in (*self.membership.nodes, *self._configured_nodes) if not node.voter
+        }
+
+    async def _check_witness(self, node: NodeConfig) -> None:
+        reports, service = self.voter_reports.values(), PeerService.COLD_START
+        record = await call_peer(self._session, node, service, WITNESS_PATH, WitnessRecord)
+        if record and all(map(record.is_newer_than, reports)):
+            raise HistoryConflictError(f"{node.name} has seen later data than any voter has")
 
     async def is_cold_start_requested(self) -> bool:
         """Return whether all voters are reachable and one waits with a report not yet acted on."""

@@ -31,6 +31,22 @@ class Report(msgspec.Struct, kw_only=True):
     running_history: History | None = None
     """That of the running member, from its first vote on."""
     etcd_version: str = ""
+    commit_index: int = 0
+    """That of the running member."""
+
+
+class WitnessRecord(msgspec.Struct, frozen=True):
+    """The newest state that a non-voter has seen."""
+
+    history: History
+    commit_index: int
+
+    def is_newer_than(self, report: Report) -> bool:
+        if report.log is None or not report.log.has_had_leader:
+            return True
+        if report.history and report.history.conflicts_with(self.history):
+            return self.history.order >= report.history.order
+        return report.history is not None and self.commit_index > report.log.position[1]
 
 
 Reports = Mapping[str, Report]

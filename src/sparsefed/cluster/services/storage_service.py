@@ -9,6 +9,7 @@ import msgspec
 
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
+from sparsefed.cluster.etcd.witness import serve_witness_record
 from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.node.current_model import load_current_model
 from sparsefed.cluster.node.registration import watch_membership
@@ -64,3 +65,5 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
         tasks.create_task(maintain_blobs(node, stores, registered))
         tasks.create_task(report_outdated_certificates(node))
         tasks.create_task(health.run())
+        if not node.runs_etcd:
+            tasks.create_task(serve_witness_record(node))

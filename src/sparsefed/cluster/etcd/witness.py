@@ -1,0 +1,52 @@
+"""A non-voter's record of how far the voters have come, which it shows them in a cold start."""
+
+import asyncio
+from contextlib import suppress
+from typing import NoReturn
+
+from aiohttp import web
+
+from sparsefed.cluster.config.cluster_config import PeerService
+from sparsefed.cluster.etcd.report_exchange import REPORT_PATH, WITNESS_PATH
+from sparsefed.cluster.etcd.reports import Report, WitnessRecord
+from sparsefed.cluster.node.checksummed_json import (
+    CorruptFileError,
+    read_checksummed_json,
+    write_checksummed_json,
+)
+from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.operations.json_bodies import create_json_response
+
+_POLL_SECONDS = 5.0
+
+
+async def serve_witness_record(node: Node) -> NoReturn:
+    path = node.data_directory / "witness.json"
+
+    def load_record() -> WitnessRecord | None:
+        with suppress(CorruptFileError, OSError):
+            return read_checksummed_json(path, WitnessRecord)
+        return None
+
+    async def handle_request(_request: web.Request) -> web.Response:
+        if (record := load_record()) is None:
+            raise web.HTTPNotFound
+        return create_json_response(record)
+
+    async with (
+        create_peer_session(node.cluster_config, node.name) as session,
+        node.serve_reports([web.get(WITNESS_PATH, handle_request)]),
+    ):
+        while True:
+            for voter in node.membership.load().voters:
+                report = await call_peer(
+                    session, voter, PeerService.COLD_START, REPORT_PATH, Report
+                )
+                if report and report.running_history:
+                    record = WitnessRecord(report.running_history, report.commit_index)
+                    if record != load_record():
+                        with suppress(OSError):  # A full disk keeps the earlier record.
+                            await asyncio.to_thread(write_checksummed_json, path, record)
+                    break
+            await asyncio.sleep(_POLL_SECONDS)
