@@ -14,18 +14,22 @@ from sparsefed.operations.changes import routes
 
 def capture_requests(directory):
     """Save all that the listeners receive, after TLS, in one file for each process."""
-    receive_data, receive_record = RequestHandler.data_received, tls_stream.TlsStream.receive
+    receive_data, stream_type = RequestHandler.data_received, tls_stream.TlsStream
 
     def save_data(data):
         with Path(directory, str(os.getpid())).open("ab") as file:
             file.write(data)
         return data
 
-    async def receive_and_save(self, *arguments):
-        return save_data(await receive_record(self, *arguments))
+    def wrap_receive(receive_record):
+        async def receive_and_save(self, *arguments):
+            return save_data(await receive_record(self, *arguments))
+
+        return receive_and_save
 
     RequestHandler.data_received = lambda self, data: receive_data(self, save_data(data))
-    tls_stream.TlsStream.receive = receive_and_save
+    stream_type.receive = wrap_receive(stream_type.receive)
+    stream_type.receive_from_slow_link = wrap_receive(stream_type.receive_from_slow_link)
 
 
 def set_snapshot_interval(entry_count):
