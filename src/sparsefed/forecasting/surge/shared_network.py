@@ -1,6 +1,6 @@
 """The federated part of the surge classifier: one narrow layer.
 
-It shares no weight with the forecast, and is the same in every slice and at every model size.
+It shares no weight with the forecast, and is the same in every slice.
 """
 
 import math
@@ -23,6 +23,7 @@ SURGE_RATE_FACTOR = 0.5
 """On the forecast's learning rate. It sets the kernel's share of an update's top-k entries."""
 
 _KERNEL_NAME = "surge.kernel"
+_WIDE_PARAMETER_COUNT = 100_000  # A smaller model's budget has no bytes for twice the units.
 _WEIGHT_GAIN = 4.0
 _LOGIT_LIMIT = 10.0
 _SAMPLE_COUNTS = (192, 64)  # Of rows without and with an onset.
@@ -39,8 +40,9 @@ def create_surge_tensors(
         lattice_step=SURGE_STEP / _WEIGHT_GAIN / lattice_factor,
     )
     if examples.series.design.has_surge_anomalies:
+        unit_count = SURGE_UNIT_COUNT * (2 if parameter_count >= _WIDE_PARAMETER_COUNT else 1)
         # With many columns, fewer units leave the forecast at least half of `parameter_count`.
-        unit_count = min(SURGE_UNIT_COUNT, 2 * (parameter_count // (4 * input_count)))
+        unit_count = min(unit_count, 2 * (parameter_count // (4 * input_count)))
         return [replace(kernel, shape=(unit_count, input_count))]
     # Only agents of release 0.2.0 train and read this weight.
     return [kernel, TensorSpec("surge.onset_rate", (1,), lattice_step=0.004 / lattice_factor)]
@@ -91,7 +93,9 @@ class SurgeNetwork:
         return gradient
 
     def apply_step(self, gradients: Floats, learning_rate: float) -> None:
-        self.kernel[:] -= learning_rate * SURGE_RATE_FACTOR * gradients
+        # More units must not take a larger share of the update's norm.
+        factor = SURGE_RATE_FACTOR * math.sqrt(min(SURGE_UNIT_COUNT / len(self.kernel), 1))
+        self.kernel[:] -= learning_rate * factor * gradients
 
     def _create_head(self) -> Floats:
         """Return the constant output weights: half of the units raise the logit."""
