@@ -95,6 +95,23 @@ budget for every row and a floor of 0.35, it has 5 against 7. The floor was chos
 make single devices stable: 80% of 40 other devices meet that bound with any floor, and 72 to 85% with any feedback gain,
 penalty or fold count. Their mean is 9.2 flags against 10.4.
 
+## A second crowd
+
+After one earlier crowd, a quiet office's forecast and upper forecast stayed at 10% of a steady 200 Mbit/s
+for 90 minutes: on a log scale, the usual rows predict a large fall. Gains on inner splits (seed 101), with
+persistence for an unscheduled load above a multiple of the busy load:
+
+| Rule | `wifi` | `wifi`, scale 1 | `cesnet`, scale 1 | Generator |
+|---|---|---|---|---|
+| None | 7.01 | 7.69 | 0.65 | 10.18 |
+| 100 times, from the first row | 7.37 | 7.63 | -6.76 | 10.08 |
+| 100 times, 2 rows within a factor of 2 | 7.30 | 7.62 | 0.00 | 10.18 |
+| **100 times, 3 such rows** | 7.20 | 7.61 | 0.57 | 10.18 |
+| 10 times, 3 such rows | 6.49 | 7.11 | 0.57 | 9.46 |
+
+So the first two rows of such a crowd are still forecast too low, and so is a smaller crowd: about 25% of
+a load that is 8 times the earlier peak. The upper forecast covers both, because it keeps any rare load.
+
 ## Row intervals
 
 The horizon is a number of rows, so devices with different intervals pose different problems. An interval

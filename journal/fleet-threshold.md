@@ -47,14 +47,37 @@ Real sets ran 4 days with `target_scale = 1` (seed 11; wifi also 12 and 13), and
 | sessions2 | 17.5 (2.06) | 17.6 | 17.2 | 16.3 | 15.4 |
 | sessions10 | 17.5 (2.05) | 17.4 | 17.2 | 16.6 | 16.5 |
 | precursors10 | 45.2 (2.00) | 46.2 | 46.2 | 18.4 | 46.1 |
-| precursors2, final rates | 34.6 (1.95) | 34.4 | 34.9 | 20.0 | 37.3 |
+| precursors2, later rates | 34.6 (1.95) | 34.4 | 34.9 | 20.0 | 37.3 |
 
 wifi misses its target of 21. The busiest device has 11 false alarms a day on wifi, 22 on cesnet and
 34 on abilene.
 
-precursors2 is 2.4 below 0.1.0. With one seed each, `SURGE_RATE_FACTOR = 0.5` gives 37.8 there but costs
-0.3 points of gain on wifi's tuning split, and `SURGE_STEP = 0.08` gives 37.1 but costs 1.2 points of
-recall on it. Real traffic decides, so neither is adopted.
+precursors2 was 2.4 below 0.1.0, which led to [more units](surge-inputs.md#the-number-of-units).
+
+## A quiet device in a busy fleet
+
+The generator's fleet has a threshold of 33%. After three weeks, a quiet office's weekly backup has a
+probability of 13 to 34%: 1 of 18 onsets was flagged, against 18 with the device's own threshold. Recall at
+2 false alarms a day (seed 101, tuning splits), with an upper limit on each device's threshold:
+
+| Limit | wifi | abilene | builtin | Weekly backups, lectures (of 12, after 2 weeks) |
+|---|---|---|---|---|
+| None | 19.2 | 38.9 | 51.7 | 0, 3 |
+| Its own threshold for 0.15 alarms a day | 18.6 | 39.2 | 51.9 | 12, 5 |
+| The same for 0.5 | 17.7 | 39.6 | 51.9 | 12, 12 |
+| 10 times its onset rate | 17.4 | 27.8 | 51.6 | 12, 12 |
+| **20 times** | 18.5 | 39.1 | 51.5 | 12, 12 |
+| 30 times | 18.7 | 38.9 | 51.8 | 8, 12 |
+
+The product also requires the device's own flag, which bounds the added false alarms.
+
+## Wrong reports
+
+A report's limit grew with its own rate, so one with a rate of 1,000 raised the threshold of 1,000 devices
+to 92%. Any wrong report did that to 30 devices. Reports now weigh alike, and without a threshold that
+holds the rate, devices use their own. A link that flaps at random still lowers the recall of 20 others
+from 15.1 to 11.2, because its onsets are real ones. It takes about half of their false alarms, so a limit
+of half of the fleet's rate would not help.
 
 ## The gain
 

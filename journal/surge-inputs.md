@@ -42,6 +42,20 @@ Doubling the anomalies, with two more lags, regained 1 to 4, and costs about 0.5
 - The penalty kept part of a random shared logit: a log loss of up to 0.109, against 0.058 alone. A
   network that is worse than a constant is now left out.
 
+## The number of units
+
+Federated, 100 devices, 1 day, means of 3 seeds (wifi: 6, on its tuning split).
+
+| Units, rate factor | precursors2 | wifi (gain) | abilene | Gain of 2,000 builtin devices at 0.06 days, 2 seeds |
+|---|---|---|---|---|
+| 12, 0.5 | 37.9 | 18.7 (8.22) | 38.5 | 11.16 |
+| 24, 0.5 | 39.9 | 18.3 (8.19) | 40.8 | 10.69 |
+| **24, 0.35** | 39.3 | 18.3 (8.18) | | 10.96 |
+
+In `simulate` (seeds 1 to 3), precursors2 then has 38.7, 37.8 and 39.0, against 37.3, 39.6 and 40.7 for
+0.1.0. At 0.5 false alarms a day it stays below: 17.0 against 18.5. A rate factor of 1, more lags, another
+baseline window or gain, and less noise each changed precursors2 by under 1 point.
+
 ## What failed
 
 | Change | Result |

@@ -35,6 +35,16 @@ No rule matches the scoring's own scale, and on `cesnet` every rule loses to a r
 on exactly the scored loss. Which load matters is a preference, and not in the data. So `target_scale` is a
 setting, and the published figures use 1.
 
+A smaller scale for links that are rarely idle does not repair `cesnet`, whose median link is idle in 65% of
+its rows. Federated, seed 101, real sets on inner splits:
+
+| Scale of a link that is never idle | `cesnet` | `wifi` | `abilene` | Generator | `sessions2` |
+|---|---|---|---|---|---|
+| Unchanged | -2.3 | 6.7 | 2.2 | 9.0 | 2.2 |
+| 0.01 x the 90th percentile | -0.8 | 6.5 | 2.0 | 9.6 | -0.4 |
+| 0.5 x the 10th percentile | -0.8 | 6.2 | 2.5 | 9.1 | -1.3 |
+| 0.05 x the median | -0.7 | 6.2 | 2.2 | 9.1 | -1.0 |
+
 Another option was a fleet-wide scale that is learned through updates. It was not built: the loss depends on the
 scale, so training has no criterion for it.
 
