@@ -53,7 +53,7 @@ class FleetOptions:
     device_count: int
     duration_seconds: float
     contacts_per_second: float | None = None
-    """The mean over whole rounds. None leaves the pace to the planner."""
+    """The mean over whole rounds. None means the planner's normal pace."""
 
     def __post_init__(self) -> None:
         maximum_rate = self.device_count / _MINIMUM_ROUND_SECONDS
@@ -158,9 +158,14 @@ class FleetBenchmark:
             self._fleet.read_default_recipe(), initial_move_boost=0.0, norm_bound=norm_bound
         )
         settings = replace(settings, recipe=recipe)
-        if (rate := options.contacts_per_second) is None:
-            return settings
         plan = self._create_plan(settings)
+        if (rate := options.contacts_per_second) is None:
+            # Otherwise the leader would switch a young model to the fast pace.
+            return replace(
+                settings,
+                round_seconds=plan.round_seconds,
+                cohort_size=max(round(plan.cohort_size), 1),
+            )
         longest_seconds = min(_MAXIMUM_ROUND_SECONDS, options.device_count / rate)
         seconds = min(options.duration_seconds / _MINIMUM_ROUND_COUNT, longest_seconds)
         seconds = max(math.floor(seconds), _MINIMUM_ROUND_SECONDS)

@@ -41,6 +41,7 @@ LARGE_BATCH_SIZE = 2 * BATCH_SIZE
 """The same with lookup pages, if no unit is replaced."""
 MAXIMUM_NAME_BYTES = 80
 
+_BATCH_LIMIT = msgspec.Meta(max_length=LARGE_BATCH_SIZE)
 _Digest = Annotated[bytes, msgspec.Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 
 _logger = structlog.get_logger()
@@ -53,9 +54,9 @@ class InventoryRow(NamedTuple):
 
 
 class EnrollmentRequest(msgspec.Struct, frozen=True):
-    devices: Annotated[list[InventoryRow], msgspec.Meta(max_length=LARGE_BATCH_SIZE)]
+    devices: Annotated[list[InventoryRow], _BATCH_LIMIT]
     replace_revoked: bool = False
-    factory_key_digests: dict[str, _Digest] = {}
+    factory_key_digests: Annotated[dict[str, _Digest], _BATCH_LIMIT] = {}
     """By device ID."""
     replace_units: bool = False
     """Whether a device that does not have its factory key yet is revoked and enrolled anew."""

@@ -65,16 +65,19 @@ async def serve_devices(
 
 
 async def _steer_by_load(gateway: Gateway, server_socket: socket.socket) -> None:
-    """Only a gateway that has requests decides, because an idle one cannot know the load."""
-    spread_end_time = 0.0
+    """Only the gateway that has spread the connections undoes it: the others have seen no burst."""
+    steer_connections(server_socket, is_concentrated=True)
+    spread_end_time = None
     while True:
         start_cpu_seconds = time.thread_time()
         await asyncio.sleep(_STEERING_SECONDS)
         share = (time.thread_time() - start_cpu_seconds) / _STEERING_SECONDS
         if share > _SPREADING_CORE_SHARE or gateway.is_saturated():
             spread_end_time = time.monotonic() + _SPREAD_SECONDS
-        if gateway.count_waiting_requests():
-            steer_connections(server_socket, is_concentrated=time.monotonic() > spread_end_time)
+        if spread_end_time is not None:
+            if time.monotonic() > spread_end_time:
+                spread_end_time = None
+            steer_connections(server_socket, is_concentrated=spread_end_time is None)
 
 
 class Listener:

@@ -16,8 +16,9 @@ async def sample_split_keys(metadata: MetadataStore) -> list[str]:
     [entry] = await metadata.read([records.CONTROL_KEY])
     counts = records.decode_value(records.Control, entry.value).device_counts if entry else {}
     numbers = range(sum(counts.values()))
-    sample_size = min(len(numbers) // _MEAN_RANGE_SIZE, MAXIMUM_OPERATION_COUNT)
-    keys = list(map(records.get_device_key, random.Random(0).sample(numbers, sample_size)))
+    step = max(_MEAN_RANGE_SIZE, len(numbers) // MAXIMUM_OPERATION_COUNT + 1)
+    # A fixed stride could hit only one site's devices, whose IDs are similar.
+    keys = [records.get_device_key(end - random.randrange(step)) for end in numbers[step::step]]
     for entry in filter(None, await metadata.read(keys) if keys else []):
         record = records.decode_value(records.DeviceRecord, entry.value)
         keys.append(records.get_device_id_key(record.device_id))
