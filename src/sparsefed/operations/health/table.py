@@ -148,8 +148,8 @@ CONDITIONS = (
         WARNING,
         lambda facts: facts.is_stall_unexplained,
         "No version has been published for hours, although enough devices seem ready.",
-        "Return your own --quorum and --cohort-size to auto with 'sparsefed configure'. Otherwise "
-        "read the logs of the leader and of an agent.",
+        "That is normal just after a pause or an outage. If it lasts, run 'sparsefed configure "
+        "--quorum auto --cohort-size auto', and read the logs of the leader and of an agent.",
         "SparsefedNoNewVersion",
     ),
     Condition(
