@@ -44,7 +44,9 @@ the new budget, and asks again. The first attempt did so for every device. One t
 could not answer, and looked silent.
 
 The meter errs high. With 150 simulated devices, lossy links and reboots, `status` showed at most 91.6 kB where the
-wire carried at most 61.5 kB. That count is the one which stops a device, so it is shown as it is.
+wire carried at most 61.5 kB. That count is the one which stops a device, so it is shown as it is. A power loss
+during a transfer adds its whole reservation, about 200 kB. With 4 reboots a day and the budget lowered to 200 kB, that
+showed 3 of 36 devices as over budget, after at most 12 kB on that day (seed 22). The diagnosis now names this cause.
 
 ## What else was wrong
 
@@ -59,3 +61,6 @@ wire carried at most 61.5 kB. That count is the one which stops a device, so it 
   returning status 401 to the script.
 - An outage could be shown before every device of a site is overdue. Two devices that are switched off would then be
   a false outage, so this was not built.
+- Deriving the stall alert from causes lost the released alert for a stall without one. A row for 6 hours restores it.
+- The state `behind` made the released commands refuse the whole summary. Dropping it would count such devices as
+  active again, so only its count moved to a field that those commands ignore.
