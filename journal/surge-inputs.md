@@ -53,7 +53,8 @@ Federated, 100 devices, 1 day, means of 3 seeds (wifi: 6, on its tuning split).
 | **24, 0.35** | 39.3 | 18.3 (8.18) | | 10.96 |
 
 In `simulate` (seeds 1 to 3), precursors2 then has 38.7, 37.8 and 39.0, against 37.3, 39.6 and 40.7 for
-0.1.0. At 0.5 false alarms a day it stays below: 17.0 against 18.5. A rate factor of 1, more lags, another
+0.1.0, and 38.9, 37.0 and 38.2 for 12 units: a difference within the noise of seeds.
+At 0.5 false alarms a day it stays below: 17.0 against 18.5. A rate factor of 1, more lags, another
 baseline window or gain, and less noise each changed precursors2 by under 1 point.
 
 ## What failed
