@@ -1,0 +1,42 @@
+"""etcd's own compactor is off, so its database would grow without the nodes' compactions."""
+
+import asyncio
+from contextlib import AsyncExitStack, aclosing
+
+from aetcd.rpc import rpc_pb2
+
+from sparsefed.cluster.etcd import compaction
+from sparsefed.cluster.node.runtime import Node
+from tests.support.etcd import (
+    connect_etcd,
+    create_local_cluster,
+    read_value,
+    retry_until_available,
+    write_value,
+)
+from tests.support.polling import TIMEOUT_SECONDS
+
+
+async def test_old_revisions_are_deleted_and_the_current_value_stays(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "_RETENTION_SECONDS", 0.5)
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client, AsyncExitStack() as stack:
+
+            async def fetch_hash():
+                request = rpc_pb2.HashKVRequest()
+                return await retry_until_available(lambda: client.read("HashKV", request))
+
+            for value in (b"old", b"new"):
+                await write_value(client, "test", value)
+            revision = (await fetch_hash()).header.revision
+
+            node = Node(cluster.config, "node0", tmp_path / "unused")
+            for endpoint in client.list_endpoints():
+                local_client = node.create_etcd_client([endpoint.address])
+                await stack.enter_async_context(aclosing(local_client))
+                stack.callback(asyncio.create_task(compaction.compact_history(local_client)).cancel)
+
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                while (await fetch_hash()).compact_revision < revision:
+                    await asyncio.sleep(0.1)
+            assert await read_value(client, "test") == b"new"
