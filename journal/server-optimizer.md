@@ -105,3 +105,25 @@ includes those above it:
 
 Late in a run, the gap's decay had kept small but consistent steps inside the dead zone. The last two rows also
 restored 1 to 1.5 points of onset recall. They cost 1,000 devices 0 to 0.5 points in their first 0.2 days.
+
+## Pilots overfit
+
+With 20 `wifi` devices, 1,625,000 parameters and 10 MB, `simulate` fell from 6.0 after an hour to 4.2 and 5.5 after
+a day, against 4.6 without a version. Gain late in the first day, over five sets of 20 devices at 162,500 parameters:
+
+| | `wifi`, inner split | Built-in |
+|---|---|---|
+| 0.2.0 | 6.7 | 8.0 |
+| The constants of 100 devices | 6.8 | 9.9 |
+| The server rate halves at version 13 | 6.5 | 8.6 |
+| **4 times the weight decay** | 7.0 | 9.7 |
+| **Twice the input noise** | 7.3 | 9.3 |
+
+Both now phase in between 100 and 31 devices. The two runs above then ended at 5.6 and 6.5. They had shown the
+problem and helped to choose the weight decay, so they are no independent test.
+
+## What did not close the gap on `sessions2`
+
+With 4,000 devices, its worst tier stays 0.1 to 0.2 points below the target at 0.1 days. Against 5.12 after 0.08
+days with 2,400 devices, a slower decay of the rate gave 5.06, a higher rate for the kernels 5.15, a finer first
+lattice 5.16, a smaller dead zone 4.99, and 5 times the hidden change 5.21. Only an uplink of 2% helped (5.39).

@@ -9,6 +9,7 @@ _FLEET_WEIGHT_DECAY = 0.15
 _FULL_NOISE_FLEET_SIZE = 100
 _NOISE_EXPONENT = 0.6
 _MINIMUM_INPUT_NOISE = 0.15
+_MAXIMUM_INPUT_NOISE = 2.0
 # The forecaster's local rate rises as the noise falls, to at most 1.8.
 _SMALL_FLEET_LEARNING_RATE = 0.5
 _LEARNING_RATE_EXPONENT = -0.67
@@ -21,11 +22,10 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
 
     Values that an operator has chosen stay, and so do those of other models.
     """
-    changes = {"weight_decay": _FLEET_WEIGHT_DECAY / max(fleet_size, 10)}
+    noise = compute_input_noise(fleet_size)
+    changes = {"weight_decay": _FLEET_WEIGHT_DECAY * max(noise, 1) ** 2 / max(fleet_size, 10)}
     if manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS:
-        rate = (
-            _SMALL_FLEET_LEARNING_RATE * compute_input_noise(fleet_size) ** _LEARNING_RATE_EXPONENT
-        )
+        rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
     names = [name for name in changes if getattr(recipe, name) == getattr(Recipe(), name)]
     return replace(recipe, **{name: changes[name] for name in names})
@@ -33,4 +33,4 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
 
 def compute_input_noise(fleet_size: int) -> float:
     noise: float = (_FULL_NOISE_FLEET_SIZE / max(fleet_size, 1)) ** _NOISE_EXPONENT
-    return min(max(noise, _MINIMUM_INPUT_NOISE), 1.0)
+    return min(max(noise, _MINIMUM_INPUT_NOISE), _MAXIMUM_INPUT_NOISE)

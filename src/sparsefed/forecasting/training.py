@@ -41,10 +41,11 @@ def augment_batch(
     """Perturb the context in place, and return the random factor on each sample's scale."""
     context = batch.context
     noise = generator.standard_normal((len(context) + 1, context.shape[1]), np.float32)
-    noise *= input_noise
-    factors: Floats = np.exp(SCALE_NOISE * bool(distance_count) * noise[0])
+    # A larger factor on the scale would leave a few samples with all of the gradient.
+    scale_noise = SCALE_NOISE * min(input_noise, math.sqrt(input_noise))
+    factors: Floats = np.exp(scale_noise * bool(distance_count) * noise[0])
     context[:distance_count] = np.arcsinh(np.sinh(context[:distance_count]) / factors)
-    context += CONTEXT_NOISE * noise[1:]
+    context += CONTEXT_NOISE * input_noise * noise[1:]
     return factors
 
 
