@@ -174,6 +174,8 @@ class FleetBenchmark:
         return replace(
             settings,
             daily_bytes=math.ceil(plan.daily_bytes * factor),
+            # Otherwise the leader would plan only for the devices that have checked in so far.
+            round_seconds=seconds,
             cohort_size=max(math.floor(rate * seconds), 1),
             recipe=replace(
                 recipe, shortest_round_seconds=seconds, maximum_daily_contacts=daily_contacts
