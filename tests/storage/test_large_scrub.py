@@ -45,8 +45,8 @@ async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(clus
 
         await retry_until_available(verify_member)
         with pause_process(member.node, "member"):
-            await member.corrupt_field(split_keys[-1], "value")
-            with pytest.raises(CorruptMemberError, match=split_keys[-1]):
+            await member.corrupt_field(split_keys[0], "value")
+            with pytest.raises(CorruptMemberError, match=split_keys[0]):
                 await retry_until_available(verify_member)
 
 

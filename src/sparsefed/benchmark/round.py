@@ -106,7 +106,8 @@ class RoundBenchmark:
             hour_count = SECONDS_PER_DAY / SECONDS_PER_HOUR * cohort_size / options.device_count
             fleet.client.update_settings(
                 recipe=replace(recipe, maximum_daily_contacts=1),
-                daily_bytes=status.settings.daily_bytes,
+                # In every round, a device downloads all versions again.
+                daily_bytes=status.plan.daily_bytes * options.round_count,
                 round_seconds=max(math.ceil(hour_count), 2) * SECONDS_PER_HOUR,
                 cohort_size=cohort_size,
                 quorum=options.update_count,
