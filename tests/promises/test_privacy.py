@@ -6,7 +6,7 @@ import struct
 import numpy as np
 import pytest
 
-from sparsefed.forecasting.features import fit_scaling
+from sparsefed.forecasting.features import compute_target_scale, fit_scaling
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.telemetry.measurements import Telemetry
 from tests.support.injection import inject_patch, run_simulate
@@ -18,7 +18,7 @@ CONSTANT_TARGET = 731.94873
 CONSTANT_FEATURE = 583.26171
 PEAK_TARGET = 946.70291
 # The statistics of a constant column are the same for any rows that a device has seen so far.
-STATISTIC_MARKERS = (math.log1p(CONSTANT_TARGET), CONSTANT_FEATURE)
+STATISTIC_MARKERS = (compute_target_scale(np.array([CONSTANT_TARGET])), CONSTANT_FEATURE)
 MARKERS = (CONSTANT_TARGET, PEAK_TARGET, math.log1p(PEAK_TARGET), *STATISTIC_MARKERS)
 # Covers the rounding of a float32 mean.
 TOLERANCE = 2e-6
@@ -67,7 +67,7 @@ def write_telemetry(directory):
 @pytest.mark.parametrize("row_count", [17, 500, ROW_COUNT])
 def test_constant_columns_plant_markers_in_the_statistics(row_count):
     values = np.tile(np.float32([CONSTANT_TARGET, CONSTANT_FEATURE]), (row_count, 1))
-    scaling = fit_scaling(Telemetry(0.0, 300.0, ("load", "clients"), values), target_scale=1)
+    scaling = fit_scaling(Telemetry(0.0, 300.0, ("load", "clients"), values))
     statistics = np.concatenate([scaling.units, scaling.means, scaling.deviations])
     assert find_markers(statistics.tobytes()) == set(STATISTIC_MARKERS)
 
