@@ -146,3 +146,14 @@ def test_very_small_and_very_large_cohorts_take_smaller_rms_steps():
         apply_sums(state, manifest, RMS_RECIPE, 0, draw_sums(manifest), [update_count] * 3)
         step_norms[update_count] = np.linalg.norm(state.master)
     assert step_norms[180] > 2 * max(step_norms[5], step_norms[5_000])
+
+
+def test_stc_downloads_about_its_share_of_the_budget():
+    manifest, plan = create_setup("stc", parameter_count=162_500)
+    state, version_count = create_state(manifest), round(plan.tiers[128].period_slots)
+    for version in range(1_000, 1_000 + version_count):
+        apply_sums(state, manifest, plan.recipe, version, draw_sums(manifest, version), [99, 0, 0])
+        add_payload(state.lattice, select_moves(state, manifest, plan, version)[0])
+    daily_bytes = len(encode_dense(state.lattice)) / version_count * plan.rounds_per_day
+    # The plan is for trained updates, whose indices cluster. Random ones take more bits.
+    assert 1 < daily_bytes / (plan.recipe.downlink_shares[0] * plan.daily_bytes) < 1.5

@@ -3,7 +3,7 @@
 import math
 
 from sparsefed.budget.recipe import Downlink
-from sparsefed.compression.sizes import bound_ternary_bytes, estimate_difference_bytes
+from sparsefed.compression.sizes import estimate_difference_bytes
 from sparsefed.model.manifest import Manifest
 
 CONTACT_OVERHEAD_BYTES = 2_400
@@ -12,6 +12,8 @@ PAYLOAD_EXPANSION = 1.07
 """Wire bytes per payload byte, with TLS records, TCP/IP headers and acknowledgements."""
 RESERVE_SHARE = 0.07
 """The share of the budget that the schedule leaves for retries and catch-up."""
+_MAGNITUDE_BITS = 4.5
+"""What an index of a ternary difference costs more than a unit move; see journal/stc.md."""
 
 
 def compute_scheduled_bytes(daily_bytes: int) -> float:
@@ -38,11 +40,10 @@ def estimate_download_bytes(
 ) -> float:
     """Return the payload that brings one shell forward by `version_count` versions."""
     size = get_shell_size(manifest, shell)
+    move_count = move_limit * version_count
+    difference_bytes = estimate_difference_bytes(size, move_count)
     if downlink == Downlink.TERNARY:
-        span_count = sum(span.shell == shell for span in manifest.spans)
-        count = max(math.ceil(move_limit), 1)
-        delta_bytes = bound_ternary_bytes(size, count, min(span_count, count))
-        return version_count * delta_bytes * move_limit / count
+        return difference_bytes + min(move_count, size) * _MAGNITUDE_BITS / 8
     # An index that is clamped takes at most a fixed number of bits, however long it has moved.
     clamped_bytes = size * math.log2(2 * manifest.index_limit + 1) / 8
-    return min(estimate_difference_bytes(size, move_limit * version_count), clamped_bytes)
+    return min(difference_bytes, clamped_bytes)

@@ -24,7 +24,7 @@ class Downlink(StrEnum):
     """How a version's change to the published weights is chosen."""
 
     LATTICE = "lattice"  # A bounded number of one-step moves.
-    TERNARY = "ternary"  # Top-k with one magnitude per tensor, replayed as a delta chain.
+    TERNARY = "ternary"  # Top-k with one magnitude per tensor.
     EXACT = "exact"  # Every change of the master weights.
 
 
@@ -110,13 +110,13 @@ PRESETS: dict[Preset, Recipe] = {
     "stc": Recipe(
         compression=Compression.TENSOR_TERNARY,
         server_optimizer=ServerOptimizer.SGD,
-        learning_rate=1.1,
-        uplink_density=0.0024,
+        learning_rate=2.7,
+        uplink_density=0.025,
         norm_bound=0.4,
-        server_rate=2.7,
-        rate_decay_versions=120.0,
-        full_rate_update_count=14.0,
-        downlink_shares=(0.39, 0.005, 0.003),
+        server_rate=15.0,
+        rate_decay_versions=100.0,
+        full_rate_update_count=68.0,
+        downlink_shares=(0.3, 0.005, 0.003),
         downlink=Downlink.TERNARY,
         shortest_round_seconds=170.0,
     ),

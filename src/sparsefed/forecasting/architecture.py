@@ -44,7 +44,7 @@ class Multipliers(NamedTuple):
 
 
 DEFAULT_MULTIPLIERS = Multipliers()
-SGD_MULTIPLIERS = Multipliers(7.5, 3.5)
+SGD_MULTIPLIERS = Multipliers(4.0, 3.5)
 """A server optimizer that does not normalize each weight's step learns faster with these."""
 
 

@@ -1,0 +1,43 @@
+# A fair `stc`
+
+## The problem
+
+In 0.2.0, `stc` never reached the target with 4,000 generated devices. The comparison was not fair. The
+planner priced its downloads as a chain of worst-case deltas, each with a header for every tensor, while
+the gateway sends the smaller of that chain and one composed difference. `stc` so downloaded 4.5 kB of
+the 39 kB a day that its plan reserved. It also had 92 tuning trials, and the new default about 1,700.
+
+## Its bytes
+
+| Option | Result |
+|---|---|
+| The bound of a chain, as released | 12% of the share is used |
+| The bound of one difference, with 8 bits for each magnitude | 46 to 69% |
+| **The lattice's estimate, plus 4.5 bits an index** | 33 kB on the first day, for a share of 31 kB |
+
+The last row is from `sparsefed simulate` on `wifi` and on 300 generated devices, and includes the initial
+boost, which the reserve pays for. The default downloads 15 to 16 kB of its 22 in the same runs. Random
+indices take 1.3 times the estimate; the meter and the ledger keep the budget in any case.
+
+## Its tuning
+
+`stc` has the default's pace, inputs, guard, input noise and scaling of the local change. It got about 570
+trials, without sockets: 1,000 devices of each generator with seed 101, real training of shell 0, on 100 kB
+and on 10 MB. Of those, 504 were four runs of the evolution strategy that tuned the default. That is a third
+of the default's trials, for 9 constants. It was not tuned on real traffic.
+
+| Built-in generator, 100 kB, one seed | Gain at 0.05 days, % |
+|---|---|
+| The released rates and multipliers, with its bytes and a third of its local rate | 6.5 |
+| Local rate 1.2, server rate 6, density 0.7% | 9.7 |
+| Server rate 8 | 10.1 |
+| Local rate 2.7, server rate 10, density 2.7%, first layer's multiplier 3.9 instead of 7.5 | 10.7 |
+| After the limit on a local change fell from 0.2 to 0.13: server rate 10, **15**, 22 | 10.5, **10.6**, 10.1 |
+
+The first row was a mistake in units, and shows only how much the rates matter. The second pair of searches
+ended near where it began. These gained under 0.2 points, or lost:
+
+- a downlink share of 0.45 instead of 0.25, and fast rounds of 35 or 110 s instead of 57;
+- a recipe of its own for 10 MB, such as a density of 20%. One preset therefore serves both budgets;
+- for each tensor, the number of moves that minimizes the quantization error. It lost 0.6 points at the
+  tuned rate.
