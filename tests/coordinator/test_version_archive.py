@@ -11,7 +11,7 @@ from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.version_archive import archive_versions, read_version_history
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.operations.backup import snapshot
-from sparsefed.storage.blobs import is_garbage
+from sparsefed.storage.blobs import BlobPointer, is_garbage
 from sparsefed.storage.metadata import scan_prefix
 
 HEAD_VERSION = 3200
@@ -55,6 +55,25 @@ async def test_archived_records_leave_the_metadata_and_stay_readable(harness, hi
     watermarks, pointers = await list_live_blobs(context.metadata)
     archive_keys = [pointer.key for pointer in pointers if pointer.key.startswith("archive/")]
     assert [is_garbage(key, watermarks) for key in archive_keys] == [False, False]
+
+
+async def test_restore_during_a_listing_makes_no_expired_blob_live(harness, history, monkeypatch):
+    metadata, read_range = harness.context.metadata, harness.context.metadata.read_range
+    expired_blob = history[0].moves.blob
+    checkpoint = records.Checkpoint(HEAD_VERSION, BlobPointer(f"checkpoint/{HEAD_VERSION}/0", 1))
+    [head] = await metadata.read([records.HEAD_KEY])
+    restored = {head.key: head.value, records.CHECKPOINT_KEY: records.encode_value(checkpoint)}
+    await metadata.transact({}, {head.key: records.encode_value(records.Head())})
+
+    async def restore_and_read(*arguments):
+        await metadata.transact({}, restored)
+        return await read_range(*arguments)
+
+    monkeypatch.setattr(metadata, "read_range", restore_and_read)
+    _, pointers = await list_live_blobs(metadata)
+
+    assert expired_blob.key not in {pointer.key for pointer in pointers}
+    assert checkpoint.blob in pointers
 
 
 @pytest.mark.parametrize("read_index", range(4))

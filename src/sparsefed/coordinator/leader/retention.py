@@ -114,13 +114,15 @@ def list_required_blobs(
 
 async def list_live_blobs(metadata: MetadataStore) -> tuple[dict[str, int], list[BlobPointer]]:
     """Return each kind's watermark, below which blobs may be deleted, and the blobs in use."""
+    values: dict[str, bytes] = {}
+    for prefix in filter(schema.can_hold_pointers, schema.list_keys(schema.SnapshotGroup.VERSIONS)):
+        values |= {entry.key: entry.value async for entry in scan_prefix(metadata, prefix)}
+    # Read last: a restore adds records whose blobs only its own watermarks show as expired.
     entries = await metadata.read(schema.list_keys(schema.SnapshotGroup.HEAD))
-    values = {entry.key: entry.value for entry in entries if entry}
+    values |= {entry.key: entry.value for entry in entries if entry}
     watermarks = compute_watermarks(values)
     head = decode_value(Head, values[HEAD_KEY]) if HEAD_KEY in values else Head()
     if CONTROL_KEY not in values:  # A restore writes the head before the blobs.
         values.pop(HEAD_KEY, None)
-    for prefix in filter(schema.can_hold_pointers, schema.list_keys(schema.SnapshotGroup.VERSIONS)):
-        values |= {entry.key: entry.value async for entry in scan_prefix(metadata, prefix)}
     pointers = list_required_blobs(values, watermarks)
     return await apply_holds(metadata, watermarks, head.version), pointers
