@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from sparsefed.errors import InputError
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
-from sparsefed.telemetry.reader import read_telemetry
+from sparsefed.telemetry.reader import inspect_telemetry, read_telemetry
 
 COLUMNS = ["load", "rx"]
 START_TIME = 1_792_879_200  # Three hours before daylight saving time ends in Oslo.
@@ -92,6 +92,16 @@ def test_follower_reports_a_gap_that_the_reader_refuses(tmp_path):
     with closing(TelemetryFollower(path, COLUMNS)) as follower:
         assert follower.start().row_count == 50
         assert list(follower.faults.values()) == [str(error.value)]
+
+
+def test_first_row_after_a_long_gap_is_read_with_a_note(tmp_path):
+    path = tmp_path / "gap.csv"
+    times = [START_TIME + 300 * row + 90 * 86_400 * (row == 99) for row in range(100)]
+    path.write_text("time,load,rx\n" + "".join(f"{time},1,1\n" for time in times))
+    file = inspect_telemetry(path, COLUMNS)
+    assert any("to line 101" in note and "outage" in note for note in file.notes)
+    with closing(TelemetryFollower(path, COLUMNS)) as follower:
+        assert follower.start().end_time == file.telemetry.end_time == times[-1]
 
 
 CELLS = st.one_of(

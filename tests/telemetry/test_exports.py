@@ -166,6 +166,20 @@ def test_failed_poll_just_before_a_wrap_is_no_traffic(read_lines):
     np.testing.assert_array_equal(loads, np.where(is_unknown, np.nan, increases))
 
 
+@pytest.mark.parametrize("value", [0, 2**32 - 1])
+@pytest.mark.parametrize("first_row", range(26, 33))
+@pytest.mark.parametrize("row_count", [1, 3])
+def test_failed_polls_around_a_wrap_give_no_wrong_value(read_lines, value, first_row, row_count):
+    increases = 10**6 * np.array(LOADS)
+    totals = (increases.cumsum() - increases[:30].sum() - 5) % 2**32
+    totals[first_row : first_row + row_count] = value
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(totals)]
+    loads = read_lines("time,load", lines, counter_columns=("load",)).values[:, 0]
+    is_known = ~np.isnan(loads)
+    np.testing.assert_array_equal(loads[is_known], increases[is_known])
+    assert is_known.sum() >= 60 - row_count - 3
+
+
 @pytest.mark.parametrize("name", ["__init__/x", "a/" * 2000 + "b", "Europe", "../x", "\0"])
 def test_invalid_time_zone_is_an_input_error(name):
     with pytest.raises(InputError, match="not an installed IANA time zone"):

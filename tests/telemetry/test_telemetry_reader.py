@@ -196,7 +196,7 @@ def test_half_written_last_line_is_ignored(inspect_lines):
 @pytest.mark.parametrize("modulus", [2**32, 2**64])
 def test_counters_wrap_and_reset(inspect_lines, modulus):
     increases = 2**20 * np.random.default_rng(0).integers(5, 10, 100)
-    counter = [(modulus - 2**28 + total) % modulus for total in increases.cumsum().tolist()]
+    counter = [(total - 2**28 - 2**19) % modulus for total in increases.cumsum().tolist()]
     counter[70:] = [value - counter[70] for value in counter[70:]]
     rows = [f"{60 * row},{value}" for row, value in enumerate(counter)]
     with pytest.raises(

@@ -34,10 +34,12 @@ _DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
 _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
-_COMMENT_MARKERS = ("#", "//", ";", "--")
+_COMMENT_MARKERS = ("#", "//", ";", "--", "% ")
 _DAMAGED_VALUE = re.compile(
     r"\d[Ee]\+\d+|\d[.,]\d+[Ee]\+?\d+|\d{6,}[.,]0+"  # An integer that was read as a float.
     r"|#N/[A-Z]|#NV|#\S+[!?]|##+|Err:\d{3}"  # An error value, also a translated one.
+    r"|\d\d?-(?:Jan|Feb|Ma[ry]|Apr|Ju[nl]|Aug|Sep|Oct|Nov|Dec)"  # An ID that was read as a date.
+    r"|nan|'\d+|=\".*\""  # pandas' missing value, and the escapes that keep a number as text.
 )
 _SPREADSHEET_DIGIT_COUNT = 15
 
@@ -134,7 +136,7 @@ def _check_cells(columns: RequiredColumns, cells: list[str]) -> None:
             raise InputError(f"{name} is empty")
         if _DAMAGED_VALUE.fullmatch(cell):
             raise InputError(
-                f"{name} is a spreadsheet's rounded number or error value; "
+                f"{name} is a spreadsheet's rounded number, date, escape or error value; "
                 "import the original values as text"
             )
 

@@ -57,10 +57,15 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     highest_rates = np.where(highest_rates < 0, rates.max(axis=1), highest_rates)
     wrapped = increases[rows] + (2.0**64 if (counter >= 2**32).any() else 2.0**32)
     has_wrapped = (wrapped >= 0) & (wrapped <= _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows])
-    # A poll that fails shortly before a wrap would pass for it, and its return for a surge.
-    has_wrapped &= (counter[rows + 1] > 0) | ~is_suspect[:, _NEIGHBOR_COUNT + 1]
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
+    # Near a wrap, a failed poll looks like traffic. But no counter stops exactly on its limit.
+    is_failed = np.isin(counter, (2.0**32 - 1, 2.0**64 - 1))
+    runs = np.cumsum(np.diff(counter, prepend=counter[:1]) != 0)
+    reach = _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows]
+    is_near_wrap = wrapped <= reach * (np.bincount(runs)[runs[rows + 1]] + 1)
+    is_failed |= (counter <= 0) & np.isin(runs, runs[rows[is_near_wrap] + 1])
+    increases[is_failed[:-1] | is_failed[1:]] = np.nan
     return increases
 
 
@@ -72,6 +77,8 @@ def _find_false_increases(counter: _Floats, is_reset: NDArray[np.bool_]) -> NDAr
     steps, starts = np.diff(counter), counter[:-1]
     resets = np.maximum.accumulate(np.where(is_reset, np.arange(len(steps)), 0))
     is_false = is_reset[resets] & (starts < starts[resets]) & (steps >= -steps[resets])
+    counts = is_false.cumsum()
+    is_false &= counts - counts[resets] == 1  # Only the first such step cancels the reset.
     is_false[:-1] |= is_reset[1:] & (steps[:-1] >= -steps[1:])
     # No reset precedes the failure of the first poll.
     highest_step = steps.max(where=(starts > 0) & ~is_false, initial=0)

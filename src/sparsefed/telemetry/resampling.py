@@ -11,6 +11,7 @@ from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
 from sparsefed.telemetry.tables import find_column
+from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_VALUE_COUNT = 50_000_000  # Of a file and of its grid.
 
@@ -37,8 +38,9 @@ class TelemetryFile(Diagnostics):
         all_samples = self._drop_isolated_rows(ordered)
         samples = _select_last_seconds(all_samples, limit_seconds)
         self.row_count = len(samples)
-        if interval or len(samples) > 1:
-            interval = interval or self._estimate_interval(_select_reference_times(samples))
+        if interval or len(all_samples) > 1:
+            reference_times = _select_reference_times(samples if len(samples) > 1 else all_samples)
+            interval = interval or self._estimate_interval(reference_times)
             samples = _select_last_seconds(samples, interval * (row_limit - 1))
             is_usable = not _describe_oversized_grid(samples, interval)
             # A device can continue with its recent rows, but reports what the reader refuses.
@@ -84,7 +86,7 @@ class TelemetryFile(Diagnostics):
                 self.misdated_note = f"{cause}, and are ignored."
                 self.notes.add(self.misdated_note)
             else:
-                message = f"{cause}; remove the rows with wrong dates, or sort the file by time"
+                message = f"{cause}; remove either those or the later rows, or sort the file"
                 self.report_fault(message, FileFault.WRONG_DATES)
             if later_count > max(count, _MINIMUM_CONFIRMING_ROW_COUNT):
                 # A row dated ahead must not return on its date. A distant one may be the history.
@@ -102,6 +104,13 @@ class TelemetryFile(Diagnostics):
             self.notes.add(
                 f"{count:,} of the rows, from {_describe_row(samples, 0)} on, lie long before "
                 f"{_describe_row(samples, count)} and the rest, and are ignored."
+            )
+        gaps = np.diff(times[count:])
+        if len(gaps) > 2 and gaps.max() > max(SECONDS_PER_DAY, gaps.sum() / 2):
+            row = count + gaps.argmax()
+            self.notes.add(
+                f"The gap from {_describe_row(samples, row)} to {_describe_row(samples, row + 1)} "
+                "is read as an outage. If a clock was wrong, remove its rows."
             )
         return samples[count:]
 
