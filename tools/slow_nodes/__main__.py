@@ -31,6 +31,7 @@ from tools.slow_nodes.report import Report
 
 # The replayed devices have a fixed timeout, and their latencies are not reported.
 _REPLAY_TIMEOUT_SECONDS = 1.5
+_LONGEST_ROUND_SECONDS = 20
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -44,9 +45,8 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--rounds", action="store_true", help="also print each round")
     for command in (local, attach):
         command.add_argument("--agent-count", type=int, default=120)
-        command.add_argument("--device-count", type=int, default=0, help="default: one cohort")
+        command.add_argument("--device-count", type=int, default=40_000)
         command.add_argument("--contacts-per-second", type=int, default=280)
-        command.add_argument("--round-seconds", type=int, default=14, choices=range(2, 21))
         command.add_argument("--duration-seconds", type=float, default=60)
     local.add_argument("--parameter-count", type=int, default=1_625_000)
     conditions = local.add_mutually_exclusive_group()
@@ -65,17 +65,17 @@ def record_run(
         return inject(schedule)
 
     rate = arguments.contacts_per_second
-    options = FleetOptions(rate * arguments.round_seconds, arguments.duration_seconds, rate)
+    options = FleetOptions(arguments.device_count, arguments.duration_seconds, rate)
     with LoadGenerator(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
         fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
-        recording = fleet.record_rounds(arguments.agent_count, arguments.device_count, start_faults)
+        recording = fleet.record_rounds(arguments.agent_count, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))
 
 
 def record_local_run(arguments: argparse.Namespace) -> None:
     manifest = create_manifest(ForecasterConfig(arguments.parameter_count))
     settings = Settings(daily_bytes=get_default_daily_bytes(arguments.parameter_count))
-    seconds = get_duration_seconds(len(arguments.fault), arguments.round_seconds)
+    seconds = get_duration_seconds(len(arguments.fault), _LONGEST_ROUND_SECONDS)
     arguments.duration_seconds = max(arguments.duration_seconds, seconds)
     with (
         tempfile.TemporaryDirectory(prefix="sparsefed-slow-") as directory,

@@ -15,6 +15,7 @@ from sparsefed.benchmark.load import Payloads, select_payload
 from sparsefed.compression.codec import add_payload
 from sparsefed.device.meter import write_first_meter
 from sparsefed.device.runner import Runner
+from sparsefed.device.schedule import SCHEDULE_FILE_NAME
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.fixed_point import SCALE
@@ -49,40 +50,50 @@ class ContactRecord(msgspec.Struct):
 
 
 class AgentGroup(NamedTuple):
-    credentials: Sequence[Credential]
+    credentials: Sequence[Sequence[Credential]]
+    """By agent and round."""
     manifest: Manifest
     payloads: Payloads
     round_seconds: float
+    start_times: Sequence[float]
     end_time: float
 
 
 def run_agents(group: AgentGroup) -> list[ContactRecord]:
     with ThreadPoolExecutor(len(group.credentials)) as executor:
-        devices = [_Device(credential, group) for credential in group.credentials]
+        devices = [_Device(credentials, group) for credentials in group.credentials]
         return [item for items in executor.map(_Device.run_contacts, devices) for item in items]
 
 
 class _Device(Observer):
     """The observer and the trainer of one agent."""
 
-    def __init__(self, credential: Credential, group: AgentGroup) -> None:
+    def __init__(self, credentials: Sequence[Credential], group: AgentGroup) -> None:
         self._group = group
-        storage = MemoryStorage()
-        write_first_meter(storage, credential)
-        self._agent = Agent(credential, group.manifest, storage, self)
-        context = create_ssl_context(credential.authority_certificate)
-        self._transport = Transport(credential.addresses, context)
-        self._runner = Runner(self._agent, self._transport, self)
-        self._steps = self._runner.run()
-        self._next_uptime = next(self._steps)
+        self._credentials = credentials
+        self._agent = Agent(credentials[0], group.manifest, MemoryStorage(), self)
+        self._context = create_ssl_context(credentials[0].authority_certificate)
 
     def run_contacts(self) -> list[ContactRecord]:
         contacts = []
-        while time.time() + self._get_wait_seconds() < self._group.end_time:
+        for start_time, credential in zip(self._group.start_times, self._credentials, strict=True):
             late_seconds = random.uniform(0, _LATEST_START_SHARE * self._group.round_seconds)
-            time.sleep(self._get_wait_seconds() + late_seconds)
-            contacts.append(self._run_contact())
+            if (wait_seconds := start_time + late_seconds - time.time()) > 0:
+                time.sleep(wait_seconds)
+                self._adopt_device(credential)
+                contacts.append(self._run_contact())
         return contacts
+
+    def _adopt_device(self, credential: Credential) -> None:
+        """Become a device that is due now. Only the model and the residual stay, to save memory."""
+        agent = self._agent
+        agent.credential = credential
+        agent.storage.delete(SCHEDULE_FILE_NAME)
+        write_first_meter(agent.storage, credential)
+        self._transport = Transport(credential.addresses, self._context)
+        self._runner = Runner(agent, self._transport, self)
+        self._steps = self._runner.run()
+        self._next_uptime = next(self._steps)
 
     def record_request(self, message: CheckIn | UpdateHeader, payload: bytes) -> None:
         if endpoint := self._transport.router.endpoint:

@@ -2,27 +2,24 @@
 
 import math
 import time
-from collections import defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import repeat
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from sparsefed.benchmark.client import ReplayDevice
 from sparsefed.benchmark.paced_fleet import FleetBenchmark
-from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.process.worker_pool import WorkerPool
+from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.units import SECONDS_PER_DAY
 from tools.slow_nodes.agents import AgentGroup, ContactRecord, run_agents
 
 # Agents of one process wait for each other's compression, which separate devices would not.
 _AGENTS_PER_PROCESS = 4
-# Lets the widest tier afford every round too.
-_BUDGET_FACTOR = 4
 
 FaultTimes = dict[str, list[float]]
 """Unix times, by a label."""
@@ -40,7 +37,7 @@ class Recording(msgspec.Struct):
 
 class MixedFleet(FleetBenchmark):
     def record_rounds(
-        self, agent_count: int, device_count: int, inject_faults: Callable[[Schedule], FaultTimes]
+        self, agent_count: int, inject_faults: Callable[[Schedule], FaultTimes]
     ) -> Recording:
         fleet, round_seconds = self._fleet, self._plan.round_seconds
         process_count = math.ceil(agent_count / _AGENTS_PER_PROCESS)
@@ -50,14 +47,10 @@ class MixedFleet(FleetBenchmark):
             WorkerPool(process_count, "agents", run_agents) as pool,
         ):
             self._publish_history()
-            self._start_schedule()
-            self._enroll_idle_devices(device_count)
-            rows = [(f"agent-{i}", f"site-{i}", TIERS[i % len(TIERS)]) for i in range(agent_count)]
-            credentials = list(fleet.client.enroll_devices(rows))
-            cohort_size = fleet.client.get_status().device_count
-            fleet.client.update_settings(cohort_size=cohort_size, quorum=self._plan.quorum)
-            schedule = fleet.read_schedule()
-            schedule = Schedule(schedule.plan, schedule.get_deadline(time.time()))
+            schedule = self._start_schedule()
+            slots = np.array(fleet.find_next_slots(schedule, 0))
+            credentials = self._reserve_devices(schedule, slots, agent_count, round_count)
+            start_times = list(map(schedule.get_check_in_time, range(round_count), repeat(0)))
             end_time = schedule.get_slot_start(round_count)
             groups = [
                 AgentGroup(
@@ -65,19 +58,18 @@ class MixedFleet(FleetBenchmark):
                     fleet.manifest,
                     self._payloads,
                     round_seconds,
+                    start_times,
                     end_time,
                 )
                 for index in range(process_count)
             ]
             agents = executor.submit(pool.distribute_requests, groups)
             faults = executor.submit(inject_faults, schedule)
-            slots = np.array(fleet.find_next_slots(schedule, 0))
             counts = [0] * round_count
             for slot in range(round_count):
                 if schedule.get_slot(time.time()) <= slot:
                     results = self._run_round(schedule, slot, slots, math.inf)
                     counts[slot] = sum(item.acknowledged_shell_count > 0 for item in results)
-                    self._rotate_devices()
             contacts = [contact for group in agents.result() for contact in group]
             fault_times = faults.result()
         fleet.publish_staged_updates()
@@ -87,30 +79,30 @@ class MixedFleet(FleetBenchmark):
             schedule.origin, round_seconds, counts, contacts, applied_count, fault_times
         )
 
-    def _enroll_idle_devices(self, device_count: int) -> None:
-        devices, active_count = self._fleet.devices, len(self._fleet.devices)
-        if device_count > active_count:
-            self._fleet.enroll_devices(device_count - active_count)
-        self._idle_devices: dict[int, deque[ReplayDevice]] = defaultdict(deque)
-        for device in devices[active_count:]:
-            self._idle_devices[len(device.shells)].append(device)
-        del devices[active_count:]
-
-    def _rotate_devices(self) -> None:
-        """Pass each model to an idle device of its tier, so that the load covers every record."""
-        for index, device in enumerate(self._fleet.devices):
-            queue = self._idle_devices[len(device.shells)]
-            queue.append(device)
-            successor = self._fleet.devices[index] = queue.popleft()
-            successor.shells, successor.identity = device.shells, device.identity
-
-    def _choose_settings(self) -> Settings:
-        """Every device is due in each round, whose length later enrollments must not change."""
-        settings = super()._choose_settings()
-        recipe = replace(settings.get_recipe(), maximum_daily_contacts=SECONDS_PER_DAY)
-        return replace(
-            settings,
-            daily_bytes=math.ceil(_BUDGET_FACTOR * settings.daily_bytes),
-            round_seconds=recipe.shortest_round_seconds,
-            recipe=recipe,
-        )
+    def _reserve_devices(
+        self, schedule: Schedule, slots: NDArray[np.int64], agent_count: int, round_count: int
+    ) -> list[list[Credential]]:
+        """Return each agent's device in each round, and move their `slots` past the last round."""
+        fleet, next_slots = self._fleet, slots.copy()
+        credentials: list[list[Credential]] = [[] for _ in range(agent_count)]
+        workload, daily_bytes = self._workload, schedule.plan.daily_bytes
+        endpoints = tuple(workload.addresses), workload.authority_certificate
+        template = Credential("agent", 0, 0, b"", *endpoints, fleet.devices[0].day, daily_bytes)
+        tier_indices = np.arange(len(slots)) % len(TIERS)
+        period = math.floor(min(tier.period_slots for tier in schedule.plan.tiers.values()))
+        for slot in range(round_count):
+            if slot and slot % period == 0:
+                next_slots = np.array(fleet.find_next_slots(schedule, slot))
+            is_free = (next_slots == slot) & (slots < round_count)
+            for tier_index, tier in enumerate(TIERS):
+                indices = np.flatnonzero(is_free & (tier_indices == tier_index))[::-1]
+                for index, items in zip(
+                    indices, credentials[tier_index :: len(TIERS)], strict=False
+                ):
+                    device, slots[index] = fleet.devices[index], round_count
+                    items.append(
+                        replace(
+                            template, device_number=device.number, secret=device.secret, tier=tier
+                        )
+                    )
+        return credentials
