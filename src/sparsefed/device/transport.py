@@ -233,7 +233,8 @@ class Transport:
         if isinstance(error, TimeoutError | ConnectionResetError | BrokenPipeError):
             return is_first_failure or alternative_count > 0
         # An overloaded cluster gets at most one request before the time that it has named.
-        is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and is_first_failure
+        may_retry = isinstance(error, StatusError) and (is_first_failure or not error.retry_seconds)
+        is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and may_retry
         is_node_fault = isinstance(error, OSError) or is_unavailable
         return is_node_fault and alternative_count > 0
 

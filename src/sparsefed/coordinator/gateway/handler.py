@@ -116,8 +116,8 @@ class Gateway:
             return head.is_persistent
         self._metrics.record_request(f"http_{status.value}", time.monotonic() - start_time)
         is_temporary = status == HTTPStatus.SERVICE_UNAVAILABLE
-        retry_seconds = random.randint(*_RETRY_AFTER_SECONDS) if is_temporary else None
-        await connection.send_error(status, retry_seconds)
+        retry_seconds = 0 if self._is_isolated else random.randint(*_RETRY_AFTER_SECONDS)
+        await connection.send_error(status, retry_seconds if is_temporary else None)
         await connection.discard_body()
         return False
 
