@@ -1,19 +1,23 @@
 """A node that is much slower than the others leaves its work to them."""
 
 import socket
+import threading
 from contextlib import closing, suppress
 from http import HTTPStatus
 from http.client import HTTPSConnection
 
+import psutil
 import pytest
 
-from sparsefed.cluster.health.comparison import Sample, SampleWindow
+from sparsefed.cluster.health.comparison import Sample, SampleWindow, needs_slow_disk
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
+from tests.support.injection import inject_patch
 from tests.support.operated_cluster import send_request
+from tests.support.patches.slow_disks import delay_disk_probes
 from tests.support.polling import wait_until
 
 FAST = Sample(0.001, 0.005, segment_count=1_000)
@@ -64,6 +68,20 @@ def test_outlier_is_slow(samples, peer, expected):
 )
 def test_node_is_not_slow_without_a_majority_that_is_much_faster(samples, peers):
     assert find_anomaly(samples, *peers) is None
+
+
+@pytest.mark.parametrize(
+    ("samples", "expected"),
+    [
+        ([FAST, FAST, SLOW_DISK], False),
+        ([FAST, SLOW_DISK, SLOW_DISK], True),
+        ([FAST, SLOW_DISK], True),
+        ([SLOW_DISK], False),
+    ],
+)
+def test_quorum_of_the_reachable_voters_needs_a_slow_disk(samples, expected):
+    reports = [create_window([sample] * 8).create_report(True) for sample in samples]
+    assert needs_slow_disk(reports, quorum=2) == expected
 
 
 def is_port_open(node):
@@ -123,9 +141,27 @@ def test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected(clu
         connection.request("POST", "/", headers={"Content-Length": "100"})
         cluster.partition("node0")
         wait_until(lambda: get_status() == HTTPStatus.SERVICE_UNAVAILABLE)
-        assert connection.getresponse().status == HTTPStatus.SERVICE_UNAVAILABLE
+        response = connection.getresponse()
+        assert (response.status, response.headers["Retry-After"]) == (503, "0")
     cluster.heal()
     wait_until(lambda: get_status() == HTTPStatus.NOT_FOUND)
+
+
+@pytest.fixture
+def slow_disks(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, delay_disk_probes, 0.4)
+
+
+def test_read_waits_for_a_quorum_with_slow_disks(slow_disks, cluster):
+    wait_until(lambda: "quorum_needs_slow_disk" in cluster.nodes["node0"].log_path.read_text())
+    members = [psutil.Process(node.get_process_id("etcd")) for node in cluster.nodes.values()]
+    for member in members:
+        member.suspend()
+        threading.Timer(3, member.resume).start()
+
+    address = cluster.config.get_node("node0").operator_address
+    context = create_ssl_context(cluster.config.load_authority("operator"))
+    assert send_request(address, context, "GET", "/readyz")[0] == HTTPStatus.OK
 
 
 def test_slow_node_serves_again_when_another_fails(cluster):

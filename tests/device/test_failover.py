@@ -9,6 +9,7 @@ import pytest
 
 from sparsefed import Proxy
 from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.units import SECONDS_PER_HOUR
@@ -83,6 +84,21 @@ def test_two_silent_nodes_of_five_cost_two_short_timeouts(device, nodes):
     assert device.wake_time == device.host.time
     run_until_trained(device)
     assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 0.5)]
+
+
+def test_device_passes_two_isolated_nodes_and_then_backs_off(device, nodes, monkeypatch):
+    handle_request = Gateway.handle_request
+
+    async def handle_in_isolation(gateway, *arguments):
+        gateway.set_isolated(True)
+        return await handle_request(gateway, *arguments)
+
+    monkeypatch.setattr(Gateway, "handle_request", handle_in_isolation)
+    for failure_count in (1, 2, 3):
+        while len(device.observer.failures) < failure_count:
+            device.run_step()
+        assert (device.wake_time > device.host.time) == (failure_count == 3)
+    assert [node.connection_count for node in nodes] == [1, 1, 1]
 
 
 def test_dead_node_is_tried_ever_less_often(device, nodes):

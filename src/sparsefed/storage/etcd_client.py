@@ -17,6 +17,8 @@ from sparsefed.storage.metadata import FailoverError, MetadataUnavailableError
 HEDGE_SECONDS = 0.25
 READ_TIMEOUT_SECONDS = 2.0
 WRITE_TIMEOUT_SECONDS = 10.0
+# A read waits for the quorum's disks too, and each timeout makes devices send further requests.
+SLOW_QUORUM_EXTRA_SECONDS = 12.0
 ATTEMPTS_PER_MEMBER = 3
 LATE_RESPONSE_SECONDS = 0.05
 PROBE_REQUEST = rpc_pb2.RangeRequest(key=b"\0")
@@ -73,8 +75,12 @@ class EtcdClient:
     """Tries the voters of `get_addresses` in order. One that fails or is slow moves to the end."""
 
     def __init__(
-        self, get_addresses: Callable[[], Sequence[str]], credentials: grpc.ChannelCredentials
+        self,
+        get_addresses: Callable[[], Sequence[str]],
+        credentials: grpc.ChannelCredentials,
+        is_quorum_slow: Callable[[], bool] = bool,
     ) -> None:
+        self._is_quorum_slow = is_quorum_slow
         self._get_addresses = get_addresses
         self._credentials = credentials
         self._endpoints: dict[str, EtcdEndpoint] = {}
@@ -98,6 +104,7 @@ class EtcdClient:
         excluded: Collection[EtcdEndpoint] = (),
     ) -> list[Answer]:
         """Return the first answers of `member_count` members that are not in `excluded`."""
+        timeout_seconds = self._extend_timeout(timeout_seconds)
         minimum_revision = self._highest_revision
         called: set[EtcdEndpoint] = set()
         answered: set[EtcdEndpoint] = set()
@@ -142,7 +149,8 @@ class EtcdClient:
         endpoint = self.list_endpoints()[0]
         if self._needs_probe or endpoint.channel.get_state() != grpc.ChannelConnectivity.READY:
             endpoint = await self._join_probe()
-        call = asyncio.create_task(endpoint.call(method, request, WRITE_TIMEOUT_SECONDS))
+        timeout_seconds = self._extend_timeout(WRITE_TIMEOUT_SECONDS)
+        call = asyncio.create_task(endpoint.call(method, request, timeout_seconds))
         failover = asyncio.create_task(self._wait_for_failover(endpoint, self._raft_term))
         try:
             await asyncio.wait([call, failover], return_when=asyncio.FIRST_COMPLETED)
@@ -192,6 +200,9 @@ class EtcdClient:
             self._shared_probe.cancel()
         for endpoint in self._endpoints.values():
             await endpoint.channel.close()
+
+    def _extend_timeout(self, seconds: float) -> float:
+        return seconds + (SLOW_QUORUM_EXTRA_SECONDS if self._is_quorum_slow() else 0)
 
     async def _join_probe(self) -> EtcdEndpoint:
         """Share one probe between all writes. A probe for each can keep a busy process stalled."""

@@ -116,5 +116,10 @@ class SampleWindow:
         return sum(s.retransmission_count for s in samples if not s.is_busy) / segment_count
 
 
+def needs_slow_disk(reports: Collection[HealthReport], quorum: int) -> bool:
+    """Return whether the voters of `reports` form a quorum only with a slow disk."""
+    return sum(report.sync_seconds <= SLOW_SECONDS for report in reports) < quorum <= len(reports)
+
+
 def _exceeds_limits(value: float, minimum: float, limits: list[float], quorum: int) -> bool:
     return value > minimum and sum(value > limit for limit in limits) >= quorum

@@ -16,6 +16,7 @@ from sparsefed.cluster.health.comparison import (
     HealthReport,
     Sample,
     SampleWindow,
+    needs_slow_disk,
 )
 from sparsefed.cluster.health.probes import DiskProbe, PeerProbe, read_segment_counts
 from sparsefed.cluster.node.life_cycle import Event, Phase
@@ -38,6 +39,8 @@ _FIRST_HOLD_SECONDS = 5.0
 _MAXIMUM_HOLD_SECONDS = 80.0
 _RECURRENCE_SECONDS = 20.0
 _ISOLATION_SECONDS = 0.7
+# Longer than one slow write stays in the mean of a report.
+_SLOW_QUORUM_SECONDS = 3.0
 
 logger = structlog.get_logger()
 
@@ -54,6 +57,7 @@ class HealthMonitor:
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
         self._hold_seconds = _FIRST_HOLD_SECONDS
         self._transfer: asyncio.Task[None] | None = None
+        self._fast_quorum_time = math.inf
         self._quorum_wait_time = math.inf
         """The start of the running `_wait_for_quorum`."""
 
@@ -73,6 +77,7 @@ class HealthMonitor:
                 sample = await self._measure_sample(quorum)
                 self._window.add_sample(sample)
                 self._detect_isolation(tasks, sample)
+                self._detect_slow_quorum(sample, quorum)
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
@@ -139,6 +144,18 @@ class HealthMonitor:
         if not sample.is_busy:
             silent_seconds = min(sample.round_trip_seconds, now - self._quorum_wait_time)
             self._node.set_isolated(silent_seconds > _ISOLATION_SECONDS)
+
+    def _detect_slow_quorum(self, sample: Sample, quorum: int) -> None:
+        now, probes = time.monotonic(), self._peer_probes.values()
+        reports = [item for probe in probes if (item := probe.find_report(_OLDEST_REPORT_SECONDS))]
+        if self._node.runs_etcd:
+            reports.append(self._window.create_report(is_ready=True))
+        if sample.is_busy or not needs_slow_disk(reports, quorum):
+            self._fast_quorum_time = now
+        elif now > self._fast_quorum_time + _SLOW_QUORUM_SECONDS:
+            if now > self._node.state.slow_quorum_end_time:
+                logger.warning("quorum_needs_slow_disk")
+            self._node.state.slow_quorum_end_time = now + _MAXIMUM_HOLD_SECONDS
 
     async def _wait_for_quorum(self) -> None:
         while True:

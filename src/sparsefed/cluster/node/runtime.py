@@ -58,6 +58,7 @@ class NodeState(ctypes.Structure):
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
         ("is_isolated", ctypes.c_bool),
+        ("slow_quorum_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
     )
@@ -112,6 +113,10 @@ class Node:
     def is_slow(self) -> bool:
         return self.life_cycle.phase is Phase.SLOW
 
+    def is_quorum_slow(self) -> bool:
+        """Return whether every quorum of the reachable voters has recently needed a slow disk."""
+        return time.monotonic() < self.state.slow_quorum_end_time and not self.state.is_isolated
+
     def set_isolated(self, is_isolated: bool) -> None:
         """Tell the gateways whether this node is cut off from a quorum of the voters."""
         if is_isolated != self.state.is_isolated:
@@ -145,7 +150,11 @@ class Node:
         authority = self.cluster_config.get_authority_path("peer").read_bytes()
         credentials = grpc.ssl_channel_credentials(authority, identity, identity)
         source = list_voters or self._list_voters
-        return EtcdClient(lambda: addresses or self._list_etcd_addresses(source()), credentials)
+        return EtcdClient(
+            lambda: addresses or self._list_etcd_addresses(source()),
+            credentials,
+            self.is_quorum_slow,
+        )
 
     def serve(
         self, application: web.Application, listener: Listener, port: int

@@ -169,6 +169,7 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         blobs=stores.blobs,
         cache_directory=node.cache_directory,
         is_node_slow=node.is_slow,
+        is_quorum_slow=node.is_quorum_slow,
         merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
     )
 

@@ -1,7 +1,7 @@
 """Handles authenticated requests: read, decide, commit, and decide again after a conflict."""
 
-import functools
 import time
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import structlog
@@ -44,6 +44,8 @@ _WRITE_BATCH_SIZE = 256
 # A commit waits this long for the check-ins of its batch whose differences are being computed.
 _MAXIMUM_COMMIT_DELAY_SECONDS = 0.1
 _COMMIT_POLL_SECONDS = 0.005
+_COMMIT_TIME_DECAY = 0.9
+_SLOW_DELAY_ROUND_SHARE = 0.04
 _MAXIMUM_ATTEMPT_COUNT = 16
 
 _logger = structlog.get_logger()
@@ -79,12 +81,13 @@ class Admission:
         self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
         self._deciding_count = 0
+        self._commit_seconds = self._maximum_slow_delay_seconds = 0.0
         self._has_simulated_clock = False
         self._publication = PublicationWait(context)
         self.pacer = Pacer()
         self._reads = Batcher(self._read_records, _READ_BATCH_SIZE, self.pacer.choose_delay)
         self._writes: Batcher[Write, bool] = Batcher(
-            functools.partial(commit_writes, context), _WRITE_BATCH_SIZE, self._get_commit_delay
+            self._commit_writes, _WRITE_BATCH_SIZE, self._get_commit_delay
         )
 
     async def handle_check_in(
@@ -172,7 +175,19 @@ class Admission:
             # record, so at most one of them commits.
             return False
 
+    async def _commit_writes(self, writes: list[Write]) -> Sequence[bool | Exception]:
+        start_time = time.monotonic()
+        try:
+            return await commit_writes(self._context, writes)
+        finally:
+            self._commit_seconds = max(
+                time.monotonic() - start_time, _COMMIT_TIME_DECAY * self._commit_seconds
+            )
+
     def _get_commit_delay(self, write_count: int, age_seconds: float) -> float:
+        if self._context.is_quorum_slow():
+            # A commit costs a slow disk about the same operations, whatever its size.
+            return min(self._commit_seconds, self._maximum_slow_delay_seconds) - age_seconds
         is_incomplete = self._deciding_count and age_seconds < _MAXIMUM_COMMIT_DELAY_SECONDS
         return _COMMIT_POLL_SECONDS if is_incomplete else 0
 
@@ -217,6 +232,7 @@ class Admission:
         await cache.record_head(view.head)
         self._update_upload_limit(view)
         self.pacer.limit_delay(view.control.plan.round_seconds)
+        self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
         return [(view, cache, entry) for entry in entries]
 

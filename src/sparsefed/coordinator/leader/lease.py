@@ -12,6 +12,7 @@ from sparsefed.storage.watches import Watch, watch_keys
 
 _RENEWAL_SECONDS = 1.0
 _EXPIRY_SECONDS = 3.0
+_SLOW_QUORUM_EXPIRY_SECONDS = 20.0
 _RETRY_SECONDS = 0.2
 # A slow node leads only if no other node has taken the lease in this time, and then offers it
 # again after the second one. Otherwise a cluster of slow nodes would publish nothing.
@@ -71,7 +72,9 @@ class LeaderLease:
         if self._is_own(entry):
             return 0.0
         delay_seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
-        return delay_seconds + (_EXPIRY_SECONDS if entry else 0.0)
+        is_quorum_slow = self._context.is_quorum_slow()
+        expiry_seconds = _SLOW_QUORUM_EXPIRY_SECONDS if is_quorum_slow else _EXPIRY_SECONDS
+        return delay_seconds + (expiry_seconds if entry else 0.0)
 
     async def _watch_renewals(self, watch: Watch, seconds: float) -> None:
         """Return `seconds` after the last renewal, or after any other change."""

@@ -25,6 +25,8 @@ class CoordinatorContext:
     """True while this node is much slower than a quorum of the others, which then do its work."""
     model_version: int = 0
     """The `Head.model_version` that `manifest` belongs to."""
+    is_quorum_slow: Callable[[], bool] = bool
+    """Whether each write waits for a slow disk."""
 
     @cached_property
     def device_lookup(self) -> DeviceLookup:
