@@ -74,6 +74,7 @@ def test_every_device_trains_again_and_no_update_is_applied_twice(tmp_path, rest
             )
             run_agents(agents, staged="saved")
             others.result()
+        client.update_settings(quorum=1)  # The last update can be alone in its version.
         applied_count = count_applied_updates(client)
 
     first_verdicts = [agents[name].verdicts[0] for name in ("applied", "staged", "lost")]
