@@ -23,7 +23,7 @@ lint: install-development
 	$(BIN)/mypy
 
 test: lint
-	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 12 --dist worksteal
+	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal
 
 test-lowest-versions: install
 	scripts/test_lowest_versions.sh
