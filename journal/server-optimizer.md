@@ -127,3 +127,9 @@ problem and helped to choose the weight decay, so they are no independent test.
 With 4,000 devices, its worst tier stays 0.1 to 0.2 points below the target at 0.1 days. Against 5.12 after 0.08
 days with 2,400 devices, a slower decay of the rate gave 5.06, a higher rate for the kernels 5.15, a finer first
 lattice 5.16, a smaller dead zone 4.99, and 5 times the hidden change 5.21. Only an uplink of 2% helped (5.39).
+
+## Other models
+
+At the forecaster's rate, `examples/pytorch` ended a day 0.5 to 1.1 points below 0.2.0 in three seeds. The pace and
+the weight decay made no difference. A rate of 1.5 ended 0 to 0.8 points above it, so own models get that rate. It is
+too high for a coarse lattice: the regression above then keeps up to 25% of its first loss, instead of 1%.

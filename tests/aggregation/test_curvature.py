@@ -13,7 +13,8 @@ from sparsefed.coordinator.leader.checkpoint_format import encode_state, restore
 from sparsefed.model.manifest import Manifest, TensorSpec
 
 SHAPE = 24, 150  # Two blocks.
-MANIFEST = Manifest((TensorSpec("layer.weight", SHAPE),), widths=(1.0,))
+# The attribute selects the server rate of the forecaster, whose lattice is as coarse as this one.
+MANIFEST = Manifest((TensorSpec("layer.weight", SHAPE),), (1.0,), attributes={"forecaster": {}})
 # Inputs with a large common part, as the outputs of a ReLU layer have.
 COVARIANCE = 0.1 * np.eye(SHAPE[1]) + 0.9
 OPTIMUM = np.random.default_rng(0).normal(0, 2, SHAPE)

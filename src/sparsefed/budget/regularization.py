@@ -13,20 +13,21 @@ _MAXIMUM_INPUT_NOISE = 2.0
 # The forecaster's local rate rises as the noise falls, to at most 1.8.
 _SMALL_FLEET_LEARNING_RATE = 0.5
 _LEARNING_RATE_EXPONENT = -0.67
+# At the default rate, examples/pytorch learned less in a day than with release 0.2.0.
+_OWN_MODEL_SERVER_RATE = 1.5
 _TUNED_FORECASTER_FORMATS = (2, 3)
 _FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
 
 
 def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Recipe:
-    """Return `recipe` with a weight decay, and with the forecaster's local rate and norm bound.
-
-    Values that an operator has chosen stay, and so do those of other models.
-    """
+    """Return `recipe` with the values that suit the fleet and the model in place of defaults."""
     noise = compute_input_noise(fleet_size)
     changes = {"weight_decay": _FLEET_WEIGHT_DECAY * max(noise, 1) ** 2 / max(fleet_size, 10)}
     if manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS:
         rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
+    elif "forecaster" not in manifest.attributes:
+        changes["server_rate"] = _OWN_MODEL_SERVER_RATE
     names = [name for name in changes if getattr(recipe, name) == getattr(Recipe(), name)]
     return replace(recipe, **{name: changes[name] for name in names})
 
