@@ -96,16 +96,16 @@ def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
     run_rounds(cluster, devices, 2)
     run_rounds(cluster, devices, 1, error_percent=80)
     run_rounds(cluster, devices, 2)
-    devices[0].check_in(spent_bytes=6_000_000)
+    daily_bytes = devices[0].check_in().charged_bytes - 1
     devices[1].check_in(can_train=False, faults=DeviceFault.BUSY.value)
     cluster.read_output("quarantine", "--device", "c")
-    cluster.read_output("configure", "--site", "Oslo", "--daily-bytes", 5_000_000)
+    cluster.read_output("configure", "--site", "Oslo", "--daily-bytes", daily_bytes)
 
     wait_for_text(page, "#health", "1 device over budget")
     wait_for_text(page, "#summary", "measured 4 versions ago")
     assert page.locator("#summary .bad").inner_text() == "120%"
     expected_texts = {
-        ("Over budget 1", "a"): ["budget 5,000,000 (over budget)", "version 1, 4 versions ago"],
+        ("Over budget 1", "a"): [f"budget {daily_bytes:,} (over budget)", "version 1, 4 versions ago"],
         ("Busy 1", "b"): ["Its busy signal was set"],
         ("Quarantined 1", "c"): ["An operator has quarantined it"],
     }

@@ -118,6 +118,20 @@ def test_spent_budget_is_not_exceeded(cluster, devices, page):
     assert page.locator("#conditions a").all_inner_texts() == ["Active 3", "Budget spent 1"]
 
 
+def test_meter_reservation_above_a_lowered_budget_is_shown_as_spent(cluster, devices, page):
+    # After a power loss, a meter counts its reservation of about 200 kB as used.
+    devices[0].check_in(spent_bytes=RESERVE_BYTES + 230_000, carried_bytes=RESERVE_BYTES)
+    configure_sites(cluster, "--daily-bytes", 200_000)
+    status = cluster.read_status("--device", "a")
+    assert (status["activity"], status["is_over_budget"]) == ("budget_spent", False)
+    assert status["metered_bytes"] == 230_000
+    wait_for_text(page, "#conditions", "Budget spent 1")
+    assert "over budget" not in page.locator("main").inner_text().lower()
+    assert "100%" in page.locator("#summary strong").all_inner_texts()
+    follow_link(page, "#conditions", "Budget spent 1")
+    assert page.locator('[data-label="Budget used"]').all_inner_texts() == ["100%"]
+
+
 def test_lowered_budget_and_reordered_check_ins_leave_the_true_use(cluster, devices, page):
     def check_in(device, used_bytes):
         return device.check_in(spent_bytes=RESERVE_BYTES + used_bytes, carried_bytes=RESERVE_BYTES)

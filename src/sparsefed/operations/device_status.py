@@ -40,7 +40,8 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """The ledger's total for today."""
     metered_bytes: int
     """The device's wire meter at its last contact today, without the meter's reserve, plus an
-    estimate of the bytes that a lost or restored meter no longer counts."""
+    estimate of the bytes that a lost or restored meter no longer counts. It is an upper bound:
+    after a power loss during a transfer, it includes reserved bytes that never moved."""
     daily_bytes: int
     last_contact: float | None
     last_reason: str | None
@@ -60,7 +61,7 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     error_version: int | None = None
     """The version that `error_percent` and `regression_percent` were measured on."""
     is_over_budget: bool = False
-    """Whether it has used more than the budget now in force."""
+    """Whether `charged_bytes` exceeds the budget now in force."""
     activity: str | None = None
     """An `Activity`. A later release may add values."""
 
@@ -103,7 +104,7 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         regression_percent=record.error_report.regression_percent if record.error_report else None,
         faults=list_fault_names(faults),
         error_version=record.error_report.version if record.error_report else None,
-        is_over_budget=not record.revoked and classifier.get_used_bytes(record) > daily_bytes,
+        is_over_budget=classifier.get_used_share(record) > 1,
         agent_version=format_version_code(record.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,

@@ -104,6 +104,16 @@ class DeviceClassifier:
         """Return the larger of today's charged and metered bytes."""
         return _get_used_bytes(record.ledger) if record.ledger.day == self.view.clock.day else 0
 
+    def get_used_share(self, record: DeviceRecord) -> float:
+        """Return today's use as a share of the budget. Only charged bytes raise it above 1.
+
+        The wire meter is an upper bound: after a power loss, it counts its whole reservation.
+        """
+        if record.revoked or record.ledger.day != self.view.clock.day:
+            return 0.0
+        ledger, daily_bytes = record.ledger, self.get_daily_bytes(record)
+        return max(ledger.charged_bytes, min(get_metered_bytes(ledger), daily_bytes)) / daily_bytes
+
     def is_connected(self, record: DeviceRecord) -> bool:
         """Return whether the device keeps to its schedule of check-ins."""
         if (contact := record.contact) is None or record.revoked:
@@ -166,8 +176,8 @@ class DeviceClassifier:
             return Activity.LATE_CHECK_IN
         if record.ledger.day != self.view.clock.day:
             return None
-        if _get_used_bytes(record.ledger) > self.get_daily_bytes(record):
-            return Activity.OVER_BUDGET
+        if (used_share := self.get_used_share(record)) >= 1:
+            return Activity.OVER_BUDGET if used_share > 1 else Activity.BUDGET_SPENT
         return _DAILY_ACTIVITIES.get(contact.reason)
 
     def _get_progress(self, record: DeviceRecord, contact: Contact) -> Activity:

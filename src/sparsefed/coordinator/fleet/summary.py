@@ -49,7 +49,7 @@ class GroupSummary(msgspec.Struct):
     error_age_sum: int = 0
     """Over the reports in `errors`, in versions."""
     over_budget_count: int = 0
-    """Devices that have used more than the budget now in force."""
+    """Devices whose charged bytes exceed the budget now in force."""
     activities: dict[str, int] = {}
     """Devices by `Activity`, without zeros. A later release may add keys."""
     connected_count: int = 0
@@ -159,8 +159,7 @@ class FleetScan:
         else:
             group.states[state] += 1
         group.activities[activity] = group.activities.get(activity, 0) + 1
-        used_bytes = 0 if record.revoked else classifier.get_used_bytes(record)
-        used_share = used_bytes / classifier.get_daily_bytes(record)
+        used_share = classifier.get_used_share(record)
         group.over_budget_count += used_share > 1
         self.index.add_device(record, state, activity, used_share > 1)
         if record.secret_generation < self._secret_generation and not record.revoked:
@@ -171,6 +170,7 @@ class FleetScan:
         version = record.acknowledged_version
         if version is not None and version >= self._first_version and record.quarantine is None:
             self._contributor_counts[activity] += 1
+        used_bytes = classifier.get_used_bytes(record)
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
         self._maximum_budget_share = max(self._maximum_budget_share, used_share)

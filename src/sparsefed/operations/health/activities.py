@@ -117,8 +117,7 @@ ACTIVITIES = {
     ),
     Activity.OVER_BUDGET: ActivityRow(
         "over budget",
-        "Its count of today's bytes exceeds the budget now in force. After a power loss during a "
-        "transfer, that count includes reserved bytes that were never sent.",
+        "The bytes charged to it today exceed the budget now in force.",
         "This is expected on the day on which a budget is lowered. Training continues there on the "
         "next UTC day.",
         Severity.WARNING,
