@@ -96,7 +96,10 @@ def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
     run_rounds(cluster, devices, 2)
     run_rounds(cluster, devices, 1, error_percent=80)
     run_rounds(cluster, devices, 2)
-    daily_bytes = devices[0].check_in().charged_bytes - 1
+    while (reply := devices[0].check_in()).charged_bytes < 3_600:
+        assert reply.parts
+        devices[0].version = 0
+    daily_bytes = round(reply.charged_bytes / 1.2)
     devices[1].check_in(can_train=False, faults=DeviceFault.BUSY.value)
     cluster.read_output("quarantine", "--device", "c")
     cluster.read_output("configure", "--site", "Oslo", "--daily-bytes", daily_bytes)
@@ -105,7 +108,10 @@ def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
     wait_for_text(page, "#summary", "measured 4 versions ago")
     assert page.locator("#summary .bad").inner_text() == "120%"
     expected_texts = {
-        ("Over budget 1", "a"): [f"budget {daily_bytes:,} (over budget)", "version 1, 4 versions ago"],
+        ("Over budget 1", "a"): [
+            f"budget {daily_bytes:,} (over budget)",
+            "version 1, 4 versions ago",
+        ],
         ("Busy 1", "b"): ["Its busy signal was set"],
         ("Quarantined 1", "c"): ["An operator has quarantined it"],
     }

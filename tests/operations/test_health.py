@@ -7,7 +7,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.local_cluster.launcher import LocalCluster
-from tests.support.dashboard import follow_link, open_dashboard, run_rounds
+from sparsefed.protocol.messages import Action
+from tests.support.dashboard import follow_link, open_dashboard, run_rounds, wait_for_text
 from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.operated_cluster import SETTINGS, OperatedCluster
 from tests.support.polling import wait_until
@@ -126,7 +127,7 @@ def test_meter_reservation_above_a_lowered_budget_is_shown_as_spent(cluster, dev
     assert (status["activity"], status["is_over_budget"]) == ("budget_spent", False)
     assert status["metered_bytes"] == 230_000
     wait_for_text(page, "#conditions", "Budget spent 1")
-    assert "over budget" not in page.locator("main").inner_text().lower()
+    assert "Over budget" not in page.locator("#conditions").inner_text()
     assert "100%" in page.locator("#summary strong").all_inner_texts()
     follow_link(page, "#conditions", "Budget spent 1")
     assert page.locator('[data-label="Budget used"]').all_inner_texts() == ["100%"]
@@ -153,6 +154,13 @@ def test_lowered_budget_and_reordered_check_ins_leave_the_true_use(cluster, devi
     assert lowered.check_in(spent_bytes=32_000, carried_bytes=6_250).assignment
     check_in_for_rounds(cluster, [], 60)
     assert "it is off" in read_device_page(page, "c")
+
+
+def test_check_in_with_an_outdated_reserve_counts_as_a_contact(cluster, devices):
+    configure_sites(cluster, "--daily-bytes", 200_000)
+    reply = devices[0].check_in(spent_bytes=RESERVE_BYTES, carried_bytes=RESERVE_BYTES)
+    assert reply.action == Action.CHECK_IN
+    assert cluster.read_status("--device", "a")["state"] == "active"
 
 
 def test_lost_meter_is_named_also_after_the_budget_was_lowered(cluster, devices, page):

@@ -3,6 +3,8 @@
 import math
 from collections import Counter
 
+import pytest
+
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import CheckIn
@@ -24,11 +26,12 @@ FLEET = {
     "site_count": 6,
     "site_size_skew": 0.5,
     "availability": 1,
-    "reboots_per_day": 0,
     "response_loss": 0.1,
     "events": [OUTAGE, {"at_day": 0.3, "kind": "wipe", "site_share": 0.4}],
 }
 OPERATOR_DAY = 0.4
+RESERVATION_BYTES = 210_000
+"""Bounds what a power loss adds to a meter with a budget of 10 MB, for this model's payloads."""
 
 
 class DeviceTruth(DeviceRecorder):
@@ -66,6 +69,10 @@ class DeviceTruth(DeviceRecorder):
     def failure_count(self):
         return self._totals.failure_count
 
+    @property
+    def reboot_count(self):
+        return self._totals.reboot_count
+
     def has_complete_count(self):
         """The simulator records a connection's wire bytes when it closes."""
         return not self._link.is_connected
@@ -95,6 +102,7 @@ def check_device(device, truth, quarantined_ids, counts):
         # The meter assumes retransmissions after a failure, and its count arrives a contact late.
         wire_bytes = truth.wire_bytes[day]
         maximum_bytes = 1.1 * wire_bytes + truth.failure_count * CONTACT_OVERHEAD_BYTES
+        maximum_bytes += truth.reboot_count * RESERVATION_BYTES
         assert truth.reported_bytes[day] <= device.metered_bytes <= maximum_bytes, device
         assert not device.is_over_budget or wire_bytes > device.daily_bytes, device
 
@@ -109,7 +117,8 @@ def check_site(site, devices, truths, has_had_outage, time, counts):
     counts["outage"] += site.has_outage
 
 
-def test_no_shown_state_is_false(tmp_path, monkeypatch):
+@pytest.mark.parametrize("reboots_per_day", [0, 12])
+def test_no_shown_state_is_false(tmp_path, monkeypatch, reboots_per_day):
     truths = {}
     monkeypatch.setattr(
         federated_device,
@@ -118,7 +127,8 @@ def test_no_shown_state_is_false(tmp_path, monkeypatch):
     )
     recipe = {"maximum_daily_contacts": 24, "shortest_round_seconds": 900, "step_count": 1}
     training = {"daily_bytes": 10_000_000, "recipe": recipe}
-    path = write_scenario(tmp_path, seed=1, days=1.0, fleet=FLEET, training=training)
+    fleet_table = FLEET | {"reboots_per_day": reboots_per_day}
+    path = write_scenario(tmp_path, seed=1, days=1.0, fleet=fleet_table, training=training)
     setup = create_setup(load_scenario(path))
     cluster = LocalCluster.create(
         tmp_path / "cluster",

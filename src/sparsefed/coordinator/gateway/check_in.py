@@ -48,7 +48,10 @@ async def decide_check_in(
     metered = replace(metered, surge_report=report)
     if ledger.has_outdated_reserve(record.ledger, metered.ledger):
         # The reply carries the budget, so the next check-in has the matching reserve.
-        return Decision(context.create_reply(metered, action=Action.CHECK_IN), metered)
+        # The new budget may not pay for that check-in, so this one counts as a contact.
+        reply = context.create_reply(metered, action=Action.CHECK_IN)
+        contact = _create_contact(context, metered, check_in, reply)
+        return Decision(reply, _record_contact(metered, check_in, contact))
     decision = await _decide_reply(context, metered, check_in, read_difference)
     addresses = context.view.control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
@@ -96,12 +99,9 @@ async def _decide_reply(
         regression_percent = check_in.regression_percent if is_valid else None
         error_report = ErrorReport(contact.version, check_in.error_percent, regression_percent)
     changed_record = replace(
-        changed_record,
-        contact=contact,
+        _record_contact(changed_record, check_in, contact),
         error_report=error_report,
-        faults=check_in.faults,
         interval_seconds=check_in.interval_seconds,
-        agent_version=check_in.agent_version,
     )
     return Decision(reply, changed_record)
 
@@ -120,10 +120,13 @@ def refuse_identity(
     contact = replace(_create_contact(context, record, message, reply), version=0)
     if identity.epoch_id and not record.revoked:  # A restore can change the model too.
         reply = dataclasses.replace(reply, model_offer=_create_offer(context, record, message))
-    record = replace(
-        record, contact=contact, faults=message.faults, agent_version=message.agent_version
+    return Decision(reply, _record_contact(record, message, contact))
+
+
+def _record_contact(record: DeviceRecord, check_in: CheckIn, contact: Contact) -> DeviceRecord:
+    return replace(
+        record, contact=contact, faults=check_in.faults, agent_version=check_in.agent_version
     )
-    return Decision(reply, record)
 
 
 def _create_offer(
