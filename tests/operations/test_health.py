@@ -203,10 +203,6 @@ def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, pag
     released_states = ("active", "silent", "never_seen", "revoked", "quarantined", "busy")
     assert (total["states"], total["behind_count"]) == (dict.fromkeys(released_states, 0), 3)
     assert cluster.read_status("--device", "a")["state"] == "behind"
-    assert [device.state for device in cluster.client.list_devices()] == ["behind"] * 3
-    for request in (("POST", "/v1/devices/status", ["a"]), ("GET", "/v1/devices/0", None)):
-        status = cluster.client.request(*request, list[dict])[0]
-        assert (status["state"], status["activity"]) == ("active", "other_model")
 
 
 def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):

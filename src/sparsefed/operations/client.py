@@ -159,8 +159,7 @@ class OperatorClient:
         self._change_devices(f"/v1/devices/release?exempt={is_exempt:d}", device_ids)
 
     def get_device(self, device_id: str) -> DeviceStatus:
-        path = "/v1/devices/status?behind=1"
-        return self.request("POST", path, [device_id], list[DeviceStatus])[0]
+        return self.request("POST", "/v1/devices/status", [device_id], list[DeviceStatus])[0]
 
     def list_devices(
         self, site: str | None = None, states: Iterable[DeviceState] = ()
@@ -170,7 +169,7 @@ class OperatorClient:
             {"site": [] if site is None else [site], "state": list(states)}, doseq=True
         )
         for first_number in range(0, self.get_status().device_count, DEVICE_PAGE_SIZE):
-            path = f"/v1/devices/{first_number}?behind=1&{query}"
+            path = f"/v1/devices/{first_number}?{query}"
             yield from self.request("GET", path, None, list[DeviceStatus])
 
     def get_device_records(self, device_numbers: Iterable[int]) -> list[DeviceRecord]:

@@ -22,7 +22,7 @@ from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.operations.cluster_status import read_cluster_status
-from sparsefed.operations.device_status import DeviceStatus, describe_device
+from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
@@ -159,8 +159,7 @@ class OperatorHandlers:
         device_ids = await read_json_body(request, DeviceIds)
         devices = await require_devices(self._context, device_ids)
         classifier = DeviceClassifier(await read_view(self._context))
-        statuses = [describe_device(device, classifier) for device in devices]
-        return _create_status_response(request, statuses)
+        return create_json_response([describe_device(device, classifier) for device in devices])
 
     async def get_device_records(self, request: web.Request) -> web.Response:
         numbers = await read_json_body(request, DeviceNumbers)
@@ -179,7 +178,7 @@ class OperatorHandlers:
             if site in (None, device.record.site)
             and (not states or classifier.get_state(device.record) in states)
         ]
-        return _create_status_response(request, statuses)
+        return create_json_response(statuses)
 
     async def get_manifest(self, request: web.Request) -> web.Response:
         await read_view(self._context)  # It fails if the model has been replaced.
@@ -224,12 +223,3 @@ class OperatorHandlers:
                     StagedUpdateStatus(update.device_number, update.sequence, version, digest)
                 )
         return create_json_response(staged)
-
-
-def _create_status_response(request: web.Request, statuses: list[DeviceStatus]) -> web.Response:
-    """Report `BEHIND` as `ACTIVE` without `?behind=1`: the commands of 0.2.0 refuse that value."""
-    if not msgspec.convert(request.query.get("behind", False), bool, strict=False):
-        for index, status in enumerate(statuses):
-            if status.state is DeviceState.BEHIND:
-                statuses[index] = msgspec.structs.replace(status, state=DeviceState.ACTIVE)
-    return create_json_response(statuses)
