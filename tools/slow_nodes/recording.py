@@ -105,4 +105,6 @@ class MixedFleet(FleetBenchmark):
                             template, device_number=device.number, secret=device.secret, tier=tier
                         )
                     )
+        if any(len(items) < round_count for items in credentials):
+            raise SystemExit(f"--device-count is too low for {agent_count} agents in every round")
         return credentials
