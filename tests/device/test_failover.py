@@ -4,12 +4,14 @@ import asyncio
 import base64
 import contextlib
 import socket
+from collections import Counter
 
 import pytest
 
 from sparsefed import Proxy
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.units import SECONDS_PER_HOUR
@@ -99,6 +101,17 @@ def test_device_passes_two_isolated_nodes_and_then_backs_off(device, nodes, monk
             device.run_step()
         assert (device.wake_time > device.host.time) == (failure_count == 3)
     assert [node.connection_count for node in nodes] == [1, 1, 1]
+
+
+def test_devices_of_a_failed_node_spread_evenly_over_the_others():
+    ports = Counter()
+    for device_number in range(60):
+        router = Router(["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"])
+        router.first_index = device_number
+        if router.select_endpoint(0).port == 1:
+            router.record_failure(0)
+        ports[router.select_endpoint(0).port] += 1
+    assert ports == {2: 30, 3: 30}
 
 
 def test_dead_node_is_tried_ever_less_often(device, nodes):

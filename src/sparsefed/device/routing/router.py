@@ -1,6 +1,7 @@
 """Chooses the gateway address and the IP address of each connection."""
 
 import socket
+from collections import deque
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -89,5 +90,8 @@ class Router:
         return [endpoint for group in groups for endpoint in self._rotate_items(group)]
 
     def _rotate_items(self, items: list[ItemT]) -> list[ItemT]:
-        index = self.first_index % max(len(items), 1)
-        return items[index:] + items[:index]
+        """The second choice varies too, so that a failed node's devices spread over the others."""
+        quotient, index = divmod(self.first_index, max(len(items), 1))
+        others = deque(items[index + 1 :] + items[:index])
+        others.rotate(-quotient)
+        return [*items[index : index + 1], *others]
