@@ -107,6 +107,7 @@ def test_backup_during_a_replacement_restores_with_or_without_its_weights(tmp_pa
 
         wait_until(lambda: cluster.client.get_status().model_version == 1)
         assert (cluster.client.get_initial_weights() == weights).all()
+        assert restore_backup(cluster.client, path).was_complete
 
         header, blobs, values = read_backup(path)
         write_backup(path, header, omit_prefix(blobs, "initial_weights/"), values)

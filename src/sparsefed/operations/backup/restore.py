@@ -80,7 +80,6 @@ class Restorer:
 
     async def begin_restore(self, request: RestoreRequest) -> bool:
         """Stop serving, unless `request` is invalid. Return False if it is already complete."""
-        await self._create_final_values(request)
         backup_id = request.header.backup_id
         puts = {
             RESTORE_KEY: encode_value(Restore(backup_id, request.restore_id)),
@@ -103,6 +102,8 @@ class Restorer:
                     "the restore of another backup has begun; repeat it, or start all nodes with "
                     "empty data directories"
                 )
+            # Not earlier: after a complete restore, a pending replacement changes the model.
+            await self._create_final_values(request)
             if await self._metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]):
                 return True
 
