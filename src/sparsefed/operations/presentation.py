@@ -117,7 +117,7 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         "Vs regression": format_number(
             device.regression_percent and device.regression_percent / 100
         ),
-        "Faults": f"{', '.join(device.faults)} (see its log)" if device.faults else MISSING,
+        "Faults": ", ".join(device.faults) or MISSING,
         "Quarantine": quarantine,
         "Bytes today": f"{device.charged_bytes:,} charged, {device.metered_bytes:,} metered, "
         f"budget {device.daily_bytes:,}{' (over budget)' if device.is_over_budget else ''}",
