@@ -1,5 +1,72 @@
 # Independent check of the promises
 
+## The check of 0.3.0
+
+Checked commit: b4ba19ce4f983834cf0efe4273d4b3a4cf80df12. Its three runs passed, and so did those on three
+earlier commits. No seed was repeated. A model that wrote none of the product's code ran them, several at
+a time, on 4 cores of one busy machine (load average 50 to 160).
+
+| Commit | Seed | Run | Acknowledged | Versions | Result |
+|---|---|---|---|---|---|
+| b4ba19c | 751 | `local`, linear recipe, 13 faults | 536 | 63 | Passed |
+| b4ba19c | 752 | `lifecycle`: new model, backup, faults, restore, faults | 146 | 16 | Passed |
+| b4ba19c | 753 | `tools.upgrade_check` from 0.2.0 | 521 | 90 | Passed |
+| fa0ab0c | 741 | `local`, default recipe, flash errors, 13 faults | 605 | 69 | Passed |
+| fa0ab0c | 742 | `lifecycle`, all cluster defaults, 13 faults | 11 | 2 | Passed |
+| fa0ab0c | 743 | `lifecycle`: backup, rotation, restore, faults, new model, faults | 206 | 27 | Passed |
+| fa0ab0c | 744 | `tools.upgrade_check` from 0.2.0 | 577 | 101 | Passed |
+| 3c10d0b | 704 | `local`, five voters, flash errors, 8 faults | 190 | 34 | Passed |
+| 3c10d0b | 705 | `local`, dense, the defect `drop_partial_sums` | 194 | 22 | Found it |
+| 3c10d0b | 722 | `tools.bit_flips`, one node, 20 flips | | | 18 stopped, 2 unaffected |
+| 3c10d0b | 731 | `tools.upgrade_check` from 0.2.0 | 573 | 99 | Passed |
+| 32482c4 | 701 | `local`, default recipe, 10 faults | 315 | 36 | Passed |
+| 32482c4 | 702 | `local`, the other eight defects together | | | Each one's check failed |
+| 32482c4 | 703 | `lifecycle`, all cluster defaults, 25 faults | 20 | 6 | Passed |
+| 32482c4 | 721 | `tools.bit_flips`, three nodes, 30 flips | | | 17 rejoined, 13 intact |
+
+In seed 702, `drop_updates` also fails the check that `lose_master_weights` must fail, so that run does not
+show the second one by itself. `lifecycle`'s agents have their default options, but a backoff of at most 1 s.
+
+### The fast pace, the optimizer and the metadata layout
+
+`local` sets the round length, so it never has the fast pace, and `lifecycle` checks charges but no wire
+bytes. Wire bytes at that pace were therefore checked only by the product's own audit. The last three rows
+come from scripts that were not kept.
+
+| Question | Method | Result |
+|---|---|---|
+| Does P2 hold at the fast pace? | Simulations with 12 reboots a day, 30% lost responses, 10% cut transfers and 4 faults of the leader or all nodes. Seed 711 (150 devices, 1.3 days, also without node faults), seed 712 (60 devices, 0.12 days) | No violation. At most 33,807 of 40,000, and 113,661 of 1,000,000 wire bytes |
+| Does a new leader have the same Kronecker state? | Before each of 24 versions of generated sums, one a rollback, a second model restores the checkpoint and replays. 65,000 and 1,300,000 parameters | Identical moves and checkpoints, on one machine |
+| Do lookup pages lose or repeat a device? | 36,006 records: provisioning before, during and after an upgrade, three commands at once through a kill, replacements, backup and restore | Every ID and factory key has its record |
+| Does the check without `HashKV` accuse an intact member? | 165,178 keys, 95,000 record changes, two kills and an empty disk | No, in three complete passes |
+
+The first run of the lookup script was invalid: it started the new code as the old release, and passed a
+wrong option to `replace-device`.
+
+### Findings from reading the changes for scale and failover
+
+- Each gateway had its own timer for spreading connections, so the others undid the decision of a saturated
+  one within 0.5 s. One of four kept 78% of the connections. After b155edd it has 25%.
+- An enrollment's factory keys had lost their limit. b155edd restored it.
+- No test covered the compaction that replaced etcd's own. 3c10d0b added one.
+- Left: under light load one gateway gets all connections, so if only that process hangs, its whole node
+  is silent. This was not run.
+- Left: `over budget` now follows only the ledger. A real overrun of the wire meter is shown as a spent
+  budget, and only `metered_bytes` reveals it.
+
+| Changed test | As strict as before? |
+|---|---|
+| `test_counters_wrap_and_reset` no longer has a counter of exactly 0 at the wrap | Yes. Its old data now gives two more missing values and no wrong one |
+| The restore test lowers the quorum before its last count | Yes, no assertion changed |
+| `test_timeout_grows_while_every_node_is_silent` expects a second short timeout | Changed behavior, asserted exactly |
+
+Not covered: separate machines, slow disks (`quorum_needs_slow_disk`), `local` with a large model, and
+real agents across UTC midnight.
+
+## The check of 0.2.0
+
+This and all later sections are about that release.
+
 Checked commit: c2d969afba4cd765b2350d30a142d441f40990a0. All eight runs on it passed:
 
 | Where | Seeds | Runs |
