@@ -76,6 +76,11 @@ class SeparateNodes(LocalCluster):
                 if time.monotonic() > self._remedy_times[name] + _REMEDY_DELAY_SECONDS:
                     self._replace_outdated_files(node)
             node.start()
+        # After an interrupted remove-node, a cold start still needs the node that is leaving.
+        for name in self.leaving_names & self.nodes.keys():
+            if any(f"directory to {name} and restart" in item for item in reasons.values()):
+                self._replace_outdated_files(self.nodes[name])
+                self.nodes[name].start()
         # After an interrupted add-node, a cold start waits for a voter that has never run.
         for member in load_config(self.config.directory).nodes:
             if any(
