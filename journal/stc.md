@@ -5,7 +5,7 @@
 In 0.2.0, `stc` never reached the target with 4,000 generated devices. The comparison was not fair. The
 planner priced its downloads as a chain of worst-case deltas, each with a header for every tensor, while
 the gateway sends the smaller of that chain and one composed difference. `stc` so downloaded 4.5 kB of
-the 39 kB a day that its plan reserved. It also had 92 tuning trials, and the new default about 1,700.
+the 39 kB a day that its plan reserved. It also had 92 tuning trials, and the new default about 1,900.
 
 ## Its bytes
 
@@ -23,7 +23,7 @@ indices take 1.3 times the estimate; the meter and the ledger keep the budget in
 
 `stc` has the default's pace, inputs, guard, input noise and scaling of the local change. It got about 570
 trials, without sockets: 1,000 devices of each generator with seed 101, real training of shell 0, on 100 kB
-and on 10 MB. Of those, 504 were four runs of the evolution strategy that tuned the default. That is a third
+and on 10 MB. Of those, 504 were four runs of the evolution strategy that tuned the default. That is under a third
 of the default's trials, for 9 constants. It was not tuned on real traffic.
 
 | Built-in generator, 100 kB, one seed | Gain at 0.05 days, % |
@@ -41,3 +41,17 @@ ended near where it began. These gained under 0.2 points, or lost:
 - a recipe of its own for 10 MB, such as a density of 20%. One preset therefore serves both budgets;
 - for each tensor, the number of moves that minimizes the quantization error. It lost 0.6 points at the
   tuned rate.
+
+## The result
+
+We expected a factor of at least 4, and measured about 2. `sparsefed simulate`, 4,000 devices of the built-in
+generator, days until every tier reaches the target and keeps it:
+
+| Seed | 21 | 22 | 23 |
+|---|---|---|---|
+| 10 MB: default, `stc` | 0.037, 0.074 | not run, 0.152 | 0.057, 0.131 |
+| 100 kB: default, `stc` | not run, 0.44 | 0.35, 0.73 | 0.33, 0.63 |
+
+On 10 MB, `stc` also needs 5 to 6 times the bytes. On 100 kB, the default's fast pace ends close to the target, and
+the reduced pace then needs hours for the rest: with earlier constants, seed 21 crossed after 0.062 days. The factor
+there depends on a few tenths of a point. On `wifi`, `stc` is sooner with all three seeds, and ends 0.3 points higher.
