@@ -35,6 +35,14 @@ two current disks. In 5242, a rotation judged readiness by one node, whose old f
 another. In 5200 and 5256, a rotation waited for nodes that an interrupted restore had made unready. One
 seed had not finished.
 
+Seeds 7001 to 7120, half of each kind, ran at `8717f0a`, and 119 passed. In 7036, the backup held a pending
+replacement. The restored cluster published it, and the repeated `restore` then refused the backup as another
+model's. A restore now checks whether it is complete before it validates.
+
+Seeds 8001 to 8204, all with operations, ran at `cdc1166`, and 203 passed. In 8192, a leaving node returned with old
+certificates in a cold start. The others named the remedy, but the campaign skipped leaving nodes. Both seeds passed
+in one run after their fixes.
+
 ## Wrong turns
 
 - The first runs against 0.2.0 started its agents, but the current nodes. The process list showed it.
