@@ -49,9 +49,9 @@ generator, days until every tier reaches the target and keeps it:
 
 | Seed | 21 | 22 | 23 |
 |---|---|---|---|
-| 10 MB: default, `stc` | 0.037, 0.074 | not run, 0.152 | 0.057, 0.131 |
+| 10 MB: default, `stc` | 0.037, 0.074 | 0.069, 0.152 | 0.057, 0.131 |
 | 100 kB: default, `stc` | not run, 0.44 | 0.35, 0.73 | 0.33, 0.63 |
 
-On 10 MB, `stc` also needs 5 to 6 times the bytes. On 100 kB, the default's fast pace ends close to the target, and
+On 10 MB, `stc` also needs 4.5 to 6 times the bytes. On 100 kB, the default's fast pace ends close to the target, and
 the reduced pace then needs hours for the rest: with earlier constants, seed 21 crossed after 0.062 days. The factor
 there depends on a few tenths of a point. On `wifi`, `stc` is sooner with all three seeds, and ends 0.3 points higher.
