@@ -16,6 +16,9 @@ the round, 16 ms at 280 contacts/s and 104 ms at the planner's pace.
 | Absences | 10% miss their round, and 5% upload on a new connection | A round then ends at its deadline, as in a real fleet |
 | Interval | Whole rounds | Nearly all work is in a round's first third |
 
+Later, it gained paced uplinks, site outages and the agent's fingerprint. The kernel's pacing sends bursts on a short
+path, so the generator runs TLS in memory and sends each packet itself. See [a million devices](million-devices.md).
+
 ## Faults of the benchmark itself
 
 - A run was reported as not verified. Downloads were compared with the digest of one encoding, but a
