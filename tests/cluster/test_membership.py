@@ -2,6 +2,7 @@
 
 import math
 import os
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -92,19 +93,22 @@ def test_rolling_restart_and_resizing_under_load_pass_the_audit(tmp_path, monkey
     assert report["rounds"]["committed"] >= 8
 
 
-def test_dead_voter_is_replaced_and_cannot_return(tmp_path):
+def test_dead_voter_is_replaced_and_cannot_return(tmp_path, tmp_path_factory):
     with create_local_cluster(tmp_path) as cluster:
         dead_node = cluster.nodes["node2"]
         dead_node.kill()
         with pytest.raises(InputError, match="3 voters must remain"):
             remove_node(cluster.config, "node2", TIMEOUT_SECONDS, print)
 
-        original_text = (tmp_path / "cluster.toml").read_text()
+        # The running nodes rewrite the shared cluster.toml, so the dead one needs its own copy.
+        old_directory = tmp_path_factory.mktemp("dead_voter") / "configuration"
+        shutil.copytree(tmp_path, old_directory, ignore=shutil.ignore_patterns("data", "logs"))
+        (old_directory / "data").symlink_to(tmp_path / "data")
         cluster.apply_config(add_node(cluster.config, create_local_node("spare")))
         cluster.wait_until_ready(names=["spare"])
         cluster.apply_config(remove_node(cluster.config, "node2", TIMEOUT_SECONDS, print))
 
-        (tmp_path / "cluster.toml").write_text(original_text)
+        dead_node.config_directory = old_directory
         dead_node.start()
         assert dead_node.wait() == 0
         cluster.nodes["node0"].kill()
