@@ -237,7 +237,7 @@ class Reply:
     model_offer: ModelOffer | None = None
     """Accompanies `identity` in the reply to a check-in, if the model was ever replaced."""
     surge_threshold: int = 0
-    """In the reply to a check-in: the fleet's, in units of `THRESHOLD_RESOLUTION`. 0: unknown."""
+    """In the reply to a check-in: the fleet's, in units of `THRESHOLD_RESOLUTION`. 0: none."""
 
 
 @dataclass(frozen=True, slots=True)

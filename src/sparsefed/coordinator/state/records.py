@@ -234,6 +234,8 @@ class Control(Record, frozen=True):
     participation_peak: ParticipationPeak = msgspec.field(default_factory=ParticipationPeak)
     alarm_curve: tuple[float, ...] = ()
     """From `surges.AlarmSums.compute_curve`. Empty while too few devices report."""
+    alarm_limit: float = 1.0
+    """The `surges.AlarmSums.device_limit` with which `alarm_curve` was computed."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
     release: int = 0
@@ -352,6 +354,7 @@ class SurgeReport(Record, frozen=True):
     false_alarm_count: int
     false_alarms_per_day: float = 2.0
     level_counts: tuple[int, ...] = ()
+    regression_percent: int | None = None
 
 
 class Screening(Record, frozen=True):
