@@ -12,7 +12,7 @@ from sparsefed.coordinator.state.surges import (
     update_surge_report,
 )
 from sparsefed.protocol.binary import encode_record
-from sparsefed.protocol.surges import SurgeCounts, count_level_alarms
+from sparsefed.protocol.surges import SurgeCounts, count_level_alarms, decode_threshold
 from sparsefed.simulation.evaluation.fleet_threshold import (
     ROW_TYPE,
     SurgeRows,
@@ -43,11 +43,12 @@ def replay_rows(tables, rate=2.0):
     return np.concatenate(list(replay_fleet_threshold(devices).values()))
 
 
-def compute_fleet_threshold(fleet_counts):
+def compute_fleet_threshold(fleet_counts, own_counts=COUNTS):
     sums = AlarmSums()
     for counts in fleet_counts:
         sums.add_report(update_surge_report(None, counts, 0), 0)
-    return compute_threshold(sums.compute_curve(), 2.0)
+    report = update_surge_report(None, own_counts, 0)
+    return decode_threshold(compute_threshold(sums.compute_curve(), sums.device_limit, report))
 
 
 @pytest.mark.parametrize("rate", [0.5, 2, 20])
@@ -93,10 +94,28 @@ def test_one_wrong_report_hardly_moves_the_threshold(fields):
     assert threshold == pytest.approx(compute_fleet_threshold([COUNTS] * 1_000), rel=0.05)
 
 
-@pytest.mark.parametrize("device_count", [2, 10, 30])
-def test_wrong_report_that_would_silence_a_pilot_leaves_devices_their_own_thresholds(device_count):
+def test_wrong_report_that_would_silence_a_pilot_leaves_devices_their_own_thresholds():
+    assert compute_fleet_threshold([COUNTS, COUNTS, replace(COUNTS, **WRONG_FIELDS)]) is None
+
+
+@pytest.mark.parametrize("device_count", [10, 30])
+def test_wrong_report_in_a_pilot_withdraws_only_its_own_devices_threshold(device_count):
     counts = [COUNTS] * device_count + [replace(COUNTS, **WRONG_FIELDS)]
-    assert compute_fleet_threshold(counts) is None
+    assert compute_fleet_threshold(counts, counts[-1]) is None
+    assert compute_fleet_threshold(counts) < 1.35 * compute_fleet_threshold([COUNTS] * 30)
+
+
+@pytest.mark.parametrize(("device_count", "minimum_share"), [(4, 0.8), (20, 0.87), (100, 0.87)])
+@pytest.mark.parametrize("first_day", [0, 9])
+def test_flapping_link_takes_few_of_the_others_flags(device_count, minimum_share, first_day):
+    tables = [create_rows(seed, 0) for seed in range(device_count + 1)]
+    other_rows = slice(device_count * 14 * ROWS_PER_DAY)
+    expected = replay_rows(tables[:-1])
+    generator, flapping = np.random.default_rng(0), tables[-1][first_day * ROWS_PER_DAY :: 3]
+    flapping["score"] = generator.uniform(0.3, 0.6, len(flapping))
+    flapping["is_onset"] = generator.random(len(flapping)) < flapping["score"]
+    actual = replay_rows(tables)[other_rows]
+    assert minimum_share < actual["flag"].sum() / expected["flag"].sum() < 1.03
 
 
 def test_repeated_counts_expire_seven_days_after_their_first_arrival():

@@ -125,7 +125,7 @@ class ForecastHost(Host):
             trim_heap()
         return self._surge_counts
 
-    def record_surge_threshold(self, threshold: float) -> None:
+    def record_surge_threshold(self, threshold: float | None) -> None:
         self.stream.fleet_threshold = threshold
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
 

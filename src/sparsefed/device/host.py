@@ -42,8 +42,8 @@ class Host:
         """Return the newest counts. The agent sends them if they have changed."""
         return None
 
-    def record_surge_threshold(self, threshold: float) -> None:
-        """Receive the probability above which the fleet's devices flag a surge."""
+    def record_surge_threshold(self, threshold: float | None) -> None:
+        """Receive the probability above which to flag a surge. None withdraws the last one."""
 
     def record_coordinator_time(self, unix_time: float) -> None:
         """Receive the time of a reply, which is correct even if the wall clock is not."""

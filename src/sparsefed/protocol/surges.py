@@ -1,5 +1,6 @@
 """The daily surge counts of a device, from which the coordinator sets the fleet's threshold."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,6 +30,15 @@ class SurgeCounts:
     """The device's setting."""
     level_counts: tuple[int, ...] = ()
     """From `count_level_alarms`, with the present classifier."""
+
+
+def encode_threshold(logit: float) -> int:
+    return round(1 / (1 + math.exp(-logit)) / THRESHOLD_RESOLUTION)
+
+
+def decode_threshold(surge_threshold: int) -> float | None:
+    """Return the probability that is in force after a reply. None: the device's own threshold."""
+    return surge_threshold * THRESHOLD_RESOLUTION or None
 
 
 def count_level_alarms(scores: NDArray[np.floating], day_count: float) -> tuple[int, ...]:

@@ -30,7 +30,6 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
-from sparsefed.protocol.surges import THRESHOLD_RESOLUTION
 
 
 async def decide_check_in(
@@ -46,19 +45,19 @@ async def decide_check_in(
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
     metered = replace(metered, surge_report=report)
+    control = context.view.control
+    threshold = compute_threshold(control.alarm_curve, control.alarm_limit, report)
     if ledger.has_outdated_reserve(record.ledger, metered.ledger):
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.
-        reply = context.create_reply(metered, action=Action.CHECK_IN)
+        reply = context.create_reply(metered, action=Action.CHECK_IN, surge_threshold=threshold)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
     decision = await _decide_reply(context, metered, check_in, read_difference)
-    addresses = context.view.control.settings.device_addresses or ()
+    addresses = control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):
         decision = decision._replace(reply=dataclasses.replace(decision.reply, addresses=addresses))
-    curve = context.view.control.alarm_curve
-    if report and (probability := compute_threshold(curve, report.false_alarms_per_day)):
-        threshold = round(probability / THRESHOLD_RESOLUTION)
+    if threshold:
         reply = dataclasses.replace(decision.reply, surge_threshold=threshold)
         decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes

@@ -31,8 +31,12 @@ async def update_fleet_values(
     pairs = zip(curve, stored, strict=True)
     if len(curve) == len(stored) and all(abs(new - old) < _TOLERANCE for new, old in pairs):
         curve = stored
-    interval_seconds = scan.median_interval_seconds
-    control = replace(view.control, alarm_curve=curve, interval_seconds=interval_seconds)
+    control = replace(
+        view.control,
+        alarm_curve=curve,
+        alarm_limit=scan.alarm_sums.device_limit,
+        interval_seconds=scan.median_interval_seconds,
+    )
     if control == view.control:
         return False
     puts = {CONTROL_KEY: encode_value(control)}

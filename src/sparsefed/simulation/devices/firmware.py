@@ -111,7 +111,7 @@ class SimulatedHost(Host):
     def get_surge_counts(self) -> SurgeCounts | None:
         return self._surge_reporter.get_counts() if self._surge_reporter else None
 
-    def record_surge_threshold(self, threshold: float) -> None:
+    def record_surge_threshold(self, threshold: float | None) -> None:
         if self._surge_reporter:
             self._surge_reporter.fleet_threshold = threshold
 

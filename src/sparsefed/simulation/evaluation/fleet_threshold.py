@@ -11,7 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.state.surges import AlarmSums, compute_threshold, update_surge_report
-from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
+from sparsefed.protocol.surges import (
+    REPORT_DAY_COUNT,
+    SurgeCounts,
+    count_level_alarms,
+    decode_threshold,
+)
 from sparsefed.units import MINUTES_PER_DAY
 
 ROW_TYPE = np.dtype(
@@ -47,11 +52,12 @@ def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np
     test_days = {day for _, rows in members for day in rows["origin_day"][rows["is_test"]].tolist()}
     for day in sorted(test_days):
         sums = AlarmSums()
-        for device, rows in members:
-            sums.add_report(update_surge_report(None, _create_counts(device, rows, day), day), day)
-        curve = sums.compute_curve()
-        for device, rows in members:
-            if threshold := compute_threshold(curve, device.false_alarms_per_day):
+        reports = [update_surge_report(None, _create_counts(*pair, day), day) for pair in members]
+        for report in reports:
+            sums.add_report(report, day)
+        for (_, rows), report in zip(members, reports, strict=True):
+            encoded = compute_threshold(sums.compute_curve(), sums.device_limit, report)
+            if threshold := decode_threshold(encoded):
                 is_today = rows["origin_day"] == day
                 rows["flag"][is_today] = rows["score"][is_today] > threshold
     return {device.device_id: rows[rows["is_test"]] for device, rows in tables}

@@ -1,0 +1,42 @@
+"""What a real agent reports to the real gateway, and takes from its replies."""
+
+import dataclasses
+
+import pytest
+
+from sparsefed.device.reporter import Reporter
+from sparsefed.protocol.messages import CheckIn
+from sparsefed.units import SECONDS_PER_HOUR
+from tests.support.coordinator_harness import START_TIME
+from tests.support.devices.device_doubles import run_devices
+
+
+def list_check_ins(device):
+    return [pair for pair in device.observer.exchanges if isinstance(pair[0], CheckIn)]
+
+
+def list_reports(device):
+    return [m.regression_percent for m, _ in list_check_ins(device) if m.regression_percent]
+
+
+def test_reports_follow_a_new_model_and_then_come_every_six_hours(start_fleet):
+    _, [device] = start_fleet()
+    model = device.agent.model
+    device.trainer.measure_regression_ratio = lambda *_: max(1.2 - 0.1 * model.version, 0.9)
+    run_devices([device], START_TIME + 5 * SECONDS_PER_HOUR)
+    assert list_reports(device) == [110, 100, 90]
+    run_devices([device], START_TIME + 24 * SECONDS_PER_HOUR)
+    device.observer.exchanges.clear()
+    run_devices([device], START_TIME + 48 * SECONDS_PER_HOUR)
+    assert len(list_reports(device)) in (3, 4)
+
+
+def test_reply_without_a_threshold_withdraws_the_last_one(start_fleet):
+    _, [device] = start_fleet()
+    run_devices([device], START_TIME + SECONDS_PER_HOUR)
+    (check_in, reply), thresholds = list_check_ins(device)[0], []
+    device.host.record_surge_threshold = thresholds.append
+    reporter = Reporter(device.agent.model, device.trainer, device.host)
+    for value in (250_000, 0):
+        reporter.receive_reply(check_in, dataclasses.replace(reply, surge_threshold=value))
+    assert thresholds == [pytest.approx(0.25), None]
