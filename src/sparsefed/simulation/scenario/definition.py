@@ -194,8 +194,10 @@ class EvaluationSection(_Section, frozen=True):
     )
     row_count: _Count | None = None
     """Test rows per device. `None`: all of them."""
-    interval_hours: Annotated[float, Meta(ge=0.05, le=24 * _MAXIMUM_DAYS)] | None = None
+    interval_hours: Annotated[float, Meta(ge=0.01, le=24 * _MAXIMUM_DAYS)] | None = None
     """`None`: hourly in the first day, and then every 6 hours."""
+    interval_share: _Share = 0.0
+    """Lengthens the interval, in whole multiples, up to this share of the elapsed time."""
 
 
 class ClusterFault(_Section, frozen=True):

@@ -52,14 +52,14 @@ class RunSetup:
 
     def list_evaluation_days(self) -> list[float]:
         """By default: every hour of the first day, every sixth hour after it, and the run's end."""
-        interval_hours = self.scenario.evaluation.interval_hours
-        step = interval_hours or 1
-        indices = range(1, math.ceil(round(self.scenario.days * HOURS_PER_DAY / step, 6)))
-        days = [
-            index * step / HOURS_PER_DAY
-            for index in indices
-            if interval_hours or index <= HOURS_PER_DAY or index % _LATER_EVALUATION_HOURS == 0
-        ]
+        section = self.scenario.evaluation
+        step = section.interval_hours or 1
+        days, index = [], 1
+        while index < round(self.scenario.days * HOURS_PER_DAY / step, 6):
+            days.append(index * step / HOURS_PER_DAY)
+            is_later = section.interval_hours is None and index >= HOURS_PER_DAY
+            stride = _LATER_EVALUATION_HOURS if is_later else 1
+            index += max(int(section.interval_share * index), stride)
         return [*days, self.scenario.days]
 
 
