@@ -1,4 +1,5 @@
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 import pytest
@@ -49,7 +50,7 @@ def test_fault_that_has_ended_is_named_and_removed(name, column):
     cleaned = clean_telemetry(telemetry)
 
     assert {(fault.kind, fault.column) for fault in cleaned.faults} == {
-        (kind, telemetry.columns[column])
+        (kind, name) for name in compress(telemetry.columns, is_faulty.any(axis=0)) if kind
     }
     assert not (cleaned.telemetry.values == telemetry.values)[is_faulty].any()
     assert np.count_nonzero((cleaned.telemetry.values != expected)[~is_faulty]) < ROWS_PER_DAY / 4

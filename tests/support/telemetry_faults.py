@@ -17,7 +17,7 @@ def accumulate_bytes(span):
 
 FAULTS = {
     "spike": (DeviceFault.SPIKE, set_last_rows(2.0**32)),
-    "wrapped_difference": (DeviceFault.SPIKE, set_last_rows(114_532)),
+    "wrapped_difference": (None, set_last_rows(114_532)),  # A download can have this ratio.
     "twelve_spikes": (DeviceFault.SPIKE, set_last_rows(2.0**64 - 1, 12)),
     "negative_spike": (DeviceFault.SPIKE, set_last_rows(-(2.0**31))),
     "kilobits": (DeviceFault.UNIT_CHANGE, lambda span: span * 1e3),
@@ -29,13 +29,15 @@ FAULTS = {
         lambda span: np.concatenate([*map(accumulate_bytes, np.array_split(span, 8))]),
     ),
     "zeros": (DeviceFault.ZEROS, np.zeros_like),
-    "stuck": (DeviceFault.STUCK, lambda span: np.full_like(span, 42)),
+    "stuck": (DeviceFault.STUCK, lambda span: np.full_like(span, np.median(span, axis=0))),
     "gap": (DeviceFault.GAP, lambda span: span * np.nan),
 }
 
 
 def inject_fault(values, name, rows, column=0):
-    """Change `values[rows, column]` in place, and return the kind of the fault."""
+    """Change `values[rows, column]` in place, and return the kind that a device should report."""
     kind, change_span = FAULTS[name]
+    if kind is DeviceFault.STUCK:  # A hung collector repeats whole rows.
+        column = slice(None)
     values[rows, column] = change_span(values[rows, column])
     return kind

@@ -15,9 +15,9 @@ class DeviceFault(IntFlag):
     COUNTER = 1 << 2
     """A column was cumulative."""
     ZEROS = 1 << 3
-    """A column was zero for unusually long."""
+    """A column was zero for hours while the others showed a load."""
     STUCK = 1 << 4
-    """A column repeated one nonzero value for unusually long."""
+    """One whole row was repeated for hours."""
     GAP = 1 << 5
     """Hours of rows are missing."""
     WRONG_DATES = 1 << 6

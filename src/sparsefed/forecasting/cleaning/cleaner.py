@@ -10,8 +10,11 @@ import numpy as np
 
 from sparsefed.forecasting.cleaning.outliers import bound_outliers
 from sparsefed.forecasting.cleaning.runs import (
-    find_constant_runs,
+    OVERFLOW_RATIO,
+    Span,
     find_counter_runs,
+    find_false_zeros,
+    find_frozen_runs,
     get_minimum_run_length,
     list_runs,
 )
@@ -25,13 +28,11 @@ _MAXIMUM_UNIT_CHANGE_COUNT = 8
 _MAXIMUM_NEGATIVE_SHARE = 0.01
 _DENSE_SHARE = 0.8
 _UNCONFIRMED_ROW_COUNT = 2
-_OVERFLOW_RATIO = 3e6
-_SPIKE_RATIO = 300.0
-"""For a single row of a column that is rarely idle. Other outliers can be traffic."""
 # With longer intervals, a "day" is this many rows.
 _MINIMUM_ROWS_PER_DAY = 24
 
 _Findings = Iterator[tuple[DeviceFault, Rows]]
+_RunsByKind = dict[DeviceFault, list[Span]]
 
 
 @dataclass(frozen=True)
@@ -59,9 +60,14 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
     interval = telemetry.interval_seconds
     rows_per_day = max(round(SECONDS_PER_DAY / interval), _MINIMUM_ROWS_PER_DAY)
     values, faults = telemetry.values, []
+    frozen_runs = find_frozen_runs(values, rows_per_day)
     for index, name in enumerate(telemetry.columns):
         column = values[:, index].copy()
-        for kind, rows in _clean_column(column, rows_per_day):
+        constant_runs = {
+            DeviceFault.STUCK: frozen_runs,
+            DeviceFault.ZEROS: find_false_zeros(telemetry.values, index, rows_per_day),
+        }
+        for kind, rows in _clean_column(column, constant_runs, rows_per_day):
             start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
             faults.append(ValueFault(kind, name, start_time, end_time))
         if not np.array_equal(column, values[:, index], equal_nan=True):
@@ -71,17 +77,16 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
     return CleanedTelemetry(cleaned, tuple(faults))
 
 
-def _clean_column(column: Floats, rows_per_day: int) -> _Findings:
+def _clean_column(column: Floats, constant_runs: _RunsByKind, rows_per_day: int) -> _Findings:
     """Correct `column` in place, and yield each fault with its rows."""
     for start, stop in list_runs(np.isnan(column), get_minimum_run_length(rows_per_day)):
         yield DeviceFault.GAP, np.arange(start, stop)
     yield from _replace_overflows(column)
-    yield from _remove_constant_runs(column, rows_per_day)
-    yield from _remove_counter_runs(column)
+    yield from _remove_constant_runs(column, constant_runs)
+    yield from _remove_counter_runs(column, rows_per_day)
     yield from _convert_units(column, rows_per_day)
     for rows, ratio in bound_outliers(column, rows_per_day):
-        is_isolated = len(rows) == 1 and _is_dense(column)
-        if ratio > (_SPIKE_RATIO if is_isolated else _OVERFLOW_RATIO):
+        if ratio > OVERFLOW_RATIO:
             yield DeviceFault.SPIKE, rows
 
 
@@ -92,22 +97,23 @@ def _replace_overflows(column: Floats) -> _Findings:
         return
     earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
     if _is_dense(earlier):
-        is_overflow[len(earlier) :] |= newest / _OVERFLOW_RATIO > np.fmax.reduce(earlier)
+        is_overflow[len(earlier) :] |= newest / OVERFLOW_RATIO > np.fmax.reduce(earlier)
     for start, stop in list_runs(is_overflow):
         column[start:stop] = column[start - 1] if start else np.nan
         yield DeviceFault.SPIKE, np.arange(start, stop)
 
 
-def _remove_constant_runs(column: Floats, rows_per_day: int) -> _Findings:
-    for start, stop in find_constant_runs(column, rows_per_day):
-        yield DeviceFault.STUCK if column[start] else DeviceFault.ZEROS, np.arange(start, stop)
-        if stop < len(column):
-            column[start:stop] = np.nan
+def _remove_constant_runs(column: Floats, constant_runs: _RunsByKind) -> _Findings:
+    for kind, runs in constant_runs.items():
+        for start, stop in runs:
+            yield kind, np.arange(start, stop)
+            if stop < len(column):
+                column[start:stop] = np.nan
 
 
-def _remove_counter_runs(column: Floats) -> _Findings:
+def _remove_counter_runs(column: Floats, rows_per_day: int) -> _Findings:
     rows, values = _select_nonzero(column)
-    for start, stop in find_counter_runs(values):
+    for start, stop in find_counter_runs(values, rows, rows_per_day):
         if stop < len(rows) or column[-1] == 0:
             column[rows[start:stop]] = np.nan
         yield DeviceFault.COUNTER, rows[start:stop]

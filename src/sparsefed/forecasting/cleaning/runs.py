@@ -1,21 +1,30 @@
-"""Runs of rows in which a column is constant or cumulative."""
+"""Runs of rows in which telemetry is zero, frozen or cumulative.
+
+A closure, a saturated link and a ramp have the same shapes, so each rule needs further evidence.
+"""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.features import Floats
+from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.units import HOURS_PER_DAY
 
 Span = tuple[int, int]
 """The indices from `start` up to, and without, `stop`."""
 
+OVERFLOW_RATIO = 3e6
+"""No link rises by more above its peak: this is from 1 kbit/s to 3 Gbit/s."""
+
 _MINIMUM_RUN_HOURS = 3
 _MINIMUM_RUN_LENGTH = 12
-_CHANCE_REPEAT_COUNT = 2  # A count has few distinct values.
-_MAXIMUM_REPEAT_SHARE = 0.002
-_MAXIMUM_RUN_SHARE = 0.25
+_MINIMUM_REFERENCE_DAY_COUNT = 2
+_MAXIMUM_ZERO_SHARE = 0.002
+_MINIMUM_ACTIVE_SHARE = 0.2
+_MAXIMUM_REPEAT_SHARE = 0.1
 _MINIMUM_RISE_COUNT = 20
-_COUNTER_PEAK_FACTOR = 2
+_MINIMUM_INCREASE_VOLATILITY = 0.05
+_COUNTER_PEAK_FACTOR = 10
+_OVERNIGHT_DAY_SHARE = 0.75
 
 
 def list_runs(mask: NDArray[np.bool_], minimum_length: int = 1) -> list[Span]:
@@ -32,48 +41,82 @@ def get_minimum_run_length(rows_per_day: int) -> int:
     return max(_MINIMUM_RUN_HOURS * rows_per_day // HOURS_PER_DAY, _MINIMUM_RUN_LENGTH)
 
 
-def find_constant_runs(column: Floats, rows_per_day: int) -> list[Span]:
-    """Return the long runs of one value in a column that otherwise hardly repeats such a value."""
-    is_repeat = column[1:] == column[:-1]
-    runs = list_runs(is_repeat, get_minimum_run_length(rows_per_day))
-    is_in_run = _mark_spans(runs, len(is_repeat))
-    is_in_short_run = _mark_spans(list_runs(is_repeat, _CHANCE_REPEAT_COUNT + 1), len(is_repeat))
+def includes_night(rows: Rows, rows_per_day: int) -> bool:
+    """Return whether the sorted `rows` span more than the busy hours of one day."""
+    return int(rows[-1] - rows[0]) >= _OVERNIGHT_DAY_SHARE * rows_per_day
 
-    def is_rare(start: int) -> bool:
-        """Idle rows are no precedent for the repetition of another value."""
-        is_comparable = (column[1:] != 0) | (column[start] == 0)
-        others = (is_in_short_run | (column[1:] == 0))[is_comparable & ~is_in_run]
-        minimum_count = max(2 * rows_per_day, (1 - _MAXIMUM_RUN_SHARE) * is_comparable.sum())
-        return bool(len(others) >= minimum_count and others.mean() <= _MAXIMUM_REPEAT_SHARE)
 
-    def is_periodic(start: int, stop: int) -> bool:
-        """Return True for idle nights and weekends."""
-        rows = (start + stop) // 2 + rows_per_day * np.array([-7, -1, 1, 7])
-        rows = rows[(rows >= 0) & (rows < len(column)) & ((rows < start) | (rows > stop))]
-        return bool((column[rows] == column[start]).any())
-
+def find_false_zeros(values: Floats, index: int, rows_per_day: int) -> list[Span]:
+    """Return the only runs of zeros in column `index`, if all correlated columns show a load."""
+    column, minimum_length = values[:, index], get_minimum_run_length(rows_per_day)
+    runs = list_runs(column == 0, minimum_length)
+    other_zero_count = np.count_nonzero(column == 0) - sum(stop - start for start, stop in runs)
+    if (
+        not runs
+        or other_zero_count > _MAXIMUM_ZERO_SHARE * len(column)
+        or np.count_nonzero(column > 0) < _MINIMUM_REFERENCE_DAY_COUNT * rows_per_day
+    ):
+        return []
+    low, high = select_quantiles(column[column > 0], [0.1, 0.9])
+    others = np.nan_to_num(np.delete(values, index, axis=1))
+    idle_limits = np.quantile(others[(column > 0) & (column <= low)], 0.95, axis=0, method="higher")
+    is_active = others > idle_limits
+    is_active = is_active[:, is_active[column >= high].mean(axis=0) > 0.5]
     return [
-        (start, stop + 1) for start, stop in runs if is_rare(start) and not is_periodic(start, stop)
+        (start, stop)
+        for start, stop in runs
+        if min(is_active[start:stop].sum(axis=0), default=0)
+        >= max(minimum_length, _MINIMUM_ACTIVE_SHARE * (stop - start))
     ]
 
 
-def find_counter_runs(values: Floats) -> list[Span]:
-    """Return the long runs without a decrease that end above the column's other values."""
-    changes = np.diff(values)
+def find_frozen_runs(values: Floats, rows_per_day: int) -> list[Span]:
+    """Return the long runs of one whole row, with several values that otherwise hardly repeat.
+
+    A shaper or a constant bit rate holds one column, and a full or empty cell is at its extremes.
+    """
+    is_repeat = values[1:] == values[:-1]
+    runs = list_runs(np.logical_and.reduce([*is_repeat.T]), get_minimum_run_length(rows_per_day))
+    is_other = ~_mark_spans(runs, len(is_repeat))
+    if not runs or is_other.sum() < _MINIMUM_REFERENCE_DAY_COUNT * rows_per_day:
+        return []
+    is_volatile = is_repeat[is_other].mean(axis=0) <= _MAXIMUM_REPEAT_SHARE
+    others = values[1:][is_other]
+
+    def is_frozen(row: Floats) -> bool:
+        ranks = (others < row).mean(axis=0)[is_volatile & (row != 0)]
+        return len(ranks) > 1 and bool(((ranks > 0.02) & (ranks < 0.98)).any())
+
+    return [(start, stop + 1) for start, stop in runs if is_frozen(values[start])]
+
+
+def find_counter_runs(values: Floats, rows: Rows, rows_per_day: int) -> list[Span]:
+    """Return the runs of the nonzero `values`, at `rows`, that rise as no load does.
+
+    Such a run ends beyond any link's range, or rises unevenly through a night without a decrease.
+    """
+    changes = np.diff(values.astype(np.float64))
     runs = [
         (start, stop + 1)
         for start, stop in list_runs(changes >= 0, _MINIMUM_RISE_COUNT)
         if np.count_nonzero(changes[start:stop]) >= _MINIMUM_RISE_COUNT
     ]
-    if not runs:
-        return []
     others = values[~_mark_spans(runs, len(values))]
-    # In a smooth gauge, long declines match the long rises.
-    decline_count = len(list_runs(changes < 0, _MINIMUM_RISE_COUNT))
-    if len(others) < _MINIMUM_RUN_LENGTH or decline_count >= len(runs):
+    if not runs or len(others) < _MINIMUM_RUN_LENGTH:
         return []
-    peak = _COUNTER_PEAK_FACTOR * float(select_quantiles(np.abs(others), [0.98])[0])
-    return [(start, stop) for start, stop in runs if values[stop - 1] > peak]
+    peak = float(select_quantiles(np.abs(others), [0.98])[0])
+    runs = [run for run in runs if float(values[run[1] - 1]) > _COUNTER_PEAK_FACTOR * peak]
+
+    def is_counter(start: int, stop: int) -> bool:
+        increases = changes[start : stop - 1]
+        volatility = np.median(np.abs(np.diff(np.log(increases[increases > 0]))))
+        return float(values[stop - 1]) > OVERFLOW_RATIO * peak or (
+            includes_night(rows[start:stop], rows_per_day)
+            and bool(volatility > _MINIMUM_INCREASE_VOLATILITY)
+        )
+
+    # Resets divide a counter into several runs, and one of them is enough evidence.
+    return runs if any(is_counter(*run) for run in runs) else []
 
 
 def _mark_spans(spans: list[Span], length: int) -> NDArray[np.bool_]:

@@ -9,7 +9,7 @@ import math
 
 import numpy as np
 
-from sparsefed.forecasting.cleaning.runs import Span, select_quantiles
+from sparsefed.forecasting.cleaning.runs import Span, includes_night, select_quantiles
 from sparsefed.forecasting.features import Floats, Rows
 
 # All shifts are natural logarithms.
@@ -18,7 +18,11 @@ _MINIMUM_SHIFTS = {0.1: math.log(350), 0.5: math.log(150), 0.9: math.log(20)}
 """By quantile. A weekend in the span, or outside it, hides a part of the higher ones' shift."""
 _MINIMUM_SPARSE_SHIFTS = {0.01: math.log(20)}
 """The nights of a link that is often idle have too few nonzero values for the other quantiles."""
-_MINIMUM_DAY_SHARE = 0.75  # Such a span includes a night.
+_MAXIMUM_SPREAD_LOSS = math.log(5)
+"""Lower rows with a narrower range are a closure. Only a weekend explains that in higher rows."""
+_WEEKEND_DAY_COUNT = 3
+_MAXIMUM_VOLATILITY_RATIO = 2.0
+"""A unit preserves relative changes. A new stream or a saturated link does not."""
 _MINIMUM_VALUE_COUNT = 18
 _EXTREME_MARGIN = math.log(100)
 _RETURN_PENALTIES = (1, 4)
@@ -39,26 +43,31 @@ def find_unit_change(
     minimum_shifts = _MINIMUM_SHIFTS if is_dense else _MINIMUM_SHIFTS | _MINIMUM_SPARSE_SHIFTS
 
     def is_long(span_rows: Rows) -> bool:
-        minimum_row_count = _MINIMUM_DAY_SHARE * rows_per_day
-        return (
-            len(span_rows) >= _MINIMUM_VALUE_COUNT
-            and int(span_rows[-1] - span_rows[0]) >= minimum_row_count
-        )
+        return len(span_rows) >= _MINIMUM_VALUE_COUNT and includes_night(span_rows, rows_per_day)
 
     for penalty, sign in itertools.product(_RETURN_PENALTIES, (1, -1)):
         start, stop = _find_highest_span(sign * logs, penalty)
+        span_logs = logs[start:stop]
+        if not is_long(rows[start:stop]):
+            continue
         # A short remainder can be a surge in the span's unit, unless it reaches the other extreme.
         start = start if is_long(rows[:start]) else 0
         is_extreme = sign * logs < (sign * logs).min() + _EXTREME_MARGIN
         stop = stop if is_long(rows[stop:]) or is_extreme[stop:].any() else len(rows)
-        if not (is_long(rows[start:stop]) and is_long(np.delete(rows, slice(start, stop)))):
+        if not is_long(np.delete(rows, slice(start, stop))):
             continue
-        inside, outside = (
-            select_quantiles(part, [*minimum_shifts])
-            for part in (logs[start:stop], np.delete(logs, slice(start, stop)))
-        )
+        parts = span_logs, np.delete(logs, slice(start, stop))
+        inside, outside = (select_quantiles(part, [*minimum_shifts]) for part in parts)
         shifts = sign * (inside - outside)
-        if (shifts > [*minimum_shifts.values()]).all():
+        spread_loss = shifts[2] - shifts[0]
+        if len(parts[sign < 0]) > _WEEKEND_DAY_COUNT * rows_per_day:
+            spread_loss = abs(spread_loss)
+        volatilities = [np.abs(np.diff(part)).mean() for part in parts]
+        if (
+            (shifts > [*minimum_shifts.values()]).all()
+            and spread_loss < _MAXIMUM_SPREAD_LOSS
+            and max(volatilities) < _MAXIMUM_VOLATILITY_RATIO * min(volatilities)
+        ):
             return (start, stop), math.exp(sign * _round_to_unit(shifts, is_dense))
     return None
 
