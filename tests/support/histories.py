@@ -1,6 +1,6 @@
 """Builds small histories without a cluster, so that a test can make either side misbehave."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 
 import numpy as np
@@ -9,6 +9,7 @@ import xxhash
 from sparsefed.audit import events
 from sparsefed.audit.checker import audit_histories
 from sparsefed.audit.history import HistoryWriter, compute_lattice_checksums
+from sparsefed.audit.parts import audit_part, merge_parts, split_histories
 from sparsefed.compression.codec import encode_dense
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.messages import (
@@ -191,8 +192,22 @@ class ScriptedRun:
         self.writer.close()
 
     def run_audit(self, **cluster_state):
+        """Return the audit's result, which must be the same when it runs in parts."""
         self.finish_history(**cluster_state)
-        return audit_histories([self.directory])
+        result = audit_histories([self.directory])
+        assert sort_findings(audit_in_parts([self.directory])) == sort_findings(result)
+        return result
+
+
+def audit_in_parts(directories, part_count=3):
+    split_histories(directories, part_count)
+    for part_index in range(part_count):
+        audit_part(directories, part_index)
+    return merge_parts(directories[:1])
+
+
+def sort_findings(result):
+    return replace(result, violations=sorted(result.violations), gaps=sorted(result.gaps))
 
 
 def assert_only_violation(result, promise, *evidence):

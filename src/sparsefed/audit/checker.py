@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import zip_longest
 from pathlib import Path
+from typing import NamedTuple
 
 from sparsefed.audit.epochs import check_restored_versions
 from sparsefed.audit.events import ClusterObserved, VersionClaim
@@ -26,27 +27,47 @@ from sparsefed.protocol.messages import Verdict
 _HISTORY_BYTES_PER_PROCESS = 4_000_000
 
 
+class VersionPart(NamedTuple):
+    """One of `part_count` disjoint sets of versions, with the updates that they must contain."""
+
+    part_index: int
+    part_count: int
+
+    def has_base(self, base_version: int) -> bool:
+        return base_version % self.part_count == self.part_index
+
+
 def audit_histories(directories: Sequence[Path]) -> AuditResult:
     """Audit the histories that the shards of one run wrote to `directories`."""
-    worker_count = _count_history_bytes(directories) // _HISTORY_BYTES_PER_PROCESS
-    with open_parallel_map(worker_count) as map_function:
-        shards: list[ShardSummary] = list(map_function(audit_shard, directories))
-        _validate_shards(shards)
-        result = _merge_shards(shards)
-        clusters = _select_observations(shards)
-        for cluster, restored in zip_longest(clusters, clusters[1:]):
-            _audit_epoch(result, shards, cluster, restored, map_function)
-        epoch_ids = {0}.union(*(shard.epochs for shard in shards))
-        if epoch_ids - {cluster.epoch_id for cluster in clusters}:
-            result.gaps.append("no history has the cluster's versions, so no sum was recomputed")
+    with open_parallel_map(choose_worker_count(list_history_files(directories))) as map_function:
+        shards = list(map_function(audit_shard, directories))
+        return check_shards(shards, VersionPart(0, 1), map_function)
+
+
+def check_shards(
+    shards: Sequence[ShardSummary], part: VersionPart, map_function: MapFunction
+) -> AuditResult:
+    """Check the versions of `part`. `shards` have only the updates of that part."""
+    _validate_shards(shards)
+    result = _merge_shards(shards)
+    clusters = select_observations(shards)
+    for cluster, restored in zip_longest(clusters, clusters[1:]):
+        _audit_epoch(result, shards, part, cluster, restored, map_function)
+    epoch_ids = {0}.union(*(shard.epochs for shard in shards))
+    if epoch_ids - {cluster.epoch_id for cluster in clusters}:
+        result.gaps.append("no history has the cluster's versions, so no sum was recomputed")
     return result
 
 
-def _count_history_bytes(directories: Sequence[Path]) -> int:
+def list_history_files(directories: Sequence[Path]) -> list[Path]:
     paths = [d / name for d in directories for name in (EVENTS_FILE_NAME, PAYLOADS_FILE_NAME)]
     if missing := [path for path in paths if not path.is_file()]:
         raise InputError(f"{missing[0].parent} is not a history: it has no {missing[0].name}")
-    return sum(path.stat().st_size for path in paths)
+    return paths
+
+
+def choose_worker_count(paths: Sequence[Path]) -> int:
+    return sum(path.stat().st_size for path in paths) // _HISTORY_BYTES_PER_PROCESS
 
 
 def _validate_shards(shards: Sequence[ShardSummary]) -> None:
@@ -63,7 +84,8 @@ def _list_gaps(shards: Sequence[ShardSummary]) -> Iterator[str]:
         yield f"{len(missing)} of {shard_count} shards have no history, first shard {missing[0]}"
     for shard in shards:
         if not shard.is_closed:
-            yield f"the history in {shard.directory} ends before its shard finished"
+            index = shard.description.shard_index
+            yield f"the history of shard {index} ends before its shard finished"
     if count := sum(shard.unmeasured_device_count for shard in shards):
         yield f"the final mass of {count} devices was not recorded"
 
@@ -84,7 +106,7 @@ def _merge_shards(shards: Sequence[ShardSummary]) -> AuditResult:
     )
 
 
-def _select_observations(shards: Sequence[ShardSummary]) -> list[ClusterObserved]:
+def select_observations(shards: Sequence[ShardSummary]) -> list[ClusterObserved]:
     """Return the last state of each epoch, in the order of the epochs."""
     by_epoch: dict[int, list[ClusterObserved]] = defaultdict(list)
     for shard in shards:
@@ -99,6 +121,7 @@ def _select_observations(shards: Sequence[ShardSummary]) -> list[ClusterObserved
 def _audit_epoch(
     result: AuditResult,
     shards: Sequence[ShardSummary],
+    part: VersionPart,
     cluster: ClusterObserved,
     restored: ClusterObserved | None,
     map_function: MapFunction,
@@ -124,7 +147,11 @@ def _audit_epoch(
     # Versions from before the first contact hold other devices' updates.
     first_contact_version = min(announced_versions, default=head_version)
     first_version = cluster.first_version if cluster.epoch_id else first_contact_version
-    claims = [claim for claim in cluster.versions if claim.version > first_version]
+    claims = [
+        claim
+        for claim in cluster.versions
+        if claim.version > first_version and part.has_base(claim.version - 1)
+    ]
     check = partial(check_sums, bounds=description.shell_bounds, has_all_uploads=has_all_uploads)
     outcomes = map_function(check, claims, [updates_by_base[c.version - 1] for c in claims])
     for claim, outcome in zip(claims, outcomes, strict=True):
@@ -137,11 +164,12 @@ def _audit_epoch(
             _count_version(result, claim)
 
     open_updates = updates_by_base[head_version]
-    result.violations += check_staged_updates(cluster, head_version, open_updates, has_all_uploads)
+    staged = cluster.staged_updates if part.has_base(head_version) else ()
+    result.violations += check_staged_updates(staged, head_version, open_updates, has_all_uploads)
     if restored is None:
         unanswered = {(u.device_number, u.name.digest) for u in open_updates if u.verdict is None}
-        result.acknowledged_count += len(unanswered.intersection(cluster.staged_updates))
-        result.staged_count = len(cluster.staged_updates)
+        result.acknowledged_count += len(unanswered.intersection(staged))
+        result.staged_count = len(staged)
     else:
         result.violations += check_restored_versions(cluster, restored)
         _count_lost_updates(result, updates, restored.first_version)

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 import msgspec
 import numpy as np
@@ -159,7 +159,7 @@ class HistoryWriter:
         remainder[: len(residual)] -= residual
         if pending:
             add_payload(remainder, pending_payload, sign=-1)
-        payload_range = self._append_payload(encode_dense(remainder))
+        payload_range = append_payload(self._payload_file, encode_dense(remainder))
         name = _get_update_name(pending) if pending else None
         self._append(events.MassMeasured(device_number, len(remainder), payload_range, name))
 
@@ -179,16 +179,12 @@ class HistoryWriter:
     def _record_upload(self, device_number: int, name: UpdateName, payload: bytes) -> None:
         upload = self._unanswered.get(device_number)
         if upload is None or upload.update != name:
-            upload = events.UploadSent(device_number, name, self._append_payload(payload))
+            upload = events.UploadSent(
+                device_number, name, append_payload(self._payload_file, payload)
+            )
             self._unanswered[device_number] = upload
         self._append(upload)
         self._event_file.flush()
-
-    def _append_payload(self, payload: bytes) -> PayloadRange:
-        offset = self._payload_file.tell()
-        self._payload_file.write(payload)
-        self._payload_file.flush()
-        return PayloadRange(offset, len(payload), zlib.crc32(payload))
 
     def _append(self, record: events.Event | RunDescription) -> None:
         frame = self._encoder.encode(record)
@@ -204,14 +200,19 @@ def compute_lattice_checksums(lattice: IntegerArray, bounds: tuple[int, ...]) ->
     )
 
 
+def find_files(directories: Iterable[Path], pattern: str) -> list[Path]:
+    """Return the files in or below `directories` that match the glob `pattern`, sorted."""
+    files: set[Path] = set()
+    for directory in directories:
+        if not (paths := list(directory.rglob(pattern))):
+            raise InputError(f"{directory} contains no {pattern}")
+        files.update(path.parent.resolve() / path.name for path in paths)
+    return sorted(files)
+
+
 def find_histories(directories: Iterable[Path]) -> list[Path]:
     """Return the directory of each history in or below `directories`, sorted."""
-    histories: set[Path] = set()
-    for directory in directories:
-        if not (paths := list(directory.rglob(EVENTS_FILE_NAME))):
-            raise InputError(f"{directory} contains no {EVENTS_FILE_NAME}")
-        histories.update(path.parent.resolve() for path in paths)
-    return sorted(histories)
+    return [path.parent for path in find_files(directories, EVENTS_FILE_NAME)]
 
 
 def read_history(directory: Path) -> tuple[RunDescription, Iterator[events.Event]]:
@@ -227,12 +228,19 @@ def read_history(directory: Path) -> tuple[RunDescription, Iterator[events.Event
     return description, _decode_frames(frames, events.Event, path)
 
 
-def read_payload(directory: Path, payload_range: PayloadRange) -> bytes:
-    with (directory / PAYLOADS_FILE_NAME).open("rb", buffering=0) as file:
+def append_payload(file: BinaryIO, payload: bytes) -> PayloadRange:
+    offset = file.tell()
+    file.write(payload)
+    file.flush()
+    return PayloadRange(offset, len(payload), zlib.crc32(payload))
+
+
+def read_payload(path: Path, payload_range: PayloadRange) -> bytes:
+    with path.open("rb", buffering=0) as file:
         file.seek(payload_range.offset)
         payload = file.read(payload_range.size)
     if zlib.crc32(payload) != payload_range.checksum:
-        raise InputError(f"{directory / PAYLOADS_FILE_NAME} is cut or corrupt at {payload_range}")
+        raise InputError(f"{path} is cut or corrupt at {payload_range}")
     return payload
 
 

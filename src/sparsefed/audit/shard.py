@@ -15,7 +15,7 @@ from sparsefed.audit.catch_up import (
 )
 from sparsefed.audit.charges import ChargeTracker
 from sparsefed.audit.epochs import check_epoch_order, split_epochs
-from sparsefed.audit.history import read_history
+from sparsefed.audit.history import PAYLOADS_FILE_NAME, read_history
 from sparsefed.audit.result import Violation
 from sparsefed.audit.updates import Update, UpdateTracker
 from sparsefed.audit.wire_bytes import check_wire_bytes, sum_wire_bytes
@@ -34,7 +34,7 @@ class EpochSummary:
 
 @dataclass(slots=True)
 class ShardSummary:
-    directory: Path
+    payload_path: Path
     description: events.RunDescription
     is_closed: bool = False
     clusters: dict[int, events.ClusterObserved] = field(default_factory=dict)
@@ -53,7 +53,7 @@ class ShardSummary:
 
 def audit_shard(directory: Path) -> ShardSummary:
     description, history = read_history(directory)
-    summary = ShardSummary(directory, description)
+    summary = ShardSummary(directory / PAYLOADS_FILE_NAME, description)
     events_by_device: dict[int, list[events.DeviceEvent]] = defaultdict(list)
     upload_limits = dict(enumerate(description.upload_limits, start=1))
     for event in history:
@@ -77,7 +77,7 @@ def audit_shard(directory: Path) -> ShardSummary:
 def _audit_updates(
     summary: ShardSummary, device_number: int, device_events: Sequence[events.DeviceEvent]
 ) -> None:
-    tracker = UpdateTracker(summary.directory, device_number)
+    tracker = UpdateTracker(summary.payload_path, device_number)
     tracker.replay_events(device_events)
     summary.violations += tracker.violations
     summary.updates += tracker.updates.values()

@@ -19,7 +19,7 @@ from sparsefed.protocol.messages import Verdict
 class Update:
     """An update that a device has named in a request."""
 
-    directory: Path
+    payload_path: Path
     device_number: int
     name: events.UpdateName
     payload: events.PayloadRange | None = None
@@ -38,11 +38,11 @@ class Update:
         )
 
     def read_payload(self) -> bytes:
-        return read_payload(self.directory, self.payload) if self.payload else b""
+        return read_payload(self.payload_path, self.payload) if self.payload else b""
 
 
 class UpdateTracker:
-    def __init__(self, directory: Path, device_number: int) -> None:
+    def __init__(self, payload_path: Path, device_number: int) -> None:
         self.updates: dict[tuple[int, events.UpdateName], Update] = {}
         """By the ID of the epoch that decides on the update, and its name."""
         self.violations: list[Violation] = []
@@ -50,7 +50,7 @@ class UpdateTracker:
         self.is_reconciled = True
         self.has_lost_mass = False
         self.has_unmeasured_mass = False
-        self._directory = directory
+        self._payload_path = payload_path
         self._device_number = device_number
         self._is_wiped = False
         self._epoch_id = 0
@@ -116,7 +116,9 @@ class UpdateTracker:
         epoch_id = find_merging_epoch(self._restores, epoch_id, name.base_version)
         if (epoch_id, name) not in self.updates:
             payload = earlier.payload if (earlier := self._newest_updates.get(name)) else None
-            update = Update(self._directory, self._device_number, name, payload, epoch_id=epoch_id)
+            update = Update(
+                self._payload_path, self._device_number, name, payload, epoch_id=epoch_id
+            )
             self.updates[epoch_id, name] = self._newest_updates[name] = update
         return self.updates[epoch_id, name]
 
@@ -190,7 +192,7 @@ class UpdateTracker:
             self.is_reconciled = False
             self._report("P3", f"{self._unanswered} has no verdict, but is no longer pending")
         difference = np.zeros(mass.size, np.int64)
-        add_payload(difference, read_payload(self._directory, mass.remainder))
+        add_payload(difference, read_payload(self._payload_path, mass.remainder))
         for name, update in self._acknowledged.items():
             # After a reboot that loses its acknowledgement, an update is pending again.
             if name != mass.pending:

@@ -53,14 +53,17 @@ def check_quorum(claim: VersionClaim, configured_quorum: int | None) -> Iterator
 
 
 def check_staged_updates(
-    cluster: ClusterObserved, head_version: int, updates: Sequence[Update], has_all_uploads: bool
+    staged_updates: Sequence[tuple[int, bytes]],
+    head_version: int,
+    updates: Sequence[Update],
+    has_all_uploads: bool,
 ) -> Iterator[Violation]:
     """The staged updates are those of `updates` that are acknowledged, and perhaps unanswered ones.
 
     `updates` are all those that no version can hold yet: their base is `head_version` or higher.
     """
-    staged = set(cluster.staged_updates)
-    if repeat_count := len(cluster.staged_updates) - len(staged):
+    staged = set(staged_updates)
+    if repeat_count := len(staged_updates) - len(staged):
         yield Violation("P1", f"{repeat_count} updates are staged twice on version {head_version}")
     for update in updates:
         is_open = update.name.base_version == head_version

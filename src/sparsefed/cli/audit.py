@@ -8,6 +8,7 @@ from pathlib import Path
 
 from sparsefed.audit.checker import audit_histories
 from sparsefed.audit.history import find_histories
+from sparsefed.audit.parts import audit_part, merge_parts, split_histories
 from sparsefed.audit.result import AuditResult
 
 _PRINTED_LINE_COUNT = 20
@@ -24,14 +25,38 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="output directories of one simulation; they are searched for histories",
     )
     parser.add_argument("--json", action="store_true", help="print the whole result as JSON")
+    steps = parser.add_argument_group("steps of an audit on several hosts")
+    step = steps.add_mutually_exclusive_group()
+    step.add_argument(
+        "--split",
+        type=int,
+        metavar="N",
+        help="check the devices of each history, and write N files part-I.updates beside it",
+    )
+    step.add_argument(
+        "--part",
+        type=int,
+        metavar="I",
+        help="check all shards' part-I.updates, and write part-I.audit to the first DIRECTORY",
+    )
+    step.add_argument("--merge", action="store_true", help="merge all files part-I.audit")
     parser.epilog = (
         f"The exit status is {_VIOLATION_STATUS} with violations, {_INCOMPLETE_STATUS} if there "
-        "are none but something could not be checked, and otherwise 0."
+        "are none but something could not be checked, and otherwise 0. --split leaves its "
+        "findings to the later steps."
     )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    result = audit_histories(find_histories(arguments.directories))
+    if arguments.split is not None:
+        split_histories(find_histories(arguments.directories), arguments.split)
+        return 0
+    if arguments.part is not None:
+        result = audit_part(arguments.directories, arguments.part)
+    elif arguments.merge:
+        result = merge_parts(arguments.directories)
+    else:
+        result = audit_histories(find_histories(arguments.directories))
     if arguments.json:
         violations = [violation._asdict() for violation in result.violations]
         print(json.dumps(dataclasses.asdict(result) | {"violations": violations}))

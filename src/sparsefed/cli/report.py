@@ -3,7 +3,9 @@
 import argparse
 from pathlib import Path
 
-from sparsefed.audit.history import find_histories
+from sparsefed.audit.history import find_files, find_histories
+from sparsefed.audit.parts import merge_parts
+from sparsefed.simulation.evaluation.results import RESULT_FILE_NAME
 from sparsefed.simulation.report.builder import write_report
 from sparsefed.simulation.report.summary import print_summary
 
@@ -22,10 +24,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="where to write report.json and report.html (default: the first DIR)",
     )
+    parser.add_argument(
+        "--audit-directory",
+        type=Path,
+        metavar="DIR",
+        help="merge the results of 'audit --part' in this directory; no history is needed then",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     output_directory = arguments.output_directory or arguments.directories[0]
-    report = write_report(find_histories(arguments.directories), output_directory)
+    if arguments.audit_directory is None:
+        report = write_report(find_histories(arguments.directories), output_directory)
+    else:
+        shards = [path.parent for path in find_files(arguments.directories, RESULT_FILE_NAME)]
+        report = write_report(shards, output_directory, merge_parts([arguments.audit_directory]))
     print_summary(report, output_directory)
     return 1 if report["violations"] else 0

@@ -27,8 +27,10 @@ HTML_FILE_NAME = "report.html"
 REPORT_FILE_NAMES = (JSON_FILE_NAME, HTML_FILE_NAME, results.FORECASTS_FILE_NAME)
 
 
-def write_report(shard_directories: Sequence[Path], output_directory: Path) -> dict[str, Any]:
-    """Write and return the report. A shard that died contributes only its history."""
+def write_report(
+    shard_directories: Sequence[Path], output_directory: Path, audit: AuditResult | None = None
+) -> dict[str, Any]:
+    """Write and return the report. Without `audit`, audit the histories, also of dead shards."""
     # Attached shards import this module too, and Matplotlib takes half a second to import.
     from sparsefed.simulation.report.html_report import write_html_report
 
@@ -38,7 +40,7 @@ def write_report(shard_directories: Sequence[Path], output_directory: Path) -> d
     shards = [results.read_result(directory) for directory in finished]
     if len({(shard.seed, shard.days, shard.preset) for shard in shards}) > 1:
         raise InputError("the shards differ in seed, days or preset: they are not of one run")
-    report = _create_report(shards, audit_histories(shard_directories))
+    report = _create_report(shards, audit or audit_histories(shard_directories))
     output_directory.mkdir(parents=True, exist_ok=True)
     text = json.dumps(report, indent=2, allow_nan=False) + "\n"
     write_output(output_directory / JSON_FILE_NAME, [text.encode()])
