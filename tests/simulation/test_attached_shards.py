@@ -4,9 +4,12 @@ import signal
 
 import pytest
 
+from sparsefed.audit.history import find_histories
 from sparsefed.cli.main import main
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.run.shard_layout import ShardLayout
 from sparsefed.simulation.scenario.setup import prepare_run
+from tests.support.histories import audit_in_parts
 from tests.support.polling import wait_until
 from tests.support.simulations import start_sparsefed, write_scenario
 
@@ -60,8 +63,27 @@ def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, 
     assert report["rounds"]["committed"] > version + 2
     assert any("ends before its shard finished" in gap for gap in report["audit_gaps"])
 
+    output_directory = tmp_path / "output"
+    audit_in_parts(find_histories([output_directory]))
+    for path in [*output_directory.rglob("history.*"), *output_directory.rglob("*.updates")]:
+        path.unlink()
+    (output_directory / "report.json").unlink()
+    assert main(["report", str(output_directory), f"--audit-directory={output_directory}"]) == 0
+    assert json.loads((output_directory / "report.json").read_text()) == report
+
     assert main(list_arguments(tmp_path, 0)) == 1
     assert "shard 0 has already run" in capsys.readouterr().err
+
+
+def test_consecutive_ranks_of_a_tier_are_in_different_shards(tmp_path, cluster):
+    layout = ShardLayout(prepare_run(tmp_path / "scenario.toml"), 4, tmp_path, False, 60)
+    assignments = layout.enroll_shards(cluster.config, range(4))
+    assert sorted(p.index for shard in assignments for p in shard.profiles) == list(range(48))
+    with cluster.create_operator_client() as client:
+        for shard in assignments:
+            records = client.get_device_records(c.device_number for c in shard.credentials)
+            for tier in (128, 256, 512):
+                assert len({record.rank % 4 for record in records if record.tier == tier}) == 1
 
 
 def test_shard_refuses_another_scenario_and_an_index_out_of_range(tmp_path, cluster, capsys):

@@ -41,6 +41,7 @@ ResponseT = TypeVar("ResponseT")
 # How long one node may be silent before the client tries the next one.
 _TIMEOUT_SECONDS = 5.0
 _LONG_TIMEOUT_SECONDS = 25.0
+_FULL_RETRY_RATE_SHARD_COUNT = 50
 
 
 class OperatorClient:
@@ -211,9 +212,12 @@ class OperatorClient:
         body = msgspec.json.encode(
             WindowRequest(shard_index, shard_count, finished_window_index, options)
         )
+        # During a failover, every retry of every shard costs each node a TLS handshake.
+        delay_factor = max(shard_count / _FULL_RETRY_RATE_SHARD_COUNT, 1)
+        path = "/v1/simulation/finish-window"
         # Only the leader answers, and it may have joined after this client got its addresses.
         response = self._connection.send(
-            "POST", "/v1/simulation/finish-window", body, _TIMEOUT_SECONDS, self._list_addresses
+            "POST", path, body, _TIMEOUT_SECONDS, self._list_addresses, delay_factor
         )
         return msgspec.json.decode(response, type=Window)
 

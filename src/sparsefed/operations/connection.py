@@ -55,15 +55,17 @@ class FailoverConnection:
         body: bytes | None,
         timeout_seconds: float,
         list_addresses: Callable[[], Iterable[str]] = tuple,
+        delay_factor: float = 1.0,
     ) -> bytes:
         """Return the body of the first successful response.
 
         `timeout_seconds` bounds one node's silence. Raises InputError if a node rejects the
         request, and ClusterUnavailableError if no node answers within `retry_seconds`.
         While the known nodes keep failing, `list_addresses` is asked for further ones.
+        `delay_factor` multiplies the intervals between retries and between those calls.
         """
         deadline = time.monotonic() + self._retry_seconds
-        discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
+        discovery_time = time.monotonic() + delay_factor * _DISCOVERY_INTERVAL_SECONDS
         while True:
             failures = []
             for _ in range(len(self._connections)):
@@ -81,8 +83,8 @@ class FailoverConnection:
                 )
             if time.monotonic() >= discovery_time:
                 self._add_addresses(list_addresses())
-                discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
-            time.sleep(_RETRY_DELAY_SECONDS)
+                discovery_time = time.monotonic() + delay_factor * _DISCOVERY_INTERVAL_SECONDS
+            time.sleep(delay_factor * _RETRY_DELAY_SECONDS)
 
     def close(self) -> None:
         for connection in self._connections:

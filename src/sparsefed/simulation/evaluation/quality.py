@@ -125,9 +125,9 @@ def merge_forecasts(contents: Sequence[str], shards: Sequence[QualitySums]) -> s
     flags = {_escape_cell(device_id): map(int, rows["flag"]) for device_id, rows in tables.items()}
     writer = csv.writer(output := io.StringIO(), lineterminator="\n")
     writer.writerow(FORECAST_COLUMNS)
-    for content in contents:
-        for cell, *values, flag in csv.reader(io.StringIO(content.partition("\n")[2])):
-            writer.writerow([cell, *values, next(flags[cell]) if cell in flags else flag])
+    rows = csv.reader(io.StringIO("".join(content.partition("\n")[2] for content in contents)))
+    for cell, *values, flag in sorted(rows, key=lambda row: row[0]):
+        writer.writerow([cell, *values, next(flags[cell]) if cell in flags else flag])
     return output.getvalue()
 
 

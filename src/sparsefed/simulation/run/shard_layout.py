@@ -5,8 +5,10 @@ from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.errors import InputError
+from sparsefed.operations.enrollment import InventoryRow, interleave_sites
+from sparsefed.simulation.evaluation.quality import select_evaluated_devices
 from sparsefed.simulation.run.shard import ShardAssignment
-from sparsefed.simulation.scenario.fleet import DeviceProfile, Fleet, RandomStream, create_generator
+from sparsefed.simulation.scenario.fleet import Fleet, RandomStream, create_generator
 from sparsefed.simulation.scenario.setup import RunSetup
 
 SHARD_DIRECTORY_PREFIX = "shard-"
@@ -19,7 +21,7 @@ _MAXIMUM_CONTACT_COUNT = 2048
 
 
 class ShardLayout:
-    """Each shard has a contiguous range of devices. Raises InputError if no plan fits the fleet."""
+    """Raises InputError if no plan fits the fleet."""
 
     def __init__(
         self,
@@ -36,14 +38,16 @@ class ShardLayout:
         self._timeout_seconds = timeout_seconds
         self._fleet = Fleet(setup.scenario)
         self._plan = setup.create_fleet_plan()
+        self._rows = self._list_enrollment_order()
+        evaluated = set(select_evaluated_devices(setup.scenario))
+        self._device_indices = _assign_devices(self._rows, evaluated, shard_count)
 
     def enroll_shards(self, config: ClusterConfig, indices: Iterable[int]) -> list[ShardAssignment]:
         """Enroll the devices of the shards `indices` in one call, which fixes their order."""
         device_ids = self._setup.telemetry.device_ids
-        shards = {index: self._list_profiles(index) for index in indices}
-        rows = [(device_ids[p.index], p.site, p.tier) for shard in shards.values() for p in shard]
-        # Devices that enroll one after the other share a round, which must not load only one shard.
-        create_generator(self._setup.scenario.seed, RandomStream.ENROLLMENT).shuffle(rows)
+        shards = {index: self._device_indices[index] for index in indices}
+        selected = {index for shard in shards.values() for index in shard}
+        rows = [row for index, row in self._rows.items() if index in selected]
         with create_operator_client(config, self._timeout_seconds) as client:
             credentials = {issued.device_id: issued for issued in client.enroll_devices(rows)}
         if len(credentials) != len(rows):
@@ -56,20 +60,43 @@ class ShardLayout:
                 setup=self._setup,
                 config=config,
                 plan=self._plan,
-                shard_index=index,
+                shard_index=shard_index,
                 shard_count=self._shard_count,
-                profiles=profiles,
-                credentials=[credentials[device_ids[profile.index]] for profile in profiles],
-                output_directory=self._output_directory / f"{SHARD_DIRECTORY_PREFIX}{index:04}",
+                profiles=list(map(self._fleet.get_profile, device_indices)),
+                credentials=[credentials[device_ids[index]] for index in device_indices],
+                output_directory=self._output_directory
+                / f"{SHARD_DIRECTORY_PREFIX}{shard_index:04}",
                 writes_forecasts=self._writes_forecasts,
                 group_size=min(group_size, _MAXIMUM_GROUP_SIZE),
                 timeout_seconds=self._timeout_seconds,
             )
-            for index, profiles in shards.items()
+            for shard_index, device_indices in shards.items()
         ]
 
-    def _list_profiles(self, shard_index: int) -> list[DeviceProfile]:
-        device_count = self._setup.scenario.fleet.device_count
-        start = device_count * shard_index // self._shard_count
-        stop = device_count * (shard_index + 1) // self._shard_count
-        return [self._fleet.get_profile(index) for index in range(start, stop)]
+    def _list_enrollment_order(self) -> dict[int, InventoryRow]:
+        """Return the rows by device index, in an order that is independent of the shard count."""
+        device_ids = self._setup.telemetry.device_ids
+        profiles = map(self._fleet.get_profile, range(len(device_ids)))
+        rows = [InventoryRow(device_ids[p.index], p.site, p.tier) for p in profiles]
+        indices = {row: index for index, row in enumerate(rows)}
+        create_generator(self._setup.scenario.seed, RandomStream.ENROLLMENT).shuffle(rows)
+        return {indices[row]: row for row in interleave_sites(rows)}
+
+
+def _assign_devices(
+    rows: dict[int, InventoryRow], evaluated: set[int], shard_count: int
+) -> list[list[int]]:
+    """Return each shard's device indices. `rows` are in the order of enrollment.
+
+    A round selects consecutively enrolled devices of each tier, and lasts as long as its busiest
+    shard. So any `shard_count` such devices go to different shards, as do the `evaluated` ones.
+    """
+    order = sorted(rows, key=lambda index: -rows[index].tier)
+    shards: list[list[int]] = [[] for _ in range(shard_count)]
+    evaluated_count = 0
+    for start in range(0, len(order), shard_count):
+        block = sorted(order[start : start + shard_count], key=lambda index: index not in evaluated)
+        for position, index in enumerate(block, evaluated_count):
+            shards[position % shard_count].append(index)
+        evaluated_count += len(evaluated.intersection(block))
+    return [sorted(shard) for shard in shards]
