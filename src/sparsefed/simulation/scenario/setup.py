@@ -1,6 +1,5 @@
 """What a scenario implies for the cluster and for the timeline of the run."""
 
-import math
 from dataclasses import dataclass, replace
 from pathlib import Path
 
