@@ -10,8 +10,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from sparsefed.coordinator.state.surges import compute_threshold
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.protocol.surges import LEVEL_LOGITS, decode_threshold
 from sparsefed.telemetry.measurements import format_timestamp
 from tests.support.devices.device_processes import EVERY_SECOND, SPARSEFED, start_process
 from tests.support.operated_cluster import OperatedCluster
@@ -102,8 +104,11 @@ def fleet(tmp_path_factory):
             if batch == 5:  # Every agent then has the threshold for the second day.
                 wait_for_reports(cluster, day_count=1)
                 wait_for_contacts(cluster)
+                records = cluster.client.get_device_records(list(range(len(SITES))))
         wait_for_reports(cluster, day_count=2)
-        yield SimpleNamespace(cluster=cluster, agents=agents, first_surges=first_surges)
+        yield SimpleNamespace(
+            cluster=cluster, agents=agents, first_surges=first_surges, first_day_records=records
+        )
 
 
 def count_error_reports(cluster):
@@ -158,9 +163,16 @@ def test_gain_is_that_of_the_middle_agent(fleet):
     assert fleet.cluster.read_status()["gain"] == pytest.approx(1 - percent / 100)
 
 
-def test_agents_share_one_threshold(fleet):
+def test_agents_share_one_threshold_within_their_limits(fleet):
     rows = range(LAST_MIDNIGHT_ROW - ROWS_PER_DAY + 1, LAST_MIDNIGHT_ROW - BATCH_ROW_COUNT)
-    lines = [agent.lines[row] for agent in fleet.agents for row in rows]
-    flags = [line["surge"] for line in sorted(lines, key=lambda line: line["surge_probability"])]
-    assert sum(flags) >= 10
+    quiet_curve, pairs = [-100.0] * len(LEVEL_LOGITS), []
+    for agent, record in zip(fleet.agents, fleet.first_day_records, strict=True):
+        minimum = decode_threshold(compute_threshold(quiet_curve, 1.2, record.surge_report))
+        lines = [agent.lines[row] for row in rows]
+        assert not any(line["surge"] for line in lines if line["surge_probability"] < minimum)
+        pairs += [
+            (p, line["surge"]) for line in lines if (p := line["surge_probability"]) > minimum
+        ]
+    flags = [flag for _, flag in sorted(pairs)]
+    assert 10 <= sum(flags) <= len(flags) - 10
     assert flags == sorted(flags)
