@@ -1,12 +1,12 @@
 """Federated training without sockets, with the product's model, codec, planner and optimizer.
 
 Devices follow the planner's schedule, which pays for the overhead of every contact. A device that
-is offline skips its turn, and is evaluated with the version of its last contact, or without a
-model before it has a trained one.
+is offline makes up for its turn later, and is evaluated with the version of its last contact, or
+without a model before it has a trained one.
 """
 
 import math
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -17,7 +17,7 @@ from sparsefed.budget.costs import compute_contact_bytes
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.change import round_change
-from sparsefed.compression.codec import add_payload, encode_dense, inspect_update
+from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig
@@ -25,15 +25,17 @@ from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, train_slice
-from sparsefed.model.fixed_point import SCALE, to_fixed_point
+from sparsefed.model.fixed_point import to_fixed_point
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.simulation.scenario.availability import Availability
+from sparsefed.simulation.scenario.definition import FleetSection
 from sparsefed.units import SECONDS_PER_DAY
 
 TIER_SHARES = (0.40, 0.35, 0.25)
-CONTACT_PROBABILITY = 0.82  # The default scenario's availability, less its failed contacts.
-TRAINING_SECONDS = 120
+FLEET = FleetSection()
+CONTACT_PROBABILITY = 0.96  # The other contacts of an online device fail.
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Spreads the faulty devices evenly over the ranks.
 
 
@@ -48,7 +50,14 @@ class Federation:
         self.state = create_state(manifest)
         self.generator = np.random.default_rng(seed)
         self.order = self.generator.permutation(len(dataset.training_sets))
-        self.examples = [create_examples(data.series) for data in dataset.training_sets]
+        self.availabilities = {
+            (tier, rank): Availability(
+                FLEET.availability, (), np.random.default_rng([seed, tier, rank])
+            )
+            for tier, count in counts.items()
+            for rank in range(count)
+        }
+        self.due_devices = set()
         self.multipliers = ForecasterConfig.from_manifest(manifest).multipliers
         self.faulty_share = faulty_share
         self.version = 0
@@ -58,18 +67,25 @@ class Federation:
         self.residuals = {}
         self.sums = np.zeros(manifest.parameter_count, np.int64)
         self.update_counts = [0] * manifest.shell_count
-        self.update_norms = {tier: [] for tier in TIERS}
         # Measured on the first device of each tier.
         self.sampled_bytes = dict.fromkeys(TIERS, 0.0)
+
+    @cached_property
+    def examples(self) -> list:
+        return [create_examples(data.series) for data in self.dataset.training_sets]
 
     def run_until(self, day: float) -> None:
         while (end := self.schedule.get_slot_start(self.slot + 1)) <= day * SECONDS_PER_DAY + 1e-3:
             weights = self._compute_weights(self.version)
             for tier, tier_plan in self.plan.tiers.items():
                 rate = tier_plan.device_count / tier_plan.period_slots
-                for position in range(int(self.slot * rate), int((self.slot + 1) * rate)):
+                positions = range(int(self.slot * rate), int((self.slot + 1) * rate))
+                self.due_devices |= {(tier, p % tier_plan.device_count) for p in positions}
+            for device in sorted(self.due_devices):
+                if self.availabilities[device].is_online(end):
+                    self.due_devices.remove(device)
                     if self.generator.random() < CONTACT_PROBABILITY:
-                        self._run_contact(tier, position % tier_plan.device_count, weights)
+                        self._run_contact(*device, weights)
             if self.update_counts[0] >= self.plan.quorum:
                 self._publish()
             self.slot += 1
@@ -132,18 +148,27 @@ class Federation:
         return self.manifest.shell_bounds[self._get_shell_count(tier)]
 
     def _run_contact(self, tier: int, rank: int, published: np.ndarray) -> None:
-        recipe, shell_count = self.plan.recipe, self._count_trained_shells(tier)
-        size, shell_plan = (
-            self.manifest.shell_bounds[shell_count],
-            self.plan.shells[shell_count - 1],
-        )
+        shell_count = self._count_trained_shells(tier)
+        size = self.manifest.shell_bounds[shell_count]
         if (tier, rank) not in self.residuals:
             self.residuals[tier, rank] = np.zeros(self._get_size(tier), np.int32)
         residual = self.residuals[tier, rank][:size]
+        upload_bytes = self._send_update(tier, rank, residual, published[:size])
+        for shell in range(shell_count):
+            self.update_counts[shell] += 1
+        if rank == 0:
+            download_bytes = self._measure_download(tier, self.held_versions[tier][rank])
+            self.sampled_bytes[tier] += compute_contact_bytes(upload_bytes + download_bytes)
+        self.held_versions[tier][rank] = self.version
+
+    def _send_update(self, tier: int, rank: int, residual: np.ndarray, published) -> int:
+        """Train, move an update from `residual` to the sums, and return its size in bytes."""
+        recipe, size = self.plan.recipe, len(residual)
+        shell_plan = self.plan.shells[self._count_trained_shells(tier) - 1]
         if rank * GOLDEN_RATIO % 1 >= 1 - self.faulty_share:
             residual[:] = self.generator.integers(-(2**29), 2**29, size)
         else:
-            change = to_fixed_point(self._train(tier, rank, published[:size]))
+            change = to_fixed_point(self._train(tier, rank, published))
             round_change(change, shell_plan.nonzero_count, self.manifest.parameter_count)
             residual += change
         payload = compress_update(
@@ -155,13 +180,7 @@ class Federation:
         )
         add_payload(residual, payload, -1)
         add_payload(self.sums, payload)
-        for shell in range(shell_count):
-            self.update_counts[shell] += 1
-        if rank == 0:
-            self.update_norms[tier].append(inspect_update(payload, size).norm / SCALE)
-            download_bytes = self._measure_download(tier, self.held_versions[tier][rank])
-            self.sampled_bytes[tier] += compute_contact_bytes(len(payload) + download_bytes)
-        self.held_versions[tier][rank] = self.version
+        return len(payload)
 
     def _draw_assignment(self, tier: int, rank: int) -> tuple[int, int, float, int]:
         """Return the device's series index, step count, learning rate and seed."""
@@ -169,7 +188,7 @@ class Federation:
         earlier_count = sum(len(self.held_versions[other]) for other in TIERS if other < tier)
         index = self.order[(earlier_count + rank) % len(self.order)]
         # A slow device stops at the deadline.
-        seconds = TRAINING_SECONDS * self.generator.lognormal(0, 0.5)
+        seconds = FLEET.training_seconds * self.generator.lognormal(0, 0.5)
         fitting_count = int(recipe.step_count * (0.91 * self.plan.round_seconds - 3) / seconds) - 1
         step_count = min(max(fitting_count, 1), recipe.step_count)
         rate = recipe.learning_rate * self.dataset.config.design.rate_factor

@@ -14,6 +14,8 @@ import multiprocessing
 import sys
 import time
 from dataclasses import replace
+from functools import partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -42,8 +44,10 @@ from sparsefed.model.layout import unflatten_slice
 from sparsefed.simulation.scenario.setup import create_recipe_manifest
 from tools.learning import dataset as dataset_module
 from tools.learning.central import train_centrally
+from tools.learning.compiled import CompiledFederation
 from tools.learning.dataset import Dataset
 from tools.learning.federated import Federation
+from tools.learning.pool import load_cached_dataset
 
 DEFAULTS = {
     "source": "builtin",
@@ -57,8 +61,11 @@ DEFAULTS = {
     "days": 1.0,
     "evaluation_count": 4,
     "evaluation_power": 1,  # Above 1, early evaluations are closer together.
+    "has_details": True,  # The final gains by tier and the surge recall take several seconds.
     "central_steps": 0,  # If positive, train centrally instead.
     "central_shell_count": 1,
+    "cache": "",  # A directory. It selects CompiledFederation, which is several times as fast.
+    "data_seed": 0,  # If positive, it replaces `seed` for the series, so that seeds share a cache.
 }
 
 MODULES = (
@@ -120,14 +127,31 @@ def run_trial(trial: dict) -> dict:
             setattr(module, name, trial[name])
     options, settings = argparse.Namespace(**DEFAULTS | trial), create_settings(trial)
     series_count = min(options.series_count, options.device_count)
-    dataset = Dataset(options.source, options.seed, series_count, options.split, options.unit)
+    arguments = options.source, options.data_seed or options.seed, series_count
+    arguments += options.split, options.unit
+    if options.cache:
+        dataset, pool = load_cached_dataset(Path(options.cache), *arguments)
+        candidates.BATCH_SIZE = 256  # Only evaluation uses it.
+        create_federation = partial(CompiledFederation, pool)
+    else:
+        dataset, create_federation = Dataset(*arguments), Federation
     config = replace(dataset.config, parameter_count=options.parameter_count)
     manifest = create_recipe_manifest(config, options.seed, settings.get_recipe())
     result = {"alone": dataset.summarize([t.compute_forecasts(None) for t in dataset.test_sets])}
     if options.central_steps:
         result |= run_central_trial(dataset, manifest, options)
     else:
-        result |= run_federated_trial(dataset, manifest, settings, options)
+        result |= run_federated_trial(
+            create_federation(
+                dataset,
+                manifest,
+                settings,
+                options.device_count,
+                options.seed,
+                options.faulty_share,
+            ),
+            options,
+        )
     return {"trial": trial, **result, "cpu_seconds": time.process_time() - start_time}
 
 
@@ -146,15 +170,14 @@ def run_central_trial(dataset, manifest, options) -> dict:
     return {"central": dataset.summarize([t.compute_forecasts(model) for t in dataset.test_sets])}
 
 
-def run_federated_trial(dataset, manifest, settings, options) -> dict:
-    federation = Federation(
-        dataset, manifest, settings, options.device_count, options.seed, options.faulty_share
-    )
+def run_federated_trial(federation: Federation, options) -> dict:
     curve = []
     shares = np.linspace(0, 1, options.evaluation_count + 1)[1:] ** options.evaluation_power
     for day in options.days * shares:
         federation.run_until(day)
         curve.append({"day": day, **federation.evaluate()})
+    if not options.has_details:
+        return {"curve": curve}
     plan = federation.plan
     return {
         "curve": curve,
@@ -164,7 +187,6 @@ def run_federated_trial(dataset, manifest, settings, options) -> dict:
         "versions": federation.version,
         "cohort_size": plan.cohort_size,
         "move_limits": [round(shell.move_limit, 1) for shell in plan.shells],
-        "update_norms": [np.median(norms or [0]) for norms in federation.update_norms.values()],
         "budget_shares": [
             count / options.days / plan.daily_bytes for count in federation.sampled_bytes.values()
         ],

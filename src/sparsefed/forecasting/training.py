@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from itertools import chain, islice
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.network import Batch, Network, gather_windows
@@ -35,17 +36,22 @@ def gather_batch(series: Series, origin_rows: Rows) -> Batch:
     return Batch(gather_windows(series.channels, origin_rows), series.context[:, origin_rows])
 
 
+def compute_noise_deviations(input_noise: float) -> tuple[float, float]:
+    """Return the standard deviations of the scale's logarithm and of the context."""
+    # A larger factor on the scale would leave a few samples with all of the gradient.
+    return SCALE_NOISE * min(input_noise, math.sqrt(input_noise)), CONTEXT_NOISE * input_noise
+
+
 def augment_batch(
     batch: Batch, distance_count: int, input_noise: float, generator: np.random.Generator
 ) -> Floats:
     """Perturb the context in place, and return the random factor on each sample's scale."""
     context = batch.context
     noise = generator.standard_normal((len(context) + 1, context.shape[1]), np.float32)
-    # A larger factor on the scale would leave a few samples with all of the gradient.
-    scale_noise = SCALE_NOISE * min(input_noise, math.sqrt(input_noise))
+    scale_noise, context_noise = compute_noise_deviations(input_noise)
     factors: Floats = np.exp(scale_noise * bool(distance_count) * noise[0])
     context[:distance_count] = np.arcsinh(np.sinh(context[:distance_count]) / factors)
-    context += CONTEXT_NOISE * input_noise * noise[1:]
+    context += context_noise * noise[1:]
     return factors
 
 
@@ -55,6 +61,18 @@ def compute_corrections(data: TrainingSet) -> tuple[Floats, Floats]:
     # The squared scale would give the squared error exactly, but a few rows would then dominate.
     weights = data.weights * scales * ~data.is_held_out
     return (data.targets - data.series.bases[data.rows]) / scales, weights / weights.sum()
+
+
+def compute_sampling(data: TrainingSet) -> tuple[Floats, NDArray[np.float64], Floats]:
+    """Return each row's target, its cumulative sampling weight, and the factor on its rate."""
+    corrections, weights = compute_corrections(data)
+    # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
+    # which keeps the gradient's expectation and lowers its variance.
+    magnitudes = np.abs(corrections)
+    priorities = magnitudes + (PRIORITY_FLOOR * (weights @ magnitudes) + 1e-9)
+    bounds = np.cumsum(weights * priorities, dtype=np.float64)
+    rates = float(bounds[-1]) / priorities
+    return corrections, bounds, rates
 
 
 def draw_steps(
@@ -86,13 +104,22 @@ def train_slice(
     originals = [tensor.copy() for tensor in tensors]
     step_count = apply_steps(network, steps, learning_rate, should_continue)
     surge_network.apply_step(surge_gradients, learning_rate * step_count)
-    changes = [tensor - original for tensor, original in zip(tensors, originals, strict=True)]
-    for change in changes[: len(later_tensors)]:
+    for tensor, original in zip(tensors, originals, strict=True):
+        tensor -= original
+    scale_change(network, surge_network)
+    for tensor, original in zip(tensors, originals, strict=True):
+        tensor += original
+
+
+def scale_change(network: Network, surge_network: SurgeNetwork) -> None:
+    """Scale the small tensors of two networks that hold a change instead of weights."""
+    first_tensors, later_tensors = network.list_small_tensors()
+    for change in later_tensors:
         change *= LATER_LAYER_GAIN
-    norm = math.hypot(*map(np.linalg.norm, changes))
-    factor = CHANGE_NORM_LIMIT / max(norm, CHANGE_NORM_LIMIT)
-    for tensor, original, change in zip(tensors, originals, changes, strict=True):
-        tensor[:] = original + factor * change
+    changes = [*later_tensors, *first_tensors, surge_network.kernel]
+    factor = CHANGE_NORM_LIMIT / max(math.hypot(*map(np.linalg.norm, changes)), CHANGE_NORM_LIMIT)
+    for change in changes:
+        change *= factor
 
 
 def apply_steps(
@@ -128,13 +155,7 @@ def _generate_batches(
     data: TrainingSet, input_noise: float, generator: np.random.Generator
 ) -> Iterator[TrainingStep]:
     """Yield batches without end."""
-    corrections, weights = compute_corrections(data)
-    # Rare, large errors carry most of the gradient. They are drawn more often and weigh less,
-    # which keeps the gradient's expectation and lowers its variance.
-    magnitudes = np.abs(corrections)
-    priorities = magnitudes + (PRIORITY_FLOOR * (weights @ magnitudes) + 1e-9)
-    bounds = np.cumsum(weights * priorities, dtype=np.float64)
-    rates = float(bounds[-1]) / priorities
+    corrections, bounds, rates = compute_sampling(data)
     while True:
         samples = np.searchsorted(bounds, generator.random(BATCH_SIZE) * bounds[-1])
         batch = gather_batch(data.series, data.rows[samples])
