@@ -26,10 +26,10 @@ from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
 from tools.learning import central
+from tools.learning.summarize import CENTRAL_MODELS
 from tools.learning.trees import TreeModel
 
 TARGET_SHARE = 0.8
-CENTRAL_MODELS = ("central_lightgbm", "central_network")
 TRAINING_DEVICE_COUNT = 512
 EPOCH_COUNT = 5  # With 20, the network overfits 100 devices.
 MAXIMUM_STEP_COUNT = 60_000
@@ -53,10 +53,11 @@ class Anchors:
     def measure_quality(self) -> dict:
         """Return each anchor's quality, with the keys of a baseline in `report.json`."""
         scenario, source, sums = self._setup.scenario, self._setup.telemetry, QualitySums()
+        start_time, gain_scale = source.test_start_time, source.compute_gain_scale()
         for index in select_evaluated_devices(scenario):
             profile, (telemetry, history) = self._fleet.get_profile(index), self._load_device(index)
             identity = source.device_ids[index], profile.site, profile.tier
-            device = DeviceEvaluation(scenario, source.test_start_time, *identity, telemetry)
+            device = DeviceEvaluation(scenario, start_time, *identity, telemetry, gain_scale)
             for name, values in self._predict_rows(telemetry, history, device.origin_rows).items():
                 sums.by_baseline.setdefault(name, []).append(device.measure_errors(values))
         return summarize_quality([sums])["baselines"]
