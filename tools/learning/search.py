@@ -21,11 +21,13 @@ def score_trial(trial: dict) -> float:
 
 
 def create_candidate(names: list[str], log_values: np.ndarray) -> dict:
-    """Return the values by name. `share0` to `share2` are the elements of `downlink_shares`."""
+    """Return the values by name. `shareN` and `multiplierN` are the elements of two tuples."""
     values = {name: float(f"{v:.3g}") for name, v in zip(names, np.exp(log_values), strict=True)}
     if "share0" in values:
         shares = [values.pop(f"share{shell}", 0.03) for shell in range(3)]
         values["downlink_shares"] = [share * min(0.7 / sum(shares), 1) for share in shares]
+    if "multiplier0" in values:
+        values["SGD_MULTIPLIERS"] = values.pop("multiplier0"), values.pop("multiplier1")
     return values
 
 

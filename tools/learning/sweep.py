@@ -41,7 +41,7 @@ from sparsefed.forecasting import (
 )
 from sparsefed.forecasting.surge import classifier, examples, flag, shared_network
 from sparsefed.model.layout import unflatten_slice
-from sparsefed.simulation.scenario.setup import create_recipe_manifest
+from sparsefed.simulation.scenario import setup
 from tools.learning import dataset as dataset_module
 from tools.learning.central import train_centrally
 from tools.learning.compiled import CompiledFederation
@@ -89,6 +89,7 @@ MODULES = (
     optimizer,
     publication,
     change,
+    setup,
     dataset_module,
 )
 
@@ -136,7 +137,7 @@ def run_trial(trial: dict) -> dict:
     else:
         dataset, create_federation = Dataset(*arguments), Federation
     config = replace(dataset.config, parameter_count=options.parameter_count)
-    manifest = create_recipe_manifest(config, options.seed, settings.get_recipe())
+    manifest = setup.create_recipe_manifest(config, options.seed, settings.get_recipe())
     result = {"alone": dataset.summarize([t.compute_forecasts(None) for t in dataset.test_sets])}
     if options.central_steps:
         result |= run_central_trial(dataset, manifest, options)
