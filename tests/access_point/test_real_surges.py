@@ -7,7 +7,6 @@ import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from sparsefed.forecasting import forecaster
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS
@@ -50,15 +49,11 @@ def test_scheduled_surge_on_a_quiet_link_is_flagged(name, hour):
 @pytest.mark.parametrize("idle_mbps", [0, 0.05])
 @pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
 @pytest.mark.parametrize("name", ["nightly_backup", "weekly_backup"])
-def test_quiet_day_does_not_mute_the_forecast_of_a_backup(name, manifest, idle_mbps, monkeypatch):
+def test_quiet_day_does_not_mute_the_forecast_of_a_backup(name, manifest, idle_mbps):
     telemetry = add_events(generate_office(1, 22, idle_mbps, idle_mbps), name)
     row = 21 * ROWS_PER_DAY + 24 - HORIZON_STEPS
     [actual], _ = replay_rows(manifest, telemetry, range(row, row + 1))
-    monkeypatch.setattr(
-        forecaster, "compute_change_shares", lambda series: np.ones_like(series.scales)
-    )
-    [expected], _ = replay_rows(manifest, telemetry, range(row, row + 1))
-    assert actual.forecast == expected.forecast > 2 * idle_mbps
+    assert actual.forecast == pytest.approx(400, rel=0.1)
 
 
 @pytest.mark.parametrize("manifest", MANIFESTS.values(), ids=DESIGNS)
@@ -147,4 +142,22 @@ def test_forecasts_follow_a_crowd_that_is_not_the_first(manifest, earlier_rows):
         telemetry.values[row : row + 18] = generator.normal([200, 40], 2, (18, 2))
     forecasts, _ = replay_rows(manifest, telemetry, range(2_700, 2_712))
     assert min(forecast.upper_forecast for forecast in forecasts) > 190
-    assert [forecast.forecast for forecast in forecasts[2:]] == pytest.approx([200] * 10, rel=0.1)
+    assert [forecast.forecast for forecast in forecasts] == pytest.approx([200] * 12, rel=0.1)
+
+
+@pytest.mark.parametrize("office_mbps", [(0.05, 0.1), (1, 20)], ids=str)
+def test_forecasts_follow_a_crowd_of_eight_times_the_peak(office_mbps):
+    telemetry = generate_office(1, 10, *office_mbps)
+    mbps = 8 * telemetry.values[:, 0].max()
+    telemetry.values[2_700:2_712] = [mbps, 40] * np.random.default_rng(0).normal(1, 0.01, (12, 2))
+    forecasts, _ = replay_rows(MANIFEST, telemetry, range(2_700, 2_706))
+    for forecast in forecasts:
+        assert forecast.forecast == pytest.approx(mbps, rel=0.2)
+        assert 0.95 * mbps < forecast.upper_forecast < 2 * mbps
+
+
+def test_burst_is_forecast_to_end_if_the_earlier_ones_did():
+    telemetry = generate_office(1, 10)
+    telemetry.values[[700, 1_330, 2_100, 2_700], 0] = [190, 210, 205, 200]
+    [forecast], _ = replay_rows(MANIFEST, telemetry, range(2_700, 2_701))
+    assert forecast.forecast < 20 < 200 <= forecast.upper_forecast

@@ -62,6 +62,7 @@ class ForecastStream:
         self.fleet_threshold: float | None = None
         self._config = config
         self._model = model
+        self._forecaster = forecaster
         self._predictor = GuardedPredictor(config.target_column, model, forecaster)
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
@@ -90,6 +91,7 @@ class ForecastStream:
             telemetry, rows, self._false_alarms_per_day
         )
         uppers = self._compute_uppers(target, rows, forecasts)
+        uppers = self._forecaster.create_schedule(telemetry).raise_uppers(rows, uppers)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows, fill_forward
-from sparsefed.forecasting.rolling import compute_rolling_means, compute_rolling_minima
+from sparsefed.forecasting.rolling import compute_rolling_means
 from sparsefed.forecasting.series import Series
 
 PEAK_FACTOR = 3.0
@@ -12,25 +12,26 @@ PEAK_FACTOR = 3.0
 
 _MINIMUM_WINDOW_ROW_COUNT = 24
 _MAXIMUM_SQUARE_RATIO = 2.5  # An exact forecast of a short burst has 2: its rise and its fall.
-_WEEKLY_SQUARE_RATIO = 100.0
 _IDLE_LEVEL = 0.003  # In target scales.
-_UNPRECEDENTED_FACTOR = 20.0
-_CROWD_LEVEL = 400.0  # In default target scales: about 100 times the busy load.
-_CROWD_ROW_COUNT = 3  # In real traffic, most shorter bursts end within the horizon.
+_RARE_LEVEL = 30.0  # In default target scales: about 7 times the busy load.
+_RELEVANT_LEVEL = 5.0  # In target scales.
+_USUAL_PEAK_FACTOR = 3.0  # On the upper quartile of the daily peaks.
+_DISTANCE_WEIGHTS = np.array([[1.5], [1]], np.float32)  # Of the logarithms of load and age.
+_SUFFICIENT_END_RATE = 0.35
 
 
-def compute_change_shares(series: Series) -> Floats:
-    """Return the share of each row's predicted change to apply. A share of 0 is persistence.
+def compute_change_shares(series: Series, origin_rows: Rows) -> Floats:
+    """Return the share of each predicted change to apply. A share of 0 is persistence.
 
     If the last day's predicted changes were larger than its load, they follow a level that has
-    gone. And no fit describes a load far above all earlier ones, or a rare crowd.
+    gone.
     """
     # A whole day includes the previous run of a nightly job.
     row_count = max(round(series.rows_per_day), _MINIMUM_WINDOW_ROW_COUNT)
     latest, scaling = series.latest_values, series.scaling
     levels = latest - scaling.standardize_target(np.zeros(1))
     changes = np.maximum(series.linear_forecasts, series.floors) - latest
-    past_changes = _delay_rows(changes, series.horizon_steps)  # At the rows of their outcomes.
+    past_changes = np.pad(changes, (series.horizon_steps, 0))[: len(changes)]  # At their outcomes.
     actual, predicted = (
         compute_rolling_means(np.square(values), row_count) + 1e-30
         for values in (levels, past_changes)
@@ -38,40 +39,47 @@ def compute_change_shares(series: Series) -> Floats:
     shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
     if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
         shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
-    # A weekly job: a week ago, a day that was as quiet ended in at least the predicted rise.
-    week_row_count = round(7 * series.rows_per_day)
-    outcomes = _delay_rows(levels, max(week_row_count - series.horizon_steps, 0))
-    is_rise = np.square(outcomes) > np.maximum(
-        np.square(changes) / 4, _WEEKLY_SQUARE_RATIO * actual
+    return shares[origin_rows] * _compute_rare_load_shares(series, origin_rows)
+
+
+def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
+    """Return 1 for a usual load, and for a rare one a share that grows with how often those ended.
+
+    From a rare load, any fit to the usual rows predicts a fall. The evidence for that is in the
+    earlier rows of a similar load and a similar age, which is the time since the load doubled.
+    """
+    loads = np.abs(fill_forward(series.telemetry.values[:, 0])).clip(min=1e-37)
+    horizon_steps, indices = series.horizon_steps, np.arange(len(loads))
+    starts = np.maximum.accumulate(indices * (loads / 2 > np.roll(loads, 1)))
+    points = np.log([loads, indices - starts + 1], dtype=np.float32) * _DISTANCE_WEIGHTS
+    has_ended = loads[horizon_steps:] < loads[:-horizon_steps] / 3
+    scaling = series.scaling
+    rare_load = max(
+        _RARE_LEVEL * scaling.default_target_scale, _RELEVANT_LEVEL * float(scaling.units[0, 0])
     )
-    shares[is_rise & (_delay_rows(actual, week_row_count) <= _MAXIMUM_SQUARE_RATIO * actual)] = 1
-    loads, lag = np.abs(fill_forward(series.telemetry.values[:, 0])), row_count * 3 // 4
-    earlier_peaks = np.maximum.accumulate(loads)[:-lag].clip(min=scaling.units[0])
-    shares[lag:] *= loads[lag:] / _UNPRECEDENTED_FACTOR <= earlier_peaks
-    shares[_find_crowds(loads, series)] = 0
+    shares = np.ones(len(origin_rows), np.float32)
+    for index in np.flatnonzero(loads[origin_rows].astype(np.float64) > rare_load):
+        row = origin_rows[index]
+        known = slice(max(row + 1 - horizon_steps, 0))
+        weights = np.exp(-np.abs(points[:, known] - points[:, [row]]).sum(axis=0))
+        end_rate = weights @ has_ended[known] / (weights.sum() + 1)
+        days = indices[: max(starts[row], 1) : max(round(series.rows_per_day), 1)]
+        peaks = np.sort(np.maximum.reduceat(loads[: max(starts[row], 1)], days))
+        usual_load = max(rare_load, _USUAL_PEAK_FACTOR * float(peaks[3 * (len(peaks) - 1) // 4]))
+        evidence = max((end_rate / _SUFFICIENT_END_RATE) ** 2, usual_load / float(loads[row]))
+        shares[index] = min(evidence, 1) ** 2
     return shares
 
 
-def _find_crowds(loads: Floats, series: Series) -> NDArray[np.bool_]:
-    """Return the rows of a steady, unscheduled load from which the usual rows predict a fall."""
-    lowest, highest = np.abs(compute_rolling_minima(np.array([loads, -loads]), _CROWD_ROW_COUNT))
-    lags = (round(day_count * series.rows_per_day) for day_count in (1, 7))
-    limits = np.max([highest, *(_delay_rows(loads, lag) for lag in lags)], axis=0) / 2
-    is_rare = lowest / _CROWD_LEVEL > series.scaling.default_target_scale
-    return np.asarray(is_rare & (lowest > limits))
-
-
-def _delay_rows(values: Floats, row_count: int) -> Floats:
-    """Return `values` from `row_count` rows earlier, and 0 before the first row."""
-    return np.pad(values, (min(row_count, len(values)), 0))[: len(values)]
-
-
 def limit_forecasts(
-    forecasts: NDArray[np.floating], target: NDArray[np.floating], origin_rows: Rows
+    forecasts: NDArray[np.floating],
+    target: NDArray[np.floating],
+    origin_rows: Rows,
+    factor: float = PEAK_FACTOR,
 ) -> NDArray[np.floating]:
-    """Clip each forecast to `PEAK_FACTOR` times the extremes of `target` up to its origin."""
+    """Clip each forecast to `factor` times the extremes of `target` up to its origin."""
     lowest, highest = (
         extreme.accumulate(extreme(target, 0), dtype=np.float64)[origin_rows]
         for extreme in (np.fmin, np.fmax)
     )
-    return np.asarray(forecasts.clip(PEAK_FACTOR * lowest, PEAK_FACTOR * highest))
+    return np.asarray(forecasts.clip(factor * lowest, factor * highest))

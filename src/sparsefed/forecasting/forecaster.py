@@ -25,6 +25,7 @@ from sparsefed.forecasting.guard import (
     Source,
 )
 from sparsefed.forecasting.network import Batch, Network
+from sparsefed.forecasting.schedule import Schedule
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
     TrainingSet,
@@ -32,11 +33,13 @@ from sparsefed.forecasting.series import (
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
+from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, gather_batch, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
+from sparsefed.units import SECONDS_PER_DAY
 
 ModelSlice = tuple[Floats, int]
 """The flat weights of a slice, and its shell count."""
@@ -45,9 +48,18 @@ ERROR_RATIO_ROW_COUNT = 128
 
 
 class Forecaster:
-    """Trains on, and takes all statistics from, the rows that `get_telemetry` returns."""
+    """Trains on, and takes all statistics from, the rows that `get_telemetry` returns.
 
-    def __init__(self, manifest: Manifest, get_telemetry: Callable[[], Telemetry]) -> None:
+    `get_earlier_target` returns the target before those rows, if memory limits them.
+    """
+
+    def __init__(
+        self,
+        manifest: Manifest,
+        get_telemetry: Callable[[], Telemetry],
+        get_earlier_target: Callable[[], Floats] = lambda: np.empty(0, np.float32),
+    ) -> None:
+        self._get_earlier_target = get_earlier_target
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
@@ -101,11 +113,18 @@ class Forecaster:
         series, start = inputs
         network = self._create_network(*model) if model else None
         candidates = compute_candidates(network, series, origin_rows - start)
-        shares = compute_change_shares(series)[origin_rows - start]
+        shares = compute_change_shares(series, origin_rows - start)
         changes = shares * (guard.mix_candidates(candidates) - candidates[0])
-        forecasts = series.scaling.restore_target(candidates[0] + changes)
+        forecasts: Values = series.scaling.restore_target(candidates[0] + changes)
         source = guard.get_source(len(candidates) if shares.max() > SOURCE_SHARE else 1)
+        forecasts = self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts)
         return limit_forecasts(forecasts, target, origin_rows), source
+
+    def create_schedule(self, telemetry: Telemetry) -> Schedule:
+        config, earlier_target = self._config, self._get_earlier_target()
+        target = np.concatenate([earlier_target, telemetry.get_column(config.target_column)])
+        rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
+        return Schedule(target, config.horizon_steps, rows_per_day, len(earlier_target))
 
     def fit_surge_classifier(
         self, model: ModelSlice | None, margin: float | None = None

@@ -9,6 +9,7 @@ import numpy as np
 from sparsefed.forecasting.bounds import limit_forecasts
 from sparsefed.forecasting.features import LOG_LIMIT, Rows, compute_target_scale, fill_forward
 from sparsefed.forecasting.rolling import compute_changes, compute_rolling_means
+from sparsefed.forecasting.schedule import RARE_FACTOR
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.telemetry.measurements import apply_log_scale, invert_log_scale, list_origin_rows
 
@@ -20,6 +21,7 @@ CALIBRATION_INTERVAL_ROW_COUNT = 72
 _MINIMUM_CALIBRATION_ROW_COUNT = 20
 _UNCALIBRATED_FACTOR = 1.5
 _MAXIMUM_FACTOR = 30.0
+_PEAK_FACTOR = 1.5  # After a step of several orders of magnitude, the spread is far too wide.
 _RARE_LEVEL = 12.0  # In target scales: about 3 times the busy load.
 _IDLE_SHARE = 0.002  # Of the target scale. Any forecast covers an idle row.
 
@@ -31,7 +33,10 @@ class UpperForecaster:
         self, target: Values, horizon_steps: int, history_row_count: int | None = None
     ) -> None:
         self._target, self._horizon_steps = target, horizon_steps
-        self._scale = compute_target_scale(target[:history_row_count])
+        history = target[:history_row_count]
+        self._scale = compute_target_scale(history)
+        mean = np.nansum(np.abs(history), dtype=np.float64) / max(len(history), 1)
+        self._rare_load = min(_RARE_LEVEL * np.float64(self._scale), RARE_FACTOR * mean)
         self._logs = fill_forward(apply_log_scale(target, self._scale))
         changes = np.abs(compute_changes(self._logs, horizon_steps))
         # The expected size of the error from each row, up to a constant factor.
@@ -54,8 +59,9 @@ class UpperForecaster:
     def compute_uppers(self, factor: float, origin_rows: Rows, forecasts: Values) -> Values:
         """Return the upper forecasts, for a `factor` from `fit_factor`."""
         logs = apply_log_scale(forecasts, self._scale) + factor * self._spreads[origin_rows]
-        uppers = self._scale * invert_log_scale(np.minimum(logs, LOG_LIMIT))
+        uppers: Values = self._scale * invert_log_scale(np.minimum(logs, LOG_LIMIT))
         # The calibration has too few rare loads to rule out that one lasts.
         loads = np.nan_to_num(self._target[origin_rows])
-        uppers = np.where(loads / _RARE_LEVEL > self._scale, np.maximum(uppers, loads), uppers)
-        return limit_forecasts(np.maximum(uppers, forecasts), self._target, origin_rows)
+        uppers = np.where(loads > self._rare_load, np.maximum(uppers, loads), uppers)
+        uppers = limit_forecasts(uppers, self._target, origin_rows, _PEAK_FACTOR)
+        return np.asarray(np.maximum(uppers, forecasts))

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.schedule import Schedule
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
 from sparsefed.forecasting.upper_forecast import (
@@ -252,7 +253,9 @@ class DeviceEvaluation:
                 factor, rows[start:stop], values[start:stop]
             )
             start = stop
-        return apply_log_scale(uppers[len(past_rows) :])
+        rows_per_day = SECONDS_PER_DAY / self._telemetry.interval_seconds
+        schedule = Schedule(self._target, horizon_steps, rows_per_day)
+        return apply_log_scale(schedule.raise_uppers(self.origin_rows, uppers[len(past_rows) :]))
 
     def _fit_baseline_threshold(self, predict: Predictor) -> float:
         """Return a score that had at most `false_alarms_per_day` before the test period."""

@@ -1,0 +1,107 @@
+"""Forecasts a daily or weekly job, such as a backup or a lecture, at the size of its last runs.
+
+The regression and the network limit the influence of each row, so they cannot learn a rise that is
+far larger than the usual changes. See journal/rare-loads.md.
+"""
+
+import numpy as np
+
+from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.rolling import compute_rolling_minima
+from sparsefed.forecasting.surge.onsets import Values
+
+FORECAST_PROBABILITY = 0.8
+UPPER_FORECAST_PROBABILITY = 0.4
+RARE_FACTOR = 10.0
+"""A load above this multiple of the mean is in at most a tenth of the rows."""
+
+_DAY_LAGS = np.arange(1, 22)
+_IS_SAME_WEEKDAY = _DAY_LAGS % 7 == 0
+_LAG_WEIGHTS = {7: 1 * _IS_SAME_WEEKDAY, 1: 1 + 2 * _IS_SAME_WEEKDAY}
+"""By period in days. A daily job can skip a weekday, so the same weekday weighs more."""
+_RECENT_RUN_COUNT = 3
+_PRIOR_TRIAL_COUNT = 3
+_RISE_FACTOR = 2.0
+_UPPER_FACTOR = 1.25
+
+
+class Schedule:
+    """Row 0 is `target[first_index]`. The result for an origin row uses no later row."""
+
+    def __init__(
+        self, target: Floats, horizon_steps: int, rows_per_day: float, first_index: int = 0
+    ) -> None:
+        self._target, self._horizon_steps, self._first_index = target, horizon_steps, first_index
+        self._lags = np.rint(_DAY_LAGS * rows_per_day).astype(np.intp).clip(min=1)
+
+    def raise_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
+        """Return `forecasts`, raised to the load of each job that is due and reliable."""
+        runs = self._find_runs(
+            self._target, origin_rows, self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
+        )
+        return np.asarray(np.fmax(forecasts, runs[:, -2]))
+
+    def raise_uppers(self, origin_rows: Rows, uppers: Values) -> Values:
+        """Return `uppers`, raised above each job that may run, also one row early or late."""
+        maxima = -compute_rolling_minima(-self._target, 3)
+        runs = self._find_runs(
+            maxima, origin_rows, self._horizon_steps + 1, 7, UPPER_FORECAST_PROBABILITY
+        )
+        return np.asarray(np.fmax(uppers, _UPPER_FACTOR * runs[:, -1]))
+
+    def _find_runs(
+        self,
+        target: Floats,
+        origin_rows: Rows,
+        lead: int,
+        recent_count: int,
+        minimum_probability: float,
+    ) -> Values:
+        """Return the two highest recent loads of the job that is due in `lead` rows, or NaN.
+
+        Its probability is the share of periods in which it ran at this time, since its first run.
+        The prior is how often the device's rises to this load recurred, at any time.
+        """
+        rows = origin_rows + self._first_index
+        past_rows = rows[:, None] - self._lags
+        is_known = (past_rows >= 0) & (self._lags >= lead)
+        origins, outcomes = (
+            np.where(is_known, target.take(past_rows + offset, mode="clip"), np.nan)
+            for offset in (0, lead)
+        )
+        means = np.nancumsum(np.abs(target), dtype=np.float64)[rows] / (rows + 1)
+        due_runs = np.full((len(rows), 2), np.nan)
+        for period, weights in _LAG_WEIGHTS.items():
+            recent = np.nan_to_num(outcomes[:, period - 1 :: period][:, :recent_count])
+            recent.sort()
+            loads = recent[:, -2]
+            thresholds = loads[:, None] / _RISE_FACTOR
+            # A job that has already started says nothing about one that has not.
+            is_comparable = (origins < thresholds) == (target[rows, None] < thresholds)
+            trials = weights * (is_comparable & ~np.isnan(origins) & ~np.isnan(outcomes))
+            runs = trials * (outcomes >= thresholds)
+            is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
+            is_job |= loads > RARE_FACTOR * means
+            for index in np.flatnonzero(is_job & (np.count_nonzero(runs, axis=1) > 1)):
+                first_run = np.flatnonzero(runs[index])[-1]
+                prior = _measure_recurrence(
+                    target[: rows[index] + 1], thresholds[index, 0], self._lags[period - 1], lead
+                )
+                run_count = runs[index, :first_run].sum() + _PRIOR_TRIAL_COUNT * prior
+                trial_count = trials[index, :first_run].sum() + _PRIOR_TRIAL_COUNT
+                if run_count >= minimum_probability * trial_count:
+                    due_runs[index] = np.fmax(due_runs[index], recent[index, -2:])
+        return due_runs
+
+
+def _measure_recurrence(target: Values, threshold: float, lag: int, lead: int) -> float:
+    """Return the share of the rises through `threshold` that recurred `lag` rows later.
+
+    The share of the newest rises applies if it is lower, as in a closure.
+    """
+    is_trial = (target[:-lead] < threshold) & ~np.isnan(target[lead:])
+    is_rise = is_trial & (target[lead:] >= threshold)
+    has_recurred = is_rise[lag:][is_rise[:-lag] & is_trial[lag:]]
+    if len(has_recurred) == 0:
+        return 0.0
+    return float(min(has_recurred.mean(), has_recurred[-_RECENT_RUN_COUNT * lead :].mean()))

@@ -1,0 +1,94 @@
+"""The size of the forecasts before a job that recurs."""
+
+import io
+import json
+
+import numpy as np
+import pytest
+
+from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.device.agent import Agent
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.credentials import Credential
+from sparsefed.telemetry.read_options import ReadOptions
+from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
+
+HORIZON_STEPS = 3
+START_ROW = 24  # 02:00.
+WEEKDAYS = [day for day in range(21) if day % 7 < 5]
+
+
+def create_telemetry(days, row_count=2, mbps=400, office_mbps=(0.05, 0.1), jitter=0):
+    telemetry, generator = generate_office(1, 22, *office_mbps), np.random.default_rng(0)
+    for day in days:
+        start = day * ROWS_PER_DAY + START_ROW + generator.integers(-jitter, jitter + 1)
+        telemetry.values[start : start + row_count, 0] += generator.normal(mbps, mbps / 20)
+    return telemetry
+
+
+def predict_start(telemetry, day, offset=0, **fields):
+    row = day * ROWS_PER_DAY + START_ROW + offset - HORIZON_STEPS
+    manifest = create_manifest(ForecasterConfig(15_000, **fields))
+    return replay_rows(manifest, telemetry, range(row, row + 1))[0][0]
+
+
+def assert_job_is_forecast(forecast, mbps=400):
+    assert forecast.forecast == pytest.approx(mbps, rel=0.15)
+    assert 1.1 * mbps < forecast.upper_forecast < 2 * mbps
+
+
+@pytest.mark.parametrize("office_mbps", [(0, 0), (0.05, 0.1), (1, 20)], ids=str)
+@pytest.mark.parametrize(
+    "days",
+    [range(21), [18, 19, 20], [0, 7, 14], WEEKDAYS, [0, 2, 7, 9, 14, 16], {*range(21)} - {14, 19}],
+    ids=["nightly", "new", "weekly", "weekdays", "twice_a_week", "skipped_runs"],
+)
+def test_job_is_forecast_at_its_size(days, office_mbps):
+    assert_job_is_forecast(predict_start(create_telemetry(days, office_mbps=office_mbps), 21))
+
+
+@pytest.mark.parametrize("forecaster_format", [1, 2, 3])
+@pytest.mark.parametrize("mbps", [5, 400])
+def test_long_job_is_forecast_from_its_start_to_its_end(mbps, forecaster_format):
+    telemetry = create_telemetry([0, 7, 14, 21], 24, mbps)
+    before, *during, after = (
+        predict_start(telemetry, 21, offset, forecaster_format=forecaster_format)
+        for offset in (-2, 0, 3, 23, 27)
+    )
+    for forecast in during:
+        assert_job_is_forecast(forecast, mbps)
+    assert max(before.upper_forecast, after.forecast) < mbps / 5
+
+
+def test_missing_rows_are_no_evidence_against_a_job():
+    telemetry = create_telemetry([0, 7, 14], office_mbps=(1, 5))
+    telemetry.values[14 * ROWS_PER_DAY : 15 * ROWS_PER_DAY] = np.nan
+    assert_job_is_forecast(predict_start(telemetry, 21))
+
+
+@pytest.mark.parametrize("offset", [-1, 0, 1, 2])
+def test_upper_forecast_covers_a_job_whose_start_varies(offset):
+    assert predict_start(create_telemetry(range(21), jitter=1), 21, offset).upper_forecast > 440
+
+
+@pytest.mark.parametrize(
+    ("days", "day"),
+    [([20], 21), ([14], 21), (WEEKDAYS, 19), (range(18), 21)],
+    ids=["once_yesterday", "once_last_week", "saturday", "cancelled"],
+)
+def test_job_that_is_not_due_is_not_forecast(days, day):
+    assert predict_start(create_telemetry(days), day).forecast < 20
+
+
+def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):
+    path, output = tmp_path / "telemetry.csv", io.StringIO()
+    telemetry = create_telemetry([7, 14], office_mbps=(1, 5))
+    columns = ("downlink_mbps", *(f"feature_{index}" for index in range(9)))
+    table = np.column_stack([telemetry.timestamps, telemetry.values[:, [0] + [1] * 9]])
+    rows = table[: 21 * ROWS_PER_DAY + START_ROW - HORIZON_STEPS + 1]
+    np.savetxt(path, rows, "%.10g", ",", header=",".join(["timestamp", *columns]), comments="")
+    manifest = create_manifest(ForecasterConfig(15_000, columns[0], columns))
+    agent = Agent(Credential("device", 0, 128, b"", (), "", 0, 100_000), manifest, MemoryStorage())
+    ForecastHost(agent, path, ReadOptions(), output).write_forecasts()
+    assert json.loads(output.getvalue())["forecast"] == pytest.approx(400, rel=0.15)
