@@ -5,7 +5,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
+from sparsefed.aggregation.optimizer import GAP_DECAY, apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import PRESETS, Recipe, ServerOptimizer
@@ -64,6 +64,28 @@ def test_rms_step_does_not_depend_on_the_scale_of_the_updates():
     for state, factor in zip(states, [1, 10**6], strict=True):
         apply_sums(state, manifest, RMS_RECIPE, 0, factor * draw_sums(manifest), [99] * 3)
     np.testing.assert_allclose(states[0].master, states[1].master, rtol=1e-4)
+
+
+def test_default_step_does_not_depend_on_the_scale_of_the_updates():
+    manifest, plan = create_setup()
+    states = [create_state(manifest), create_state(manifest)]
+    for state, factor in zip(states, [1, 10**6], strict=True):
+        for version in range(3):
+            sums = factor * draw_sums(manifest, version)
+            apply_sums(state, manifest, plan.recipe, version, sums, [99] * 3)
+    assert states[0].master.std() > 0.1
+    np.testing.assert_allclose(states[0].master, states[1].master, atol=1e-4)
+
+
+@pytest.mark.parametrize(("update_count", "expected_share"), [(3, 0.5), (12, 1), (5_000, 1)])
+def test_default_step_is_shorter_only_for_a_small_cohort(update_count, expected_share):
+    manifest, plan = create_setup()
+    states = [create_state(manifest), create_state(manifest)]
+    for state, count in zip(states, [update_count, 100], strict=True):
+        apply_sums(state, manifest, plan.recipe, 0, count * draw_sums(manifest), [count] * 3)
+    # A shorter step also loses less to the decay of the gap.
+    expected = expected_share * states[1].master
+    np.testing.assert_allclose(expected, states[0].master, rtol=GAP_DECAY, atol=1e-4)
 
 
 def test_zero_sums_leave_the_master_weights_at_zero():

@@ -123,7 +123,9 @@ def test_recipe_in_the_file_overrides_single_values_of_the_preset(tmp_path):
     text = path.read_text().replace('preset = "default"', 'preset = "stc"')
     # This learning rate is that of the default preset, and must still count as an override.
     path.write_text(f"{text}\n[settings.recipe]\nstep_count = 3\nlearning_rate = 0.35\n")
-    expected = replace(PRESETS["stc"], step_count=3, learning_rate=0.35)
+    expected = replace(
+        PRESETS["stc"], step_count=3, learning_rate=0.35, fixed_names=("learning_rate",)
+    )
 
     assert load_config(path).settings.get_recipe() == expected
     save_config(load_config(path))

@@ -4,6 +4,7 @@ import bisect
 import math
 from collections.abc import Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from sparsefed.budget.costs import (
@@ -229,7 +230,7 @@ class _Planner:
 
     def complete_recipe(self) -> Recipe:
         contact_limit = self.recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
-        return replace(self.recipe, maximum_daily_contacts=contact_limit)
+        return replace(self.recipe, maximum_daily_contacts=contact_limit, fixed_names=UNSET)
 
     def _count_nonzeros(self, shell_count: int) -> int:
         return math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])

@@ -1,9 +1,11 @@
 """The hyperparameters of training, compression, publication and pacing, and their presets."""
 
+from collections.abc import Mapping
 from enum import StrEnum
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from sparsefed.compression.update import Compression
 
@@ -72,6 +74,16 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     minimum_cohort_size: Positive = 8.0
     """Rounds get longer until the cohort has this size, or is a quarter of the fleet."""
 
+    fixed_names: tuple[str, ...] | msgspec.UnsetType = ()
+    """The fields that were set to their default value, which the planner would else replace.
+
+    It is unset, and so not encoded, wherever release 0.2.0 reads the recipe.
+    """
+
+    def is_set(self, name: str) -> bool:
+        """Return whether a user or a preset has chosen the field `name`."""
+        return name in (self.fixed_names or ()) or getattr(self, name) != getattr(Recipe(), name)
+
     @property
     def needs_fine_lattice(self) -> bool:
         """Whether the downlink publishes real values instead of single steps."""
@@ -88,20 +100,29 @@ _DEFAULTS_0_2 = Recipe(
 )
 
 
+def change_recipe(recipe: Recipe, values: Mapping[str, Any], strict: bool = True) -> Recipe:
+    """Return `recipe` with a user's `values`. Raises `msgspec.ValidationError`."""
+    changed = msgspec.convert(msgspec.to_builtins(recipe) | values, Recipe, strict=strict)
+    if "fixed_names" in values:  # A copy of a whole recipe.
+        return changed
+    names = [name for name in values if values[name] is not None and not changed.is_set(name)]
+    return replace(changed, fixed_names=(*(changed.fixed_names or ()), *names))
+
+
 def upgrade_recipe(recipe: Recipe) -> Recipe:
     """Return `recipe` with today's default in place of each default of release 0.2.0."""
-    return _replace_defaults(recipe, _DEFAULTS_0_2, Recipe())
+    is_rms = recipe.server_optimizer == _DEFAULTS_0_2.server_optimizer
+    names = [n for n, value in asdict(recipe).items() if value == getattr(_DEFAULTS_0_2, n)]
+    values = {name: getattr(Recipe(), name) for name in names if is_rms}
+    return replace(recipe, **values | {"fixed_names": ()})
 
 
 def downgrade_recipe(recipe: Recipe) -> Recipe:
-    return _replace_defaults(recipe, Recipe(), _DEFAULTS_0_2)
-
-
-def _replace_defaults(recipe: Recipe, old: Recipe, new: Recipe) -> Recipe:
-    if recipe.server_optimizer != old.server_optimizer:
-        return recipe
-    names = [n for n in Recipe.__struct_fields__ if getattr(recipe, n) == getattr(old, n)]
-    return msgspec.structs.replace(recipe, **{name: getattr(new, name) for name in names})
+    """Return `recipe` for release 0.2.0, with that release's value for each field not set."""
+    if recipe.server_optimizer == ServerOptimizer.KRONECKER:
+        values = {name: value for name, value in asdict(recipe).items() if recipe.is_set(name)}
+        recipe = replace(_DEFAULTS_0_2, **values | {"server_optimizer": ServerOptimizer.RMS})
+    return replace(recipe, fixed_names=msgspec.UNSET)
 
 
 # Presets with an exact downlink have the default server rate, in steps of their finer lattice.

@@ -28,7 +28,7 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
     elif "forecaster" not in manifest.attributes:
         changes["server_rate"] = _OWN_MODEL_SERVER_RATE
-    names = [name for name in changes if getattr(recipe, name) == getattr(Recipe(), name)]
+    names = [name for name in changes if not recipe.is_set(name)]
     return replace(recipe, **{name: changes[name] for name in names})
 
 

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from sparsefed.budget.recipe import PRESETS, Preset, Recipe
+from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
 from sparsefed.errors import InputError
 from sparsefed.protocol.addresses import ADDRESS_PATTERN, MAXIMUM_ANNOUNCED_COUNT, parse_address
 from sparsefed.units import SECONDS_PER_DAY
@@ -73,7 +73,7 @@ def apply_changes(settings: Settings, changes: Mapping[str, Any]) -> Settings:
     """Return the settings of a running cluster after `changes`. A recipe changes single values."""
     fields = msgspec.to_builtins(settings) | changes
     if isinstance(changes.get("recipe"), dict):
-        fields["recipe"] = msgspec.to_builtins(settings.get_recipe()) | changes["recipe"]
+        fields["recipe"] = change_recipe(settings.get_recipe(), changes["recipe"])
     changed = msgspec.convert(fields, Settings)
     # The manifest's lattice steps were chosen for these.
     fixed_values = {

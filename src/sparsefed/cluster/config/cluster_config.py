@@ -11,7 +11,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec.structs import replace
 
-from sparsefed.budget.recipe import PRESETS
+from sparsefed.budget.recipe import PRESETS, change_recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.credential_files import read_certificate, read_secrets, read_token
 from sparsefed.coordinator.state.records import ClusterSecrets
@@ -187,8 +187,7 @@ def load_config(path: Path) -> ClusterConfig:
         raise InputError(f"{path}: {error}") from error
     if config.settings.recipe is None:
         return config
-    overrides = {key: getattr(config.settings.recipe, key) for key in fields["settings"]["recipe"]}
-    recipe = replace(PRESETS[config.settings.preset], **overrides)
+    recipe = change_recipe(PRESETS[config.settings.preset], fields["settings"]["recipe"])
     return replace(config, settings=replace(config.settings, recipe=recipe))
 
 

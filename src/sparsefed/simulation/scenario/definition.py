@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, field
 from msgspec.structs import replace
 
-from sparsefed.budget.recipe import PRESETS, Preset, Recipe
+from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
 from sparsefed.documents import read_text, read_toml
 from sparsefed.errors import InputError
 from sparsefed.forecasting.surge.flag import (
@@ -132,9 +132,8 @@ class TrainingSection(_Section, frozen=True):
         self.get_recipe()
 
     def get_recipe(self) -> Recipe:
-        values = msgspec.to_builtins(PRESETS[self.preset]) | self.recipe
         try:
-            return msgspec.convert(values, Recipe, strict=False)
+            return change_recipe(PRESETS[self.preset], self.recipe, strict=False)
         except msgspec.ValidationError as error:
             raise InputError(f"training.recipe: {error}") from error
 
