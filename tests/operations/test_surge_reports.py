@@ -12,6 +12,7 @@ import pytest
 
 from sparsefed.coordinator.state.surges import compute_threshold
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.features import compute_target_scale
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.surges import LEVEL_LOGITS, decode_threshold
 from sparsefed.telemetry.measurements import format_timestamp
@@ -26,6 +27,7 @@ HISTORY_ROW_COUNT = 7 * ROWS_PER_DAY + 1
 LAST_MIDNIGHT_ROW = 9 * ROWS_PER_DAY
 BATCH_ROW_COUNT = 48
 SITES = ("Oslo", "Oslo", "Lima")
+FORECAST_NAMES = ("forecast", "regression_forecast")
 
 
 class AgentProcess:
@@ -68,6 +70,15 @@ class AgentProcess:
                 threshold = 2 * target[row - 2 : row + 1].max() + target[: outcome_row + 1].mean()
                 outcomes.append((line["surge"], target[outcome_row] > threshold))
         return outcomes
+
+    def compute_error_ratio(self):
+        """Return the log RMSE of those rows' forecasts, divided by the regression's."""
+        rows = [row for row in self.lines if row + HORIZON_STEPS < LAST_MIDNIGHT_ROW]
+        target = self.telemetry.values[:, 0]
+        values = [[self.lines[row][name] for row in rows] for name in FORECAST_NAMES]
+        values.append(target[np.add(rows, HORIZON_STEPS)])
+        logs = np.log1p(np.divide(values, compute_target_scale(target[:LAST_MIDNIGHT_ROW])))
+        return np.divide(*np.linalg.norm(logs[:2] - logs[2], axis=1))
 
     def _start_process(self):
         options = ["--telemetry", self._path, "--false-alarms-per-day", 24]
@@ -136,6 +147,8 @@ def count_figures(agents):
     return {
         "onset_recall": flags[is_onset].mean(),
         "false_alarms_per_day": ROWS_PER_DAY * np.mean(flags & ~is_onset),
+        # Of at most 4 values, the interquartile mean is the median.
+        "gain": 1 - np.median([agent.compute_error_ratio() for agent in agents]),
     }
 
 
@@ -146,7 +159,8 @@ def test_status_metrics_and_dashboard_agree_with_the_agents_output(fleet):
     metrics = cluster.send_request("GET", "/metrics", authorization)[2].decode()
     for site in (None, *set(SITES)):
         expected = count_figures([agent for agent in fleet.agents if site in (None, agent.site)])
-        figures = (status["fleet"]["sites"][site] if site else status)["surges"]
+        group = status["fleet"]["sites"][site] if site else status
+        figures = group["surges"] | {"gain": group["gain"]}
         for name, value in expected.items():
             assert figures[name] == pytest.approx(value, rel=0.1, abs=0.01)
             series = f'sparsefed_site_{name}{{site="{site}"}}' if site else f"sparsefed_{name}"
@@ -155,12 +169,7 @@ def test_status_metrics_and_dashboard_agree_with_the_agents_output(fleet):
         page = cluster.send_request("GET", path, authorization)[2].decode()
         assert f"{figures['onset_recall']:.1%}" in page
         assert f"{figures['false_alarms_per_day']:.2f}" in page
-
-
-def test_gain_is_that_of_the_middle_agent(fleet):
-    records = fleet.cluster.client.get_device_records(list(range(len(SITES))))
-    percent = np.median([record.error_report.regression_percent for record in records])
-    assert fleet.cluster.read_status()["gain"] == pytest.approx(1 - percent / 100)
+        assert f">{figures['gain']:z.1%}<" in page
 
 
 def test_agents_share_one_threshold_within_their_limits(fleet):

@@ -7,7 +7,6 @@ import os
 import traceback
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
-from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -161,14 +160,12 @@ class ForecastHost(Host):
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
-            flags = {}
-            for forecast in self.stream.poll():
+            forecasts = self.stream.poll()
+            for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)
-                origin_time = datetime.fromisoformat(forecast.origin_timestamp).timestamp()
-                flags[origin_time] = forecast.surge
-            if flags:
-                self._surge_counter.record_flags(self.source.get_telemetry(), flags)
+            if forecasts:
+                self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             path, line = self._forecast_path, self._newest_line
             if path is not None and line and (line != self._saved_line or not path.exists()):

@@ -46,6 +46,8 @@ class Forecast:
     source: Source
     training: bool
     """Whether the weights include the local steps of a training that is in progress."""
+    regression_forecast: float
+    """The baseline of the gain."""
 
 
 class ForecastStream:
@@ -87,7 +89,7 @@ class ForecastStream:
             self._cancel_calibration()
         self._rows_until_calibration -= len(rows)
         self._rows_until_guard -= len(rows)
-        forecasts, source, surges = self._predictor.predict_with_surges(
+        forecasts, source, baselines, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
         uppers = self._compute_uppers(target, rows, forecasts)
@@ -105,10 +107,12 @@ class ForecastStream:
                 shell_count=self._model.shell_count,
                 source=source,
                 training=self._model.training_slice is not None,
+                regression_forecast=_round_significant(baseline),
             )
-            for time, value, upper, probability, surge in zip(
+            for time, value, baseline, upper, probability, surge in zip(
                 telemetry.timestamps[rows],
                 forecasts,
+                baselines,
                 uppers,
                 surges.probabilities,
                 surges.select_flags(self.fleet_threshold),

@@ -16,6 +16,7 @@ from sparsefed.telemetry.measurements import Telemetry
 
 # The first forecast waits for a guard, so that one is fitted on fewer rows.
 _FIRST_GUARD_ROW_COUNT = 32
+_REGRESSION_GUARD = Guard((0.0, 1.0))
 
 _logger = logging.getLogger(__name__)
 
@@ -37,14 +38,15 @@ class GuardedPredictor:
 
     def predict_with_surges(
         self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
-    ) -> tuple[Values, Source, Surges]:
-        """Return the result of `predict` and the surges, from the same weights and inputs."""
+    ) -> tuple[Values, Source, Values, Surges]:
+        """Return the result of `predict`, the regression's forecasts and the surges."""
         self._fit_missing_classifier()  # The fit needs the memory of the weights.
         model = self._get_model_slice()
         with self._forecaster.history.share_series():
             forecasts, source = self._predict(model, telemetry, rows)
+            regression_forecasts, _ = self._predict(None, telemetry, rows, _REGRESSION_GUARD)
             surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
-        return forecasts, source, surges
+        return forecasts, source, regression_forecasts, surges
 
     def predict_surges(
         self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
@@ -53,11 +55,11 @@ class GuardedPredictor:
         return self._predict_surges(self._get_model_slice(), telemetry, rows, false_alarms_per_day)
 
     def _predict(
-        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
+        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows, guard: Guard | None = None
     ) -> tuple[Values, Source]:
         try:
             self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
-            guard = self._guard.short_term or self._guard
+            guard = guard or self._guard.short_term or self._guard
             forecasts, source = self._forecaster.predict_target(model, guard, telemetry, rows)
             if np.isfinite(forecasts).all():
                 return forecasts, source

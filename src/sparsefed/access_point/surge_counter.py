@@ -1,28 +1,35 @@
-"""Counts the outcomes of a device's surge flags by day, for its check-ins."""
+"""Counts the outcomes of a device's surge flags and forecasts by day, for its check-ins."""
 
 import contextlib
 import logging
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from datetime import datetime
 
 import numpy as np
 
+from sparsefed.access_point.forecast_stream import Forecast
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.features import Floats, Rows, compute_target_scale
 from sparsefed.forecasting.surge.onsets import (
     Mask,
     compute_default_margin,
     compute_onset_thresholds,
 )
+from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
-from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
+from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
 _FILE_NAME = "surges"
+_MINIMUM_GAIN_DAYS = 0.5  # A gain from a few rows would stand for a whole day.
+
+Outputs = tuple[bool, tuple[float, float] | None]
+"""A row's flag, and the forecasts of the device and of its regression, if they are known."""
 
 _logger = logging.getLogger(__name__)
 
@@ -34,6 +41,8 @@ class _DayCounts:
     onset_count: int = 0
     flagged_onset_count: int = 0
     false_alarm_count: int = 0
+    squared_error: float = 0.0
+    squared_regression_error: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +58,7 @@ class SurgeCounter:
     ) -> None:
         self._config = config
         self._false_alarms_per_day = false_alarms_per_day
-        self._pending_flags: dict[float, bool] = {}
+        self._pending_outputs: dict[float, Outputs] = {}
         self._days: dict[int, _DayCounts] = {}
         self._storage = None
         with contextlib.suppress(OSError):  # An unreadable file is never overwritten.
@@ -57,18 +66,34 @@ class SurgeCounter:
                 self._days = {counts.day: counts for counts in record.days}
             self._storage = storage
 
-    def record_flags(self, telemetry: Telemetry, flags: dict[float, bool]) -> None:
-        """Add `flags`, by origin time, and count every flag whose outcome `telemetry` has."""
+    def record_forecasts(self, telemetry: Telemetry, forecasts: list[Forecast]) -> None:
+        outputs: dict[float, Outputs] = {}
+        for line in forecasts:
+            time = datetime.fromisoformat(line.origin_timestamp).timestamp()
+            outputs[time] = line.surge, (line.forecast, line.regression_forecast)
+        self.record_outputs(telemetry, outputs)
+
+    def record_outputs(self, telemetry: Telemetry, outputs: dict[float, Outputs]) -> None:
+        """Add `outputs`, by origin time, and count all whose outcome `telemetry` has."""
         start, interval = telemetry.start_time, telemetry.interval_seconds
-        pairs = (self._pending_flags | flags).items()
-        row_flags = {round((time - start) / interval): flag for time, flag in pairs}
+        pairs = (self._pending_outputs | outputs).items()
+        row_outputs = {round((time - start) / interval): output for time, output in pairs}
         open_rows = range(telemetry.row_count - self._config.horizon_steps, telemetry.row_count)
-        self._pending_flags = {
-            start + row * interval: flag for row, flag in row_flags.items() if row in open_rows
+        self._pending_outputs = {
+            start + row * interval: output
+            for row, output in row_outputs.items()
+            if row in open_rows
         }
         rows, days, is_onset = self._label_rows(telemetry)
-        for index in np.flatnonzero(np.isin(rows, list(row_flags))):
-            counts, flag = self._open_day(int(days[index])), row_flags[rows[index]]
+        target = telemetry.get_column(self._config.target_column)
+        scale = self._config.design.target_scale or compute_target_scale(target)
+        for index in np.flatnonzero(np.isin(rows, list(row_outputs))):
+            counts, (flag, forecasts) = self._open_day(int(days[index])), row_outputs[rows[index]]
+            if forecasts:
+                outcome = target[rows[index] + self._config.horizon_steps]
+                logs = apply_log_scale(np.array([*forecasts, outcome]), scale).tolist()
+                counts.squared_error += (logs[0] - logs[2]) ** 2
+                counts.squared_regression_error += (logs[1] - logs[2]) ** 2
             counts.covered_days += interval / SECONDS_PER_DAY
             if is_onset[index]:
                 counts.onset_count += 1
@@ -97,6 +122,7 @@ class SurgeCounter:
             sum(counts.false_alarm_count for counts in finished),
             self._false_alarms_per_day,
             level_counts,
+            _compute_regression_percent(finished),
         )
 
     def save_counts(self) -> None:
@@ -120,6 +146,14 @@ class SurgeCounter:
         thresholds = compute_onset_thresholds(target, rows, compute_default_margin(target))
         days = (telemetry.timestamps[rows + steps] // SECONDS_PER_DAY).clip(0).astype(np.intp)
         return rows, days, target[rows + steps] > thresholds
+
+
+def _compute_regression_percent(days: list[_DayCounts]) -> int | None:
+    baseline = sum(counts.squared_regression_error for counts in days)
+    if not baseline or sum(counts.covered_days for counts in days) < _MINIMUM_GAIN_DAYS:
+        return None
+    ratio = math.sqrt(sum(counts.squared_error for counts in days) / baseline)
+    return round(min(100 * ratio, MAXIMUM_ERROR_PERCENT))
 
 
 def get_last_finished_day(telemetry: Telemetry) -> int:

@@ -17,7 +17,7 @@ _MINIMUM_LEVEL_DAY_COUNT = 3  # Fewer days could be only a weekend.
 
 @dataclass(frozen=True, slots=True)
 class SurgeCounts:
-    """The outcomes of a device's flags in the `REPORT_DAY_COUNT` days up to `last_day`."""
+    """The outcomes of a device's outputs in the `REPORT_DAY_COUNT` days up to `last_day`."""
 
     last_day: int
     """A finished UTC day of the telemetry's clock, so no count has a finer time than a day."""
@@ -30,6 +30,8 @@ class SurgeCounts:
     """The device's setting."""
     level_counts: tuple[int, ...] = ()
     """From `count_level_alarms`, with the present classifier."""
+    regression_percent: int | None = None
+    """The log RMSE of the emitted forecasts, in percent of that of the device's own regression."""
 
 
 def encode_threshold(logit: float) -> int:

@@ -18,7 +18,7 @@ from sparsefed.coordinator.fleet.activity import (
 )
 from sparsefed.coordinator.fleet.index import DeviceIndex
 from sparsefed.coordinator.state.records import DeviceRecord, ErrorReport, ErrorReports
-from sparsefed.coordinator.state.surges import AlarmSums, SurgeTotals
+from sparsefed.coordinator.state.surges import AlarmSums, SurgeTotals, get_regression_percent
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
@@ -56,6 +56,8 @@ class GroupSummary(msgspec.Struct):
     """Devices that check in on schedule, also in quarantine."""
     surges: SurgeTotals = msgspec.field(default_factory=SurgeTotals)
     behind_count: int = 0
+    forecast_errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
+    """Like `regression_errors`, for the forecasts that devices emitted in their last 7 days."""
 
     @property
     def state_counts(self) -> dict[DeviceState, int]:
@@ -63,7 +65,9 @@ class GroupSummary(msgspec.Struct):
 
     @property
     def gain(self) -> float | None:
-        ratio = self.regression_errors.mean_ratio
+        """That of the emitted forecasts. Until a device has counted a day, that of the model."""
+        has_counts = self.forecast_errors.report_count > 0
+        ratio = (self.forecast_errors if has_counts else self.regression_errors).mean_ratio
         return None if ratio is None else 1 - ratio
 
     @property
@@ -91,6 +95,7 @@ class GroupSummary(msgspec.Struct):
         self.maximum_used_bytes = max(self.maximum_used_bytes, other.maximum_used_bytes)
         self.version_lag_sum += other.version_lag_sum
         self.regression_errors.merge(other.regression_errors)
+        self.forecast_errors.merge(other.forecast_errors)
         self.error_age_sum += other.error_age_sum
         self.over_budget_count += other.over_budget_count
         self.connected_count += other.connected_count
@@ -185,6 +190,8 @@ class FleetScan:
             self._fault_counts.update(list_fault_names(record.faults))
         group.surges.add_report(record.surge_report, view.clock.day)
         self.alarm_sums.add_report(record.surge_report, view.clock.day)
+        if (percent := get_regression_percent(record.surge_report, view.clock.day)) is not None:
+            group.forecast_errors.add(percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
         if (report := record.error_report) and report.version >= view.head.model_version:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.state.records import SurgeReport
+from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import LEVEL_LOGITS, REPORT_DAY_COUNT, SurgeCounts, encode_threshold
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
@@ -129,6 +130,10 @@ def update_surge_report(
     return SurgeReport(day, *astuple(counts))
 
 
+def get_regression_percent(report: SurgeReport | None, day: int) -> int | None:
+    return report.regression_percent if report and _is_current(report, day) else None
+
+
 def _is_possible(counts: SurgeCounts) -> bool:
     day_count = counts.minute_count / MINUTES_PER_DAY
     return (
@@ -136,6 +141,7 @@ def _is_possible(counts: SurgeCounts) -> bool:
         and counts.flagged_onset_count <= counts.onset_count
         and counts.onset_count + counts.false_alarm_count <= day_count * SECONDS_PER_DAY
         and _MINIMUM_RATE <= counts.false_alarms_per_day <= _MAXIMUM_RATE
+        and (counts.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
         and len(counts.level_counts) in (0, len(LEVEL_LOGITS))
     )
 

@@ -145,4 +145,4 @@ class Facts:
 
 def _is_worse_than_persistence(group: GroupSummary) -> bool:
     """If the model beats the devices' regressions, the cause is their traffic, not the model."""
-    return (group.errors.mean_ratio or 0) > 1 and (group.gain or 0) <= 0
+    return (group.errors.mean_ratio or 0) > 1 and (group.regression_errors.mean_ratio or 1) >= 1

@@ -38,8 +38,8 @@ class SurgeReporter:
         rows = np.arange(start, telemetry.row_count)
         surges, is_new = self._predict_surges(rows), rows >= self._flagged_row_count
         times, flags = telemetry.timestamps[rows], surges.select_flags(self.fleet_threshold)
-        new_flags = dict(zip(times[is_new].tolist(), flags[is_new].tolist(), strict=True))
-        self._counter.record_flags(telemetry, new_flags)
+        pairs = zip(times[is_new].tolist(), flags[is_new].tolist(), strict=True)
+        self._counter.record_outputs(telemetry, {time: (flag, None) for time, flag in pairs})
         self._flagged_row_count, scores = telemetry.row_count, surges.compute_scores()
         self._counts = self._counter.create_counts(
             telemetry, lambda quiet_rows: scores.take(quiet_rows - start, mode="clip")
