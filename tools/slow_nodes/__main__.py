@@ -5,6 +5,9 @@ python -m tools.slow_nodes attach FILE --config DIR --duration-seconds 300
 python -m tools.slow_nodes report FILE --fault-time loss=UNIX_TIME --rounds
 
 `attach` needs a new cluster on the real clock. Inject its faults after the third round.
+The replayed load delays agents on its own machine. With --remote-agents, `attach` writes FILE.plan
+for `python -m tools.slow_nodes.agents FILE.plan > CONTACTS` on another one; give `report` that
+output with --contacts.
 """
 
 import argparse
@@ -17,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from sparsefed.benchmark.fleet import ReplayFleet
-from sparsefed.benchmark.load import LoadGenerator, LoadOptions
+from sparsefed.benchmark.load import LoadOptions
 from sparsefed.benchmark.paced_fleet import FleetOptions
 from sparsefed.benchmark.resources import ResourceMonitor
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
@@ -25,8 +28,9 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
+from tools.slow_nodes.agents import AgentPlan, ContactRecord, run_agents
 from tools.slow_nodes.faults import FAULTS, get_duration_seconds, inject_faults, separate_sites
-from tools.slow_nodes.recording import FaultTimes, MixedFleet, Recording
+from tools.slow_nodes.recording import FaultTimes, MixedFleet, OverlappingLoad, Recording
 from tools.slow_nodes.report import Report
 
 # The replayed devices have a fixed timeout, and their latencies are not reported.
@@ -46,13 +50,17 @@ def parse_arguments() -> argparse.Namespace:
     for command in (local, attach):
         command.add_argument("--agent-count", type=int, default=120)
         command.add_argument("--device-count", type=int, default=40_000)
-        command.add_argument("--contacts-per-second", type=int, default=280)
+        command.add_argument(
+            "--contacts-per-second", type=int, default=280, help="0: the planner's fast pace"
+        )
         command.add_argument("--duration-seconds", type=float, default=60)
     local.add_argument("--parameter-count", type=int, default=1_625_000)
     conditions = local.add_mutually_exclusive_group()
     conditions.add_argument("--fault", action="append", default=[], choices=FAULTS)
     conditions.add_argument("--sites", action="store_true", help="nodes are 40 to 80 ms apart")
     attach.add_argument("--config", type=Path, required=True)
+    attach.add_argument("--remote-agents", action="store_true")
+    report.add_argument("--contacts", type=Path, help="the output of remote agents")
     report.add_argument("--fault-time", action="append", default=[], metavar="LABEL=UNIX_TIME")
     return parser.parse_args()
 
@@ -64,11 +72,16 @@ def record_run(
         print(f"The rounds have started at {schedule.origin:.1f}.", flush=True)
         return inject(schedule)
 
-    rate = arguments.contacts_per_second
+    def write_plan(plan: AgentPlan) -> list[ContactRecord]:
+        Path(f"{arguments.path}.plan").write_bytes(msgspec.msgpack.encode(plan))
+        return []
+
+    start_agents = write_plan if getattr(arguments, "remote_agents", False) else run_agents
+    rate = arguments.contacts_per_second or None
     options = FleetOptions(arguments.device_count, arguments.duration_seconds, rate)
-    with LoadGenerator(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
+    with OverlappingLoad(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
         fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
-        recording = fleet.record_rounds(arguments.agent_count, start_faults)
+        recording = fleet.record_rounds(arguments.agent_count, start_agents, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))
 
 
@@ -104,6 +117,8 @@ def main() -> None:
     elif arguments.command == "attach":
         record_run(arguments, LocalCluster(load_config(arguments.config)), lambda _: {})
     recording = msgspec.json.decode(arguments.path.read_bytes(), type=Recording)
+    if path := getattr(arguments, "contacts", None):
+        recording.contacts = msgspec.json.Decoder(ContactRecord).decode_lines(path.read_bytes())
     for text in getattr(arguments, "fault_time", ()):
         label, _, time = text.rpartition("=")
         recording.fault_times.setdefault(label or time, []).append(float(time))

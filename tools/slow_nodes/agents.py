@@ -1,10 +1,12 @@
-"""Real agents with their default timeouts, many per process. Their trainers replay real changes."""
+"""Real agents with their default timeouts, one per process. Their trainers replay real changes."""
 
+import os
 import random
+import sys
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -19,6 +21,7 @@ from sparsefed.device.schedule import SCHEDULE_FILE_NAME
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.model.fixed_point import SCALE
+from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import CheckIn, Reason, Reply, UpdateHeader, Verdict
 
@@ -26,6 +29,7 @@ from sparsefed.protocol.messages import CheckIn, Reason, Reply, UpdateHeader, Ve
 _LATEST_START_SHARE = 0.25
 _LONGEST_TRAINING_SHARE = 0.25
 _LAST_CONTACT_SECONDS = 40.0
+_TRAINING_NICENESS = 19
 
 
 class ContactRecord(msgspec.Struct):
@@ -41,6 +45,8 @@ class ContactRecord(msgspec.Struct):
     """From `upload_time`, the start of the first upload attempt."""
     is_acknowledged: bool = False
     errors: list[str] = []
+    events: list[tuple[float, str]] = []
+    """Each request, reply and error, with the seconds since `start_time`."""
     wire_bytes: int = 0
     useful_bytes: int = 0
     """The download and an acknowledged upload, each counted once."""
@@ -49,40 +55,54 @@ class ContactRecord(msgspec.Struct):
     """The coordinator's last reason for a refusal, or for giving no assignment."""
 
 
-class AgentGroup(NamedTuple):
-    credentials: Sequence[Sequence[Credential]]
+class AgentPlan(msgspec.Struct):
+    credentials: list[list[Credential]]
     """By agent and round."""
-    manifest: Manifest
+    manifest_json: str
     payloads: Payloads
     round_seconds: float
-    start_times: Sequence[float]
+    start_times: list[float]
     end_time: float
 
 
-def run_agents(group: AgentGroup) -> list[ContactRecord]:
-    with ThreadPoolExecutor(len(group.credentials)) as executor:
-        devices = [_Device(credentials, group) for credentials in group.credentials]
-        return [item for items in executor.map(_Device.run_contacts, devices) for item in items]
+def run_agents(plan: AgentPlan, is_printing: bool = False) -> list[ContactRecord]:
+    """With `is_printing`, write each contact to stdout as a line of JSON when it ends."""
+    plans = [msgspec.structs.replace(plan, credentials=[items]) for items in plan.credentials]
+    with WorkerPool(len(plans), "agent", partial(_run_agent, is_printing)) as pool:
+        return [contact for contacts in pool.distribute_requests(plans) for contact in contacts]
+
+
+def _run_agent(is_printing: bool, plan: AgentPlan) -> list[ContactRecord]:
+    contacts = []
+    for contact in _Device(plan).run_contacts():
+        contacts.append(contact)
+        if is_printing:
+            os.write(sys.stdout.fileno(), msgspec.json.encode(contact) + b"\n")
+    return contacts
+
+
+def _set_niceness(niceness: int) -> None:
+    if os.geteuid() == 0:  # Other users cannot lower it again.
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
 
 
 class _Device(Observer):
-    """The observer and the trainer of one agent."""
+    """The observer and the trainer of the only agent in `plan`."""
 
-    def __init__(self, credentials: Sequence[Credential], group: AgentGroup) -> None:
-        self._group = group
-        self._credentials = credentials
-        self._agent = Agent(credentials[0], group.manifest, MemoryStorage(), self)
-        self._context = create_ssl_context(credentials[0].authority_certificate)
+    def __init__(self, plan: AgentPlan) -> None:
+        self._plan = plan
+        [self._credentials] = plan.credentials
+        manifest = Manifest.from_json(plan.manifest_json)
+        self._agent = Agent(self._credentials[0], manifest, MemoryStorage(), self)
+        self._context = create_ssl_context(self._credentials[0].authority_certificate)
 
-    def run_contacts(self) -> list[ContactRecord]:
-        contacts = []
-        for start_time, credential in zip(self._group.start_times, self._credentials, strict=True):
-            late_seconds = random.uniform(0, _LATEST_START_SHARE * self._group.round_seconds)
+    def run_contacts(self) -> Iterator[ContactRecord]:
+        for start_time, credential in zip(self._plan.start_times, self._credentials, strict=True):
+            late_seconds = random.uniform(0, _LATEST_START_SHARE * self._plan.round_seconds)
             if (wait_seconds := start_time + late_seconds - time.time()) > 0:
                 time.sleep(wait_seconds)
                 self._adopt_device(credential)
-                contacts.append(self._run_contact())
-        return contacts
+                yield self._run_contact()
 
     def _adopt_device(self, credential: Credential) -> None:
         """Become a device that is due now. Only the model and the residual stay, to save memory."""
@@ -96,12 +116,14 @@ class _Device(Observer):
         self._next_uptime = next(self._steps)
 
     def record_request(self, message: CheckIn | UpdateHeader, payload: bytes) -> None:
+        self._record_event(type(message).__name__)
         if endpoint := self._transport.router.endpoint:
             self._contact.address = f"{endpoint.host.decode()}:{endpoint.port}"
 
     def record_reply(self, message: CheckIn | UpdateHeader, reply: Reply) -> None:
         contact, pending = self._contact, self._agent.updates.pending
         contact.reason = (reply.verdict_reason or reply.reason).name.lower()
+        self._record_event((reply.verdict or reply.reason or reply.action).name.lower())
         wait_seconds = reply.next_check_in - reply.time
         self._is_version_late = (
             reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
@@ -118,6 +140,10 @@ class _Device(Observer):
 
     def record_failure(self, message: CheckIn | UpdateHeader | None, error: Exception) -> None:
         self._contact.errors.append(str(error))
+        self._record_event(str(error))
+
+    def _record_event(self, name: str) -> None:
+        self._contact.events.append((round(time.time() - self._contact.start_time, 2), name))
 
     def train(
         self,
@@ -128,11 +154,13 @@ class _Device(Observer):
         seed: int,
         should_continue: Callable[[], bool],
     ) -> bool:
+        # On separate devices, training and compression would not delay the requests of others.
+        _set_niceness(_TRAINING_NICENESS)
         change = np.zeros(len(weights), np.int32)
-        add_payload(change, select_payload(self._group.payloads, seed + (seed >> 32), shell_count))
+        add_payload(change, select_payload(self._plan.payloads, seed + (seed >> 32), shell_count))
         indices = np.flatnonzero(change)
         weights[indices] += change[indices] / SCALE
-        seconds = random.uniform(0, _LONGEST_TRAINING_SHARE * self._group.round_seconds)
+        seconds = random.uniform(0, _LONGEST_TRAINING_SHARE * self._plan.round_seconds)
         end_time = time.time() + seconds
         while time.time() < end_time and should_continue():
             time.sleep(seconds / 10)
@@ -150,10 +178,11 @@ class _Device(Observer):
             if self._agent.updates.pending and contact.upload_time is None:
                 contact.upload_time = time.time()
             error_count, self._next_uptime = len(contact.errors), next(self._steps)
+            _set_niceness(0)
             if error_count == len(contact.errors):
                 self._finish_check_in()
             seconds = self._get_wait_seconds()
-            is_over = time.time() + seconds > self._group.end_time + _LAST_CONTACT_SECONDS
+            is_over = time.time() + seconds > self._plan.end_time + _LAST_CONTACT_SECONDS
             is_retry = self._is_version_late or error_count != len(contact.errors)
             if is_over or (seconds and not is_retry):
                 break
@@ -171,3 +200,7 @@ class _Device(Observer):
 
     def _get_wait_seconds(self) -> float:
         return max(self._next_uptime - Host().get_uptime(), 0)
+
+
+if __name__ == "__main__":
+    run_agents(msgspec.msgpack.decode(Path(sys.argv[1]).read_bytes(), type=AgentPlan), True)

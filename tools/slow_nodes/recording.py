@@ -2,24 +2,30 @@
 
 import math
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import repeat
+from operator import methodcaller
+from threading import Lock
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.benchmark.client import Arrival, ContactResult
+from sparsefed.benchmark.load import LoadGenerator, LoadOptions, Payloads, Workload
 from sparsefed.benchmark.paced_fleet import FleetBenchmark
+from sparsefed.budget.pace import Pace, compute_downlink_factor
+from sparsefed.budget.plan import Plan
+from sparsefed.budget.planner import create_plan
+from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.scheduler import Schedule
-from sparsefed.process.worker_pool import WorkerPool
+from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.tiers import TIERS
-from tools.slow_nodes.agents import AgentGroup, ContactRecord, run_agents
-
-# Agents of one process wait for each other's compression, which separate devices would not.
-_AGENTS_PER_PROCESS = 4
+from tools.slow_nodes.agents import AgentPlan, ContactRecord
 
 FaultTimes = dict[str, list[float]]
 """Unix times, by a label."""
@@ -29,54 +35,110 @@ class Recording(msgspec.Struct):
     start_time: float
     round_seconds: float
     replayed_counts: list[int]
-    """The acknowledged updates of the replayed load, by round."""
+    """The acknowledged updates of the replayed load, by the round in which their contact began."""
+    replayed_reasons: list[dict[str, int]]
+    """The last reasons of its other contacts."""
     contacts: list[ContactRecord]
     applied_count: int
     fault_times: FaultTimes
 
 
+class OverlappingLoad(LoadGenerator):
+    """Has spare processes, so that a round starts while contacts of the previous one retry."""
+
+    def __init__(self, options: LoadOptions) -> None:
+        super().__init__(options)
+        self._spare = LoadGenerator(options)
+        self._lock = Lock()
+        self._active_numbers: set[int] = set()
+
+    def __exit__(self, *_: object) -> None:
+        self._spare.__exit__()
+        super().__exit__()
+
+    def train_payloads(self, manifest: Manifest, plan: Plan) -> Payloads:
+        payloads = super().train_payloads(manifest, plan)
+        request = methodcaller("set_payloads", payloads)
+        self._spare._pool.call_workers(dict.fromkeys(range(self._process_count), request))
+        return payloads
+
+    def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
+        arrivals = [item for item in arrivals if item.device.number not in self._active_numbers]
+        numbers = {item.device.number for item in arrivals}
+        self._active_numbers |= numbers
+        if self._lock.acquire(blocking=False):
+            results = super().run_arrivals(workload, arrivals)
+            self._lock.release()
+        else:
+            results = self._spare.run_arrivals(workload, arrivals)
+        self._active_numbers -= numbers
+        return results
+
+
 class MixedFleet(FleetBenchmark):
+    """Its load must be an `OverlappingLoad`."""
+
     def record_rounds(
-        self, agent_count: int, inject_faults: Callable[[Schedule], FaultTimes]
+        self,
+        agent_count: int,
+        run_agents: Callable[[AgentPlan], list[ContactRecord]],
+        inject_faults: Callable[[Schedule], FaultTimes],
     ) -> Recording:
         fleet, round_seconds = self._fleet, self._plan.round_seconds
-        process_count = math.ceil(agent_count / _AGENTS_PER_PROCESS)
         round_count = math.floor(self._options.duration_seconds / round_seconds)
-        with (
-            ThreadPoolExecutor() as executor,
-            WorkerPool(process_count, "agents", run_agents) as pool,
-        ):
-            self._publish_history()
-            schedule = self._start_schedule()
-            slots = np.array(fleet.find_next_slots(schedule, 0))
-            credentials = self._reserve_devices(schedule, slots, agent_count, round_count)
-            start_times = list(map(schedule.get_check_in_time, range(round_count), repeat(0)))
-            end_time = schedule.get_slot_start(round_count)
-            groups = [
-                AgentGroup(
-                    credentials[index::process_count],
-                    fleet.manifest,
-                    self._payloads,
-                    round_seconds,
-                    start_times,
-                    end_time,
-                )
-                for index in range(process_count)
-            ]
-            agents = executor.submit(pool.distribute_requests, groups)
+        self._publish_history()
+        schedule = self._start_schedule()
+        slots = np.array(self._slots)
+        plan = AgentPlan(
+            self._reserve_devices(schedule, slots, agent_count, round_count),
+            fleet.manifest.to_json(),
+            self._payloads,
+            round_seconds,
+            list(map(schedule.get_check_in_time, range(round_count), repeat(0))),
+            schedule.get_slot_start(round_count),
+        )
+        counts = [0] * round_count
+        reasons: list[dict[str, int]] = [{}] * round_count
+
+        def run_round(slot: int) -> None:
+            time.sleep(max(schedule.get_slot_start(slot) - time.time(), 0))
+            if schedule.get_slot(time.time()) <= slot:
+                results = self._run_round(schedule, slot, slots, math.inf)
+                others = [item for item in results if not item.acknowledged_shell_count]
+                counts[slot] = len(results) - len(others)
+                reasons[slot] = dict(Counter(item.reason.name.lower() for item in others))
+                print(f"Round {slot}: {counts[slot]} replayed updates, {reasons[slot]}", flush=True)
+
+        with ThreadPoolExecutor() as executor, ThreadPoolExecutor(2) as round_executor:
+            agents = executor.submit(run_agents, plan)
             faults = executor.submit(inject_faults, schedule)
-            counts = [0] * round_count
-            for slot in range(round_count):
-                if schedule.get_slot(time.time()) <= slot:
-                    results = self._run_round(schedule, slot, slots, math.inf)
-                    counts[slot] = sum(item.acknowledged_shell_count > 0 for item in results)
-            contacts = [contact for group in agents.result() for contact in group]
-            fault_times = faults.result()
+            list(round_executor.map(run_round, range(round_count)))
         fleet.publish_staged_updates()
         versions = fleet.client.list_versions(self._first_version + 1)
-        applied_count = sum(version.update_counts[0] for version in versions)
         return Recording(
-            schedule.origin, round_seconds, counts, contacts, applied_count, fault_times
+            schedule.origin,
+            round_seconds,
+            counts,
+            reasons,
+            agents.result(),
+            sum(version.update_counts[0] for version in versions),
+            faults.result(),
+        )
+
+    def _choose_settings(self) -> Settings:
+        """Without a rate, use the rounds of the fast pace, which are the shortest by default."""
+        settings = super()._choose_settings()
+        if self._options.contacts_per_second is not None:
+            return settings
+        counts = dict.fromkeys(TIERS, self._options.device_count // len(TIERS))
+        defaults = self._fleet.client.get_status().settings
+        plan = create_plan(self._fleet.manifest, defaults, counts, pace=Pace.FAST)
+        factor = compute_downlink_factor(Pace.FAST, plan.fast_seconds)
+        return msgspec.structs.replace(
+            settings,
+            daily_bytes=round(factor * plan.daily_bytes),
+            round_seconds=plan.round_seconds,
+            cohort_size=round(plan.cohort_size),
         )
 
     def _reserve_devices(
