@@ -6,8 +6,8 @@ from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value
 from sparsefed.storage.metadata import FailoverError
 
 
-def create_lease(harness, name, is_node_slow=bool):
-    context = dataclasses.replace(harness.context, node_name=name, is_node_slow=is_node_slow)
+def create_lease(harness, name, **changes):
+    context = dataclasses.replace(harness.context, node_name=name, **changes)
     return LeaderLease(context)
 
 
@@ -56,7 +56,7 @@ async def test_renewal_with_an_unknown_outcome_keeps_the_lease(harness, monkeypa
 
 async def test_slow_node_releases_the_lease_but_leads_if_no_other_does(harness):
     is_slow = asyncio.Event()
-    lease = create_lease(harness, "a", is_slow.is_set)
+    lease = create_lease(harness, "a", is_node_slow=is_slow.is_set)
     await lease.acquire()
     renewals = asyncio.create_task(lease.renew_until_lost())
     await wait_for_renewals(harness, 1)
@@ -66,3 +66,16 @@ async def test_slow_node_releases_the_lease_but_leads_if_no_other_does(harness):
 
     await lease.acquire()
     assert await read_holder(harness) == "a"
+
+
+async def test_lease_expires_later_while_the_quorum_is_slow(harness):
+    await create_lease(harness, "a").acquire()
+    takeover = asyncio.create_task(
+        create_lease(harness, "b", is_quorum_slow=lambda: True).acquire()
+    )
+    await asyncio.sleep(0.5)
+
+    await create_lease(harness, "c").acquire()
+
+    assert takeover.cancel()
+    assert await read_holder(harness) == "c"

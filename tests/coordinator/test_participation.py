@@ -1,9 +1,12 @@
 import pytest
+from msgspec.structs import replace
 
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings
 from sparsefed.coordinator.state.versions import read_versions
@@ -15,7 +18,8 @@ from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.polling import wait_until
 
-SETTINGS = Settings(daily_bytes=100_000, recipe=Recipe(maximum_daily_contacts=32))  # One pace.
+FIXED_PACE = Settings(daily_bytes=100_000, recipe=Recipe(maximum_daily_contacts=32))
+AUTOMATIC_PACE = Settings(daily_bytes=100_000)
 DEVICE_COUNT = 240
 
 
@@ -24,8 +28,16 @@ class ScheduledFleet:
 
     def __init__(self, harness):
         self.harness = harness
-        self._monitor = ParticipationMonitor(harness.context, FleetScanner(harness.context))
+        self._scanner = FleetScanner(harness.context)
+        self._monitor = ParticipationMonitor(harness.context, self._scanner)
         self._check_in_times = {}
+
+    async def defer_first_check_ins(self):
+        """Let each device first check in in its own slot."""
+        schedule = (await self.harness.read_view()).schedule
+        for device in self.harness.devices:
+            slot = schedule.find_next_slot(128, (await self.harness.read_record(device)).rank, 0)
+            self._check_in_times[device] = schedule.get_check_in_time(slot, 0)
 
     async def run_rounds(self, running_count, round_count, uploading_count=DEVICE_COUNT):
         """Return the plan afterwards, and the number of new versions."""
@@ -39,27 +51,36 @@ class ScheduledFleet:
                     self._check_in_times[device] = reply.next_check_in
                     if reply.action == Action.TRAIN and device.number < uploading_count:
                         await device.upload(*device.create_update(reply))
-            await harness.set_time(deadline)
-            for _ in range(2):  # The leader also calls the monitor after a publication.
-                await self._monitor.update_plan(
-                    await harness.read_view(), harness.publisher, deadline
-                )
-                await harness.advance_time(0)
+            await self.end_round(deadline)
             view = await harness.read_view()
         return view.control.plan, view.head.version - first_view.head.version
 
+    async def end_round(self, time):
+        harness = self.harness
+        await harness.set_time(time)
+        for _ in range(2):  # The leader also calls the monitor after a publication.
+            await self._monitor.update_plan(await harness.read_view(), harness.publisher, time)
+            view = await harness.read_view()
+            await update_pace(harness.context, self._scanner, view, time)
+            await harness.advance_time(0)
+
 
 @pytest.fixture
-async def fleet(tmp_path):
-    harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, SETTINGS)
+def settings():
+    return FIXED_PACE
+
+
+@pytest.fixture
+async def fleet(tmp_path, settings):
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * DEVICE_COUNT, settings)
     yield ScheduledFleet(harness)
     await harness.context.metadata.close()
 
 
 async def test_plan_follows_a_rollout(fleet):
     manifest = fleet.harness.manifest
-    small_plan = create_plan(manifest, SETTINGS, {128: 4})
-    full_plan = create_plan(manifest, SETTINGS, {128: DEVICE_COUNT})
+    small_plan = create_plan(manifest, FIXED_PACE, {128: 4})
+    full_plan = create_plan(manifest, FIXED_PACE, {128: DEVICE_COUNT})
     assert full_plan.quorum > 4
     await fleet.run_rounds(4, 20)
     plan, version_count = await fleet.run_rounds(4, 8)
@@ -68,6 +89,41 @@ async def test_plan_follows_a_rollout(fleet):
     plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
     assert plan == full_plan
     assert version_count > 0
+
+
+@pytest.mark.parametrize("settings", [AUTOMATIC_PACE])
+async def test_plan_follows_a_rollout_across_changes_of_pace(fleet, settings):
+    paces = set()
+    while Pace.NORMAL not in paces:
+        plan, _ = await fleet.run_rounds(4, 1)
+        paces.add(plan.pace)
+    assert paces == {Pace.FAST, Pace.REDUCED, Pace.NORMAL}
+    await fleet.run_rounds(4, 8)  # The devices still have check-in times of the reduced pace.
+    assert (plan.quorum, (await fleet.run_rounds(4, 8))[1]) == (1, 8)
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
+    assert plan == create_plan(fleet.harness.manifest, settings, {128: DEVICE_COUNT})
+    assert version_count > 0
+
+
+@pytest.mark.parametrize("settings", [replace(AUTOMATIC_PACE, cohort_size=10)])
+@pytest.mark.parametrize(("round_count", "outage_round_count"), [(1, 1), (3, 1), (30, 20)])
+async def test_plan_survives_an_outage_of_the_cluster(fleet, round_count, outage_round_count):
+    await fleet.defer_first_check_ins()
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT, round_count)
+    view = await fleet.harness.read_view()
+    assert (version_count, view.control.participant_counts) == (round_count, None)
+
+    await fleet.end_round(view.time + outage_round_count * plan.round_seconds)
+
+    view = await fleet.harness.read_view()
+    assert (view.head.aborted_count, view.control.participant_counts) == (1, None)
+
+
+@pytest.mark.parametrize("settings", [replace(FIXED_PACE, cohort_size=10)])
+async def test_plan_follows_a_rollout_that_fills_only_the_first_rounds(fleet):
+    await fleet.defer_first_check_ins()
+    await fleet.run_rounds(20, 6)
+    assert (await fleet.harness.read_view()).control.participant_counts[128] == 20
 
 
 @pytest.mark.parametrize("remnant_count", [1, DEVICE_COUNT // 6])

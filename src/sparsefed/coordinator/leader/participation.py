@@ -2,31 +2,31 @@
 
 import dataclasses
 import math
+from itertools import pairwise
 
 import structlog
 from msgspec.structs import replace
 
 from sparsefed.budget.participation import update_peak
+from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    Control,
-    Head,
-    encode_value,
-)
+from sparsefed.coordinator.state.records import CONTROL_KEY, Control, Head, encode_value
 from sparsefed.coordinator.state.segments import count_updates
+from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView
 
 # A scan takes about 20 microseconds per device, so scans take at most about 2% of the time.
 _INTERVAL_SECONDS_PER_DEVICE = 0.001
 _REGULAR_INTERVAL_ROUND_COUNT = 16
 _SURPLUS_FACTOR = 2
-# Before this many aborts, a missing upload is taken for an accident.
+# Before this many aborts, a missing upload or check-in is taken for a transient fault.
 _STALLED_ROUND_COUNT = 2
+_RECENT_VERSION_COUNT = 4
+_SILENT_ACTIVITIES = Activity.NEVER_SEEN, Activity.UNREACHABLE, Activity.LATE_CHECK_IN
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
 # A plan tolerates this relative error, because its quorum is far below its cohort.
@@ -98,12 +98,30 @@ class ParticipationMonitor:
         if scan is None:
             return None
         counts = scan.count_participants(requires_update)
+        if not requires_update and await self._has_recent_full_round(view):
+            for tier in counts:
+                activities = scan.summary.tiers[tier].activities
+                counts[tier] += sum(activities.get(item, 0) for item in _SILENT_ACTIVITIES)
         contributor_count, present_count = scan.count_contributors(requires_update)
         peak = update_peak(view.control.participation_peak, contributor_count, present_count, now)
         return replace(
             view.control,
             participant_counts=choose_participant_counts(view.control, counts),
             participation_peak=peak,
+        )
+
+    async def _has_recent_full_round(self, view: ClusterView) -> bool:
+        """If so, silent devices have probably had no slot yet, or only one during an outage."""
+        plan, version = view.control.plan, view.head.version
+        first_version = max(version - _RECENT_VERSION_COUNT, view.head.oldest_version, 1)
+        records = await read_versions(self._context.metadata, first_version, version)
+        if first_version == 1:
+            records = records[:1] + records  # Version 0 has no record.
+        # A version collects the updates of all the rounds since its predecessor.
+        return any(
+            record.update_counts[0] / max((record.time - previous.time) / plan.round_seconds, 1)
+            >= (1 - _NORMAL_ABSENT_SHARE) * plan.cohort_size
+            for previous, record in pairwise(records)
         )
 
     async def _write_plan(self, view: ClusterView, control: Control, now: float) -> bool:
