@@ -6,10 +6,11 @@ Without a scenario, the devices are quiet offices. The newest rows are scored.
 """
 
 import argparse
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -76,8 +77,25 @@ def add_events(telemetry: Telemetry, name: str) -> Telemetry:
     return replace(telemetry, values=values)
 
 
+def list_poll_rows(telemetry: Telemetry, last_rows: range) -> list[int]:
+    """Return `last_rows`, and every row of a batch in which the cleaning changes a target.
+
+    Otherwise the end of a crowd would hide its earlier rows, and their errors, from the score.
+    """
+    poll_rows = [last_rows.start]
+    for start, stop in pairwise(row + 1 for row in last_rows):
+        rows = replace(telemetry, values=telemetry.values[:stop])
+        targets = rows.values[start:, 0], clean_telemetry(rows).telemetry.values[start:, 0]
+        poll_rows += [stop - 1] if np.array_equal(*targets, equal_nan=True) else range(start, stop)
+    return poll_rows
+
+
 def replay_rows(
-    manifest: Manifest, telemetry: Telemetry, last_rows: range, is_cleaned=True, weights=None
+    manifest: Manifest,
+    telemetry: Telemetry,
+    last_rows: Iterable[int],
+    is_cleaned=True,
+    weights=None,
 ) -> tuple[list[Forecast], set[DeviceFault]]:
     """Poll after each of `last_rows`. Return the forecasts, and the faults that were reported."""
     rows, forecasts, kinds = telemetry, [], set()
@@ -102,7 +120,7 @@ def measure_device(manifest: Manifest, weights, is_cleaned: bool, telemetry: Tel
     horizon, target = ForecasterConfig.from_manifest(manifest).horizon_steps, telemetry.values[:, 0]
     start = max(2 * len(target) // 3, len(target) - 8 * ROWS_PER_DAY)
     start += int(np.isfinite(target[start:]).argmax())
-    last_rows = range(start, len(target) - horizon, horizon)
+    last_rows = list_poll_rows(telemetry, range(start, len(target) - horizon, horizon))
     lines, kinds = replay_rows(manifest, telemetry, last_rows, is_cleaned, weights)
     rows = start + np.flatnonzero(np.isfinite(target[start:]))[: len(lines)]
     forecasts, uppers, flags = np.transpose(

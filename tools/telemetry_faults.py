@@ -10,8 +10,10 @@ import logging
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from datetime import datetime
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -27,6 +29,7 @@ from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
+from tools.cleaning_cost import list_poll_rows
 
 # Each returns the faulty values of one day. Those named `earlier_*` apply to all earlier rows too.
 FAULTS: dict[str, Callable[[np.ndarray], np.ndarray]] = {
@@ -72,10 +75,12 @@ def measure_device(setup: RunSetup, weights: np.ndarray | None, fault: str, inde
         host = ForecastHost(agent, Path(file.name), ReadOptions(), output)
         host.write_forecasts()
         # No batch contains the outcome of one of its own forecasts.
-        for row in range(start, start + _MEASURED_DAY_COUNT * rows_per_day, horizon):
+        last_rows = range(start - 1, start + _MEASURED_DAY_COUNT * rows_per_day, horizon)
+        poll_rows = list_poll_rows(replace(telemetry, values=np.float32(table[:, 1:])), last_rows)
+        for previous_row, row in pairwise(poll_rows):
             while host.stream.update_calibration():
                 pass
-            np.savetxt(file, table[row : row + horizon], "%.12g", ",")
+            np.savetxt(file, table[previous_row + 1 : row + 1], "%.12g", ",")
             host.write_forecasts()
 
     lines = [json.loads(line) for line in output.getvalue().splitlines()]
