@@ -76,3 +76,12 @@ def test_single_download_on_a_quiet_link_is_no_fault():
     telemetry = generate_office(1, 16)
     telemetry.values[START_ROW, 0] = 900
     assert not any(cleaned.faults for _, cleaned in generate_cleanings(telemetry))
+
+
+@pytest.mark.parametrize("row_count", [1, 3])
+@pytest.mark.parametrize("period_row_count", [ROWS_PER_DAY, 7 * ROWS_PER_DAY - 1])
+def test_job_counts_fully_from_its_second_run(period_row_count, row_count):
+    telemetry = generate_office(1, 16, 0.005, 0.01)
+    for row in (1_000, 1_000 + period_row_count):
+        telemetry.values[row : row + row_count, 0] = 400
+    assert clean_telemetry(telemetry).telemetry is telemetry

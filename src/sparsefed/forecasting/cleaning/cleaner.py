@@ -133,8 +133,7 @@ def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
             rows, factor = rows[start:stop], np.nan if start else 1 / factor
         products = column[rows] * np.float64(factor)
         column[rows] = np.where(np.abs(products) < np.finfo(np.float32).max, products, np.nan)
-        if is_dense:  # Otherwise, a day with one silent client has the same shape.
-            yield DeviceFault.UNIT_CHANGE, rows
+        yield DeviceFault.UNIT_CHANGE, rows
 
 
 def _is_dense(column: Floats) -> bool:

@@ -15,6 +15,7 @@ _MAXIMUM_DAY_COUNT = 1.5  # Longer episodes are the usual load of a link that is
 _SEPARATION_DAY_SHARE = 0.8  # Longer than a night, and shorter than the gap between nightly jobs.
 _BOUND_FACTOR = 3.0  # Enough for a surge onset after any other row.
 _ONSET_ROW_COUNT = 3
+_SCHEDULE_JITTER_ROW_COUNT = 2
 
 
 def bound_outliers(column: Floats, rows_per_day: int) -> list[tuple[Rows, float]]:
@@ -54,9 +55,18 @@ def _find_highest_episodes(
         is_separate = np.diff(rows) > _SEPARATION_DAY_SHARE * rows_per_day
         episodes = np.split(rows, np.flatnonzero(is_separate) + 1)
         count = sum(1 if len(episode) > 1 else 0.5 for episode in episodes)
+        if _is_scheduled(episodes, rows_per_day):
+            count = _MAXIMUM_EPISODE_COUNT
         limit = peak * _CREDIBLE_FACTOR ** min(max(count, 1), _MAXIMUM_EPISODE_COUNT)
         limit *= max(7 * rows_per_day / len(magnitudes), 1)  # Few rows prove little.
         is_outlying = all(float(magnitudes[episode].max()) > limit for episode in episodes)
         if is_outlying and sum(np.ptp(episode) for episode in episodes) <= maximum_length:
             return episodes, peak
     return None
+
+
+def _is_scheduled(episodes: list[Rows], rows_per_day: int) -> bool:
+    """Return whether an episode starts a day or a week after another."""
+    starts = np.array([episode[0] for episode in episodes])
+    offsets = np.subtract.outer(starts - starts[:, None], [rows_per_day, 7 * rows_per_day])
+    return bool(np.abs(offsets).min() <= _SCHEDULE_JITTER_ROW_COUNT)

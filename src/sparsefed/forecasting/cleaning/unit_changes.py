@@ -14,14 +14,13 @@ from sparsefed.forecasting.features import Floats, Rows
 
 # All shifts are natural logarithms.
 _PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
-_MINIMUM_SHIFTS = {0.1: math.log(350), 0.5: math.log(150), 0.9: math.log(20)}
-"""By quantile. A weekend in the span, or outside it, hides a part of the higher ones' shift."""
-_MINIMUM_SPARSE_SHIFTS = {0.01: math.log(20)}
-"""The nights of a link that is often idle have too few nonzero values for the other quantiles."""
-_MAXIMUM_SPREAD_LOSS = math.log(5)
+_QUANTILES = [0.01, 0.1, 0.5, 0.8, 0.9]
+_MINIMUM_SHIFT, _MINIMUM_MEAN_SHIFT = math.log(20), math.log(200)
+"""Of the quantiles. A weekend in the span, or outside it, hides a part of the shift."""
+_MAXIMUM_SPREAD_LOSS = math.log(10)
 """Lower rows with a narrower range are a closure. Only a weekend explains that in higher rows."""
 _WEEKEND_DAY_COUNT = 3
-_MAXIMUM_VOLATILITY_RATIO = 2.0
+_MAXIMUM_VOLATILITY_RATIO = 2.5
 """A unit preserves relative changes. A new stream or a saturated link does not."""
 _MINIMUM_VALUE_COUNT = 18
 _EXTREME_MARGIN = math.log(100)
@@ -37,10 +36,9 @@ def find_unit_change(
         return None
     logs = np.log(np.abs(values))
     lowest, median, highest = select_quantiles(logs, [0, 0.5, 1])
-    if highest - lowest < max(_MINIMUM_SHIFTS.values()):
+    if highest - lowest < _MINIMUM_MEAN_SHIFT:
         return None
     logs -= median
-    minimum_shifts = _MINIMUM_SHIFTS if is_dense else _MINIMUM_SHIFTS | _MINIMUM_SPARSE_SHIFTS
 
     def is_long(span_rows: Rows) -> bool:
         return len(span_rows) >= _MINIMUM_VALUE_COUNT and includes_night(span_rows, rows_per_day)
@@ -57,15 +55,16 @@ def find_unit_change(
         if not is_long(np.delete(rows, slice(start, stop))):
             continue
         parts = span_logs, np.delete(logs, slice(start, stop))
-        inside, outside = (select_quantiles(part, [*minimum_shifts]) for part in parts)
+        inside, outside = (select_quantiles(part, _QUANTILES) for part in parts)
         shifts = sign * (inside - outside)
-        spread_loss = shifts[2] - shifts[0]
+        spread_losses = shifts[-2:] - shifts[1]
         if len(parts[sign < 0]) > _WEEKEND_DAY_COUNT * rows_per_day:
-            spread_loss = abs(spread_loss)
+            spread_losses = np.abs(spread_losses)
         volatilities = [np.abs(np.diff(part)).mean() for part in parts]
         if (
-            (shifts > [*minimum_shifts.values()]).all()
-            and spread_loss < _MAXIMUM_SPREAD_LOSS
+            shifts.min() > _MINIMUM_SHIFT
+            and shifts.mean() > _MINIMUM_MEAN_SHIFT
+            and (spread_losses.max() < _MAXIMUM_SPREAD_LOSS or not is_dense)
             and max(volatilities) < _MAXIMUM_VOLATILITY_RATIO * min(volatilities)
         ):
             return (start, stop), math.exp(sign * _round_to_unit(shifts, is_dense))
@@ -96,7 +95,7 @@ def _find_highest_span(logs: Floats, penalty: float) -> Span:
 
 def _round_to_unit(shifts: Floats, is_dense: bool) -> float:
     """Return the nearest ratio of bits or bytes with SI prefixes. Prefixes alone are likelier."""
-    shift = float(shifts[0] if is_dense else shifts.mean())
+    shift = float(shifts[1] if is_dense else shifts.mean())
     nearest = _PREFIX_SHIFT * round(shift / _PREFIX_SHIFT)
     is_near = not is_dense or abs(shift - nearest) < 0.75 * _BYTE_SHIFT
     return nearest if is_near else nearest + math.copysign(_BYTE_SHIFT, shift - nearest)
