@@ -1,9 +1,8 @@
 import asyncio
 import errno
-import select
 import socket
 
-from sparsefed.network.listening import accept_connections, create_server_socket, steer_connections
+from sparsefed.network.listening import accept_connections, create_server_socket
 
 
 async def test_accepting_pauses_while_no_descriptor_is_free():
@@ -40,25 +39,3 @@ async def test_connection_that_arrives_during_a_pause_is_accepted_after_it():
                 await accepted.get() as connection,
             ):
                 assert connection.getpeername() == client.getsockname()
-
-
-def test_connections_go_to_one_socket_until_they_are_spread_or_it_closes():
-    def list_receivers(sockets):
-        receivers = set()
-        for _ in range(64):
-            with socket.create_connection(address):
-                [receiver], _, _ = select.select(sockets, [], [])
-                receiver.accept()[0].close()
-                receivers.add(receiver)
-        return receivers
-
-    with create_server_socket("127.0.0.1", 0, is_shared=True) as first:
-        address = first.getsockname()
-        with create_server_socket(*address, is_shared=True) as second:
-            steer_connections(second, is_concentrated=True)
-            assert list_receivers([first, second]) == {first}
-            steer_connections(first, is_concentrated=False)
-            assert list_receivers([first, second]) == {first, second}
-            steer_connections(first, is_concentrated=True)
-            first.close()
-            assert list_receivers([second]) == {second}

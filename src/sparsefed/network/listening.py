@@ -2,37 +2,27 @@
 
 import asyncio
 import contextlib
-import ctypes
 import socket
-import struct
 from collections.abc import Awaitable, Callable, Iterator
 
 from sparsefed.network.connection_limit import PeerAddress
 
 _ACCEPTS_PER_LOOP_ITERATION = 256
 _RETRY_SECONDS = 0.1
-_SO_ATTACH_REUSEPORT_CBPF = 51  # From asm-generic/socket.h.
-_BPF_RETURN_CONSTANT = 0x06
-_INVALID_SOCKET_INDEX = 2**32 - 1
 
 
-def create_server_socket(host: str, port: int, is_shared: bool = False) -> socket.socket:
-    """With `is_shared`, the kernel divides the connections among the processes that listen."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    server_socket = socket.create_server(
-        (host, port), family=family, backlog=socket.SOMAXCONN, reuse_port=is_shared
-    )
-    server_socket.setblocking(False)
+def bind_socket(host: str, port: int) -> socket.socket:
+    """Return a socket that refuses connections until `listen`, and again after `shutdown`."""
+    server_socket = create_server_socket(host, port)
+    server_socket.shutdown(socket.SHUT_RD)
     return server_socket
 
 
-def steer_connections(server_socket: socket.socket, is_concentrated: bool) -> None:
-    """Give a shared port's new connections to its first socket, or divide them as usual."""
-    index = 0 if is_concentrated else _INVALID_SOCKET_INDEX
-    instruction = ctypes.create_string_buffer(struct.pack("HxxI", _BPF_RETURN_CONSTANT, index))
-    program = struct.pack("HP", 1, ctypes.addressof(instruction))
-    with contextlib.suppress(OSError):  # A kernel without the option always divides them.
-        server_socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, program)
+def create_server_socket(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    server_socket = socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+    server_socket.setblocking(False)
+    return server_socket
 
 
 @contextlib.contextmanager
@@ -40,6 +30,7 @@ def accept_connections(
     server_socket: socket.socket,
     on_accept: Callable[[socket.socket], None],
     get_pause_seconds: Callable[[], float] = float,
+    may_accept: Callable[[], bool] = lambda: True,
 ) -> Iterator[None]:
     """Pass each connection to `on_accept` until the context exits and closes `server_socket`.
 
@@ -56,6 +47,9 @@ def accept_connections(
         loop.call_later(seconds, start_accepting)
 
     def accept_waiting_connections() -> None:
+        if not may_accept():
+            pause_accepting(_RETRY_SECONDS)
+            return
         try:
             for _ in range(_ACCEPTS_PER_LOOP_ITERATION):
                 on_accept(server_socket.accept()[0])

@@ -1,6 +1,7 @@
 """The processes that run the coordinator: the gateways and the controller."""
 
 import asyncio
+import socket
 from contextlib import AsyncExitStack, suppress
 from functools import cache, partial
 
@@ -34,6 +35,7 @@ from sparsefed.coordinator.clock.simulated_clock import SimulatedClockDriver
 from sparsefed.coordinator.clock.wall_clock import WallClockDriver
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
+from sparsefed.coordinator.gateway.steering import Steering
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
@@ -41,7 +43,6 @@ from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
-from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
@@ -51,7 +52,9 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 _RETRY_SECONDS = 0.05
 
 
-async def run_gateway(node: Node) -> None:
+async def run_gateway(
+    server_socket: socket.socket, steering: Steering, is_primary: bool, node: Node
+) -> None:
     """Serve devices. While the node recovers or is slow the port is closed, so they try another."""
     async with open_stores(node) as stores, AsyncExitStack() as stack:
         context = _create_context(node, stores)
@@ -62,15 +65,23 @@ async def run_gateway(node: Node) -> None:
         tls_context = create_gateway_context(node.cluster_config, node.name)
         await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
         await wait_for_cluster_time(context)
-        host, port = node.config.get_listen_host(), node.config.device_port
         while True:
             await node.life_cycle.wait_for_phase(Phase.STARTING_GATEWAYS, Phase.SERVING)
-            server_socket = create_server_socket(host, port, is_shared=True)
+            server_socket.listen(socket.SOMAXCONN)
             async with serve_devices(
-                gateway, server_socket, tls_context, node.record_device_activity
+                gateway,
+                server_socket.dup(),
+                tls_context,
+                node.record_device_activity,
+                lambda: steering.may_accept(is_primary, gateway.is_saturated()),
             ) as listener:
                 node.life_cycle.apply_event(Event.GATEWAY_STARTED)
-                await node.life_cycle.wait_for_phase(Phase.SLOW)
+                try:
+                    await node.life_cycle.wait_for_phase(Phase.SLOW)
+                finally:
+                    if node.life_cycle.phase is not Phase.SERVING:
+                        with suppress(OSError):  # Another gateway has done it.
+                            server_socket.shutdown(socket.SHUT_RD)
                 listener.reset_connections()
 
 

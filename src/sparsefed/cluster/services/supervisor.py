@@ -11,11 +11,13 @@ import multiprocessing
 import os
 import resource
 import signal
+import socket
 import sys
 import time
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.process import BaseProcess
 from typing import Any
 
@@ -28,7 +30,9 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
+from sparsefed.coordinator.gateway.steering import Steering
 from sparsefed.errors import InputError
+from sparsefed.network.listening import bind_socket
 from sparsefed.process.allocator import configure_allocator
 from sparsefed.process.logs import configure_logging
 from sparsefed.process.parent_death import exit_with_parent
@@ -65,7 +69,8 @@ def supervise_node(node: Node) -> None:
     configure_allocator()
     compile_validation(node.cluster_config.load_manifest().parameter_count)
     gc.freeze()  # Otherwise each child's first collection would copy the pages of all modules.
-    stages, life_cycle = _list_stages(node), node.life_cycle
+    device_socket = bind_socket(node.config.get_listen_host(), node.config.device_port)
+    stages, life_cycle = _list_stages(node, device_socket), node.life_cycle
     logger.info("node_started", device_address=node.config.device_address)
     try:
         while life_cycle.phase in RUNNING_PHASES:
@@ -80,6 +85,7 @@ def supervise_node(node: Node) -> None:
     finally:
         for stage in reversed(stages):
             _stop_processes([service.process for service in stage if service.process])
+        device_socket.close()
     logger.info("node_stopped")
     _apply_stop_signal(node)
     if life_cycle.phase is Phase.FAILED:
@@ -91,15 +97,16 @@ def _apply_stop_signal(node: Node) -> None:
         node.life_cycle.apply_event(Event.STOP_REQUESTED)
 
 
-def _list_stages(node: Node) -> list[list[Service]]:
+def _list_stages(node: Node, device_socket: socket.socket) -> list[list[Service]]:
     """Return the services. Each stage depends only on the earlier ones."""
     default_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAXIMUM_DEFAULT_GATEWAY_COUNT)
     gateway_count = node.cluster_config.gateway_count or default_count
+    serve = partial(run_gateway, device_socket, Steering())
     return [
         [Service("member", run_member_service)] if node.runs_etcd else [],
         [Service("storage", run_storage_service)],
         [Service("controller", run_controller)],
-        [Service("gateway", run_gateway) for _ in range(gateway_count)],
+        [Service("gateway", partial(serve, index == 0)) for index in range(gateway_count)],
     ]
 
 

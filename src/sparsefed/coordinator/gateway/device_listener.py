@@ -17,7 +17,7 @@ from OpenSSL import SSL
 
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
-from sparsefed.network.listening import accept_connections, steer_connections
+from sparsefed.network.listening import accept_connections
 from sparsefed.network.tls_stream import TlsStream
 
 MAXIMUM_CONNECTION_COUNT = 16_384
@@ -34,11 +34,6 @@ _CAPACITY_POLL_SECONDS = 0.005
 # Under load, handshakes run in bursts, which saves wakeups and cache misses.
 _BUSY_REQUEST_COUNT = 16
 _ACCEPT_PAUSE_SECONDS = 0.05
-# Each gateway has its own batches, so a node uses one until that needs this share of a core.
-_SPREADING_CORE_SHARE = 0.35
-_STEERING_SECONDS = 0.5
-# Load comes in bursts, whose start would otherwise overload one gateway in every round.
-_SPREAD_SECONDS = 60.0
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -49,35 +44,20 @@ async def serve_devices(
     server_socket: socket.socket,
     tls_context: SSL.Context,
     on_activity: Callable[[], None] = lambda: None,
+    may_accept: Callable[[], bool] = lambda: True,
 ) -> AsyncIterator["Listener"]:
     """Serve on `server_socket`. On exit, close it and finish the requests in progress.
 
     `on_activity` is called for each new connection and each authenticated request.
     """
     listener = Listener(gateway, tls_context, on_activity)
-    steering = asyncio.create_task(_steer_by_load(gateway, server_socket))
     try:
-        with accept_connections(server_socket, listener.enqueue_connection, listener.choose_pause):
+        with accept_connections(
+            server_socket, listener.enqueue_connection, listener.choose_pause, may_accept
+        ):
             yield listener
     finally:
-        steering.cancel()
         await listener.stop()
-
-
-async def _steer_by_load(gateway: Gateway, server_socket: socket.socket) -> None:
-    """Only the gateway that has spread the connections undoes it: the others have seen no burst."""
-    steer_connections(server_socket, is_concentrated=True)
-    spread_end_time = None
-    while True:
-        start_cpu_seconds = time.thread_time()
-        await asyncio.sleep(_STEERING_SECONDS)
-        share = (time.thread_time() - start_cpu_seconds) / _STEERING_SECONDS
-        if share > _SPREADING_CORE_SHARE or gateway.is_saturated():
-            spread_end_time = time.monotonic() + _SPREAD_SECONDS
-        if spread_end_time is not None:
-            if time.monotonic() > spread_end_time:
-                spread_end_time = None
-            steer_connections(server_socket, is_concentrated=spread_end_time is None)
 
 
 class Listener:
