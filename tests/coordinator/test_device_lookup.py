@@ -1,10 +1,12 @@
 """Devices are found by ID and by factory key, whichever layout their enrollment has written."""
 
+import asyncio
 import dataclasses
 
 import numpy as np
 import pytest
 
+from sparsefed.coordinator.leader import index_conversion
 from sparsefed.coordinator.state import device_lookup, records
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
@@ -94,3 +96,49 @@ async def test_cached_pages_of_replaced_metadata_are_dropped(context):
     await enroll_devices(context, {"later": None})
 
     assert await find_numbers(context, "first", "lost", "later") == {"first": 0, "later": 1}
+
+
+@pytest.fixture
+async def old_numbers(context, monkeypatch):
+    """Of devices that were enrolled before the last node was upgraded."""
+    monkeypatch.setattr(index_conversion, "_PAGE_SIZE", 3)
+    monkeypatch.setattr(index_conversion, "_PAUSE_SECONDS", 0)
+    await context.metadata.transact({}, {records.MEMBERSHIP_KEY: b"{}"})
+    numbers = await enroll_devices(context, {f"old{i}": f"key{i}" for i in range(40)})
+    assert not await index_conversion.convert_index_keys(context)
+    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 40
+    await context.metadata.transact({}, {}, [get_key_range(records.MEMBERSHIP_KEY)])
+    return numbers
+
+
+async def test_two_leaders_convert_the_index_keys_during_enrollments(context, old_numbers):
+    numbers = dict(old_numbers)
+    conversions = asyncio.gather(*map(index_conversion.convert_index_keys, [context] * 2))
+    while not conversions.done():
+        numbers |= await enroll_devices(context, {f"new{len(numbers)}": None})
+        assert await find_numbers(context, *numbers) == numbers
+
+    assert await conversions == [True, True]
+    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0
+    assert await count_keys(context, records.FACTORY_INDEX_PREFIX) == 0
+    for reader in (context, dataclasses.replace(context)):
+        assert await find_numbers(reader, *numbers) == numbers
+        assert [await find_holders(reader, f"key{i}") for i in (0, 39)] == [[0], [39]]
+
+
+@pytest.mark.parametrize("method", ["read", "read_range"])
+async def test_key_that_is_converted_during_a_search_is_found(
+    context, old_numbers, monkeypatch, method
+):
+    read_entries = getattr(context.metadata, method)
+
+    async def read_and_convert(*arguments):
+        monkeypatch.setattr(context.metadata, method, read_entries)
+        entries = await read_entries(*arguments)
+        assert await index_conversion.convert_index_keys(context)
+        return entries
+
+    monkeypatch.setattr(context.metadata, method, read_and_convert)
+
+    assert await find_numbers(context, *old_numbers) == old_numbers
+    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0

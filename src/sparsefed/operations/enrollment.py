@@ -163,8 +163,9 @@ class Registrar:
             batch.add_row(row, known.get(row.device_id), request)
         if batch.indexed_numbers:
             device_count = sum(view.control.device_counts.values())
-            batch.puts |= await lookup.create_puts(batch.indexed_numbers, device_count)
-            batch.puts[CONTROL_KEY] = encode_value(view.control)
+            comparisons, puts = await lookup.create_writes(batch.indexed_numbers, device_count)
+            batch.comparisons |= comparisons
+            batch.puts |= puts | {CONTROL_KEY: encode_value(view.control)}
         if batch.device_counts != view.control.device_counts:
             settings = view.control.settings
             control = replan_control(self._context.manifest, view, settings, batch.device_counts)

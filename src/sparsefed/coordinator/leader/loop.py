@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from time import monotonic
 
 import structlog
@@ -10,6 +11,7 @@ import structlog
 from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
+from sparsefed.coordinator.leader.index_conversion import convert_index_keys
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
@@ -29,6 +31,7 @@ _ROUND_POLL_SECONDS = 0.2
 # A poll reads every staged update's entry, so a large round is polled less often.
 _POLL_SECONDS_PER_UPDATE = 1e-5
 _RETRY_SECONDS = 0.2
+_CONVERSION_POLL_SECONDS = 15.0
 # About the longest replay by a new leader.
 _HANDOVER_SECONDS = 12.0
 
@@ -70,10 +73,18 @@ class Leader:
             tasks = [
                 group.create_task(_repeat_step(lambda: self._drive_round(publisher, watch))),
                 group.create_task(_repeat_step(self._clock.synchronize_clock)),
+                group.create_task(self._convert_index_keys()),
             ]
             await self._lease.renew_until_lost(lambda: monotonic() > self._last_handover_time)
             for task in tasks:
                 task.cancel()
+
+    async def _convert_index_keys(self) -> None:
+        while True:
+            await asyncio.sleep(_CONVERSION_POLL_SECONDS)
+            with suppress(MetadataUnavailableError):
+                if await convert_index_keys(self._context):
+                    return
 
     async def _drive_round(self, publisher: Publisher, watch: Watch) -> None:
         view = await read_view(self._context)

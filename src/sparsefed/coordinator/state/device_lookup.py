@@ -47,6 +47,12 @@ def decode_device(entry: Entry) -> StoredDevice:
     return StoredDevice(number, decode_value(records.DeviceRecord, entry.value), entry.revision)
 
 
+def encode_page(numbers: Mapping[str, int], earlier_device_count: int) -> bytes:
+    """`numbers` has the device numbers by index key."""
+    items = _hash_keys(numbers) | np.fromiter(numbers.values(), np.uint64)
+    return encode_value(LookupPage(earlier_device_count, items.astype("<u8").tobytes()))
+
+
 class DeviceLookup:
     def __init__(self, metadata: MetadataStore) -> None:
         self._metadata = metadata
@@ -69,29 +75,28 @@ class DeviceLookup:
     async def can_write_pages(self) -> bool:
         return self._table.page_count > 0 or await is_release_active(self._metadata, RELEASE_0_3)
 
-    async def create_puts(self, numbers: Mapping[str, int], device_count: int) -> dict[str, bytes]:
-        """Return the writes that add `numbers`, by index key, to `device_count` earlier devices.
-
-        Their transaction must write the control record, and compare the revision that it had before
-        the last search. Otherwise it could overwrite a page.
-        """
+    async def create_writes(
+        self, numbers: Mapping[str, int], device_count: int
+    ) -> tuple[dict[str, int], dict[str, bytes]]:
+        """Return the comparisons and puts that add `numbers` to `device_count` earlier devices."""
         if not await self.can_write_pages():
-            return {key: encode_value(DeviceNumber(number)) for key, number in numbers.items()}
-        items = _hash_keys(numbers) | np.fromiter(numbers.values(), np.uint64)
-        page = LookupPage(device_count, items.astype("<u8").tobytes())
-        return {records.get_lookup_key(self._table.page_count): encode_value(page)}
+            return {}, {key: encode_value(DeviceNumber(number)) for key, number in numbers.items()}
+        key = records.get_lookup_key(self._table.page_count)
+        return {key: 0}, {key: encode_page(numbers, device_count)}
 
     async def _read_candidates(self, index_keys: list[str]) -> list[StoredDevice]:
         """Return the devices of `index_keys` and of those with equal hashes, ordered by number."""
         if not index_keys:
             return []
+        # An index key may move into a page meanwhile, so the pages are read last.
+        entries = [] if self._table.has_every_device else await self._metadata.read(index_keys)
+        numbers = {decode_value(DeviceNumber, entry.value).number for entry in entries if entry}
         table, hashes = await self._current_table.read(), _hash_keys(index_keys)
         starts = table.items.searchsorted(hashes).tolist()
         stops = table.items.searchsorted(hashes | _NUMBER_MASK, "right").tolist()
-        numbers = {table.items.item(i) & _NUMBER_MASK for r in map(range, starts, stops) for i in r}
-        if not table.has_every_device:
-            entries = filter(None, await self._metadata.read(index_keys))
-            numbers |= {decode_value(DeviceNumber, entry.value).number for entry in entries}
+        numbers |= {
+            table.items.item(i) & _NUMBER_MASK for r in map(range, starts, stops) for i in r
+        }
         keys, devices = list(map(records.get_device_key, sorted(numbers))), list[StoredDevice]()
         for start in range(0, len(keys), MAXIMUM_OPERATION_COUNT):
             batch = await self._metadata.read(keys[start : start + MAXIMUM_OPERATION_COUNT])
@@ -106,7 +111,7 @@ class DeviceLookup:
         async for batch in scan_pages(self._metadata, key_range, _PAGES_PER_READ):
             entries += batch
         if table.last_page and (not entries or entries.pop(0) != table.last_page):
-            self._table = _Table()  # The metadata was replaced while this process ran.
+            self._table = _Table()  # The conversion has ended, or the metadata was replaced.
             return await self._update_table()
         if pages := [decode_value(LookupPage, entry.value) for entry in entries]:
             items = np.concatenate([table.items, *(np.frombuffer(p.items, "<u8") for p in pages)])

@@ -61,6 +61,7 @@ SCHEMA = {
     records.SNAPSHOT_PREFIX: KeySchema(records.Snapshot, group=SnapshotGroup.VERSIONS),
     records.QUALITY_PREFIX: KeySchema(records.VersionQuality, group=SnapshotGroup.VERSIONS),
     records.FACTORY_INDEX_PREFIX: KeySchema(records.DeviceNumber, group=SnapshotGroup.DEVICES),
+    # Read after the factory keys, which may move here meanwhile.
     records.LOOKUP_PREFIX: KeySchema(records.LookupPage, group=SnapshotGroup.DEVICES),
     records.DEVICE_PREFIX: KeySchema(
         records.DeviceRecord, BackupPolicy.PAGED, SnapshotGroup.DEVICES

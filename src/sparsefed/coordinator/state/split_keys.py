@@ -4,9 +4,15 @@ etcd blocks writes while it counts every key up to a range's end, whatever the r
 """
 
 import random
+from itertools import pairwise
 
 from sparsefed.coordinator.state import records
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
+from sparsefed.storage.metadata import (
+    MAXIMUM_OPERATION_COUNT,
+    KeyRange,
+    MetadataStore,
+    get_prefix_end,
+)
 
 _MEAN_RANGE_SIZE = 2048
 
@@ -25,3 +31,8 @@ async def sample_split_keys(metadata: MetadataStore) -> list[str]:
         if record.factory_key_digest:
             keys.append(records.get_factory_index_key(record.factory_key_digest))
     return sorted(set(keys))
+
+
+async def split_prefix(metadata: MetadataStore, prefix: str) -> list[KeyRange]:
+    keys = [key for key in await sample_split_keys(metadata) if key.startswith(prefix)]
+    return list(pairwise([prefix, *keys, get_prefix_end(prefix)]))

@@ -1,7 +1,6 @@
 """Fixes the contents of a backup, while rounds continue."""
 
 from collections.abc import Mapping
-from itertools import pairwise
 
 from sparsefed.coordinator.leader.retention import (
     compute_watermarks,
@@ -21,7 +20,7 @@ from sparsefed.coordinator.state.schema import (
     list_keys,
     select_values,
 )
-from sparsefed.coordinator.state.split_keys import sample_split_keys
+from sparsefed.coordinator.state.split_keys import split_prefix
 from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
@@ -32,7 +31,7 @@ from sparsefed.operations.backup.messages import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
-from sparsefed.storage.metadata import get_prefix_end, scan_pages
+from sparsefed.storage.metadata import scan_pages
 
 _PAGE_SIZE = 512  # A segment or a lookup page has several kilobytes.
 
@@ -114,8 +113,7 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         ]
         for key in list_keys(SnapshotGroup.DEVICES):
             if SCHEMA[key].policy is BackupPolicy.COPIED:
-                splits = [s for s in await sample_split_keys(metadata) if s.startswith(key)]
-                ranges += pairwise([key, *splits, get_prefix_end(key)])
+                ranges += await split_prefix(metadata, key)
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, _PAGE_SIZE):
                 entries += page
