@@ -7,6 +7,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from sparsefed.benchmark import paced_fleet
 from sparsefed.benchmark.fleet import ReplayFleet, start_cluster
@@ -17,6 +18,7 @@ from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
+from tests.support.etcd import create_local_cluster
 from tests.support.polling import wait_until
 
 SMALL_CLUSTER = "--parameter-count 162500 --gateway-count 1 --process-count 1 --json"
@@ -147,6 +149,7 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     assert sum(result["unacknowledged_counts"].values()) == shed_count
     assert (exit_status == 0) == result["verified"] == (result["shed_share"] <= 0.02)
     assert result["version_count"] >= 1
+    assert result["includes_checkpoint"] is False
     assert result["downlink_bytes"] > 0
     assert result["node_peak_pss_bytes"] > 0
     cpu_seconds = result["coordinator_cores"] * result["measured_seconds"]
@@ -163,3 +166,17 @@ def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch):
     assert result["is_correct"]
     assert result["shed_share"] > 0.2
     assert not result["verified"]
+
+
+def test_checkpoint_and_scrub_are_noticed(tmp_path):
+    with create_local_cluster(tmp_path, 1) as cluster, cluster.create_operator_client() as client:
+        status = client.get_status()
+        start = replace(status, nodes=[replace(status.nodes[0], scrub_count=0)])
+        assert not any(paced_fleet._check_background_work(status, status).values())
+
+        for _ in range(16):
+            client.rollback(0, force=True)
+
+        wait_until(
+            lambda: all(paced_fleet._check_background_work(start, client.get_status()).values())
+        )

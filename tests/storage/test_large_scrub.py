@@ -2,12 +2,15 @@
 
 import asyncio
 import re
+import shutil
 from bisect import bisect_left
 from itertools import pairwise
 
 import pytest
 
 from sparsefed.cluster.config.cluster_config import create_operator_client
+from sparsefed.cluster.etcd import database_file, monitor
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
@@ -27,6 +30,40 @@ def cluster(tmp_path):
         yield cluster
 
 
+def check_each_step_of_the_tree_walk(node, directory):
+    path = database_file.get_database_path(directory)
+    with pause_process(node, "etcd"):
+        shutil.copytree(node.data_directory / "etcd/member/snap", path.parent)
+    spans = database_file.list_spans(path.read_bytes())
+    records = [span for span in spans if span.bucket == database_file.REVISION_BUCKET and span.key]
+    with path.open("r+b") as file:
+        file.truncate(1 << 30)
+    database_file.check_database_file(directory)
+    boundary = [span for span in spans[4092:4100] if span.key]
+    for span in [*boundary, *records[:-1:5000], records[-2]]:
+        flip_bits(path, span.offsets.start + 3)
+        with pytest.raises(database_file.CorruptDatabaseError, match="out of order"):
+            database_file.check_database_file(directory)
+        flip_bits(path, span.offsets.start + 3)
+
+
+async def test_database_from_the_leader_is_scrubbed_at_once(tmp_path, monkeypatch):
+    node = Node(create_local_cluster(tmp_path / "cluster").config, "node0", tmp_path)
+    path, contents = database_file.get_database_path(node.etcd_directory), asyncio.Queue()
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"own")
+    monkeypatch.setattr(monitor, "scrub_member", lambda *_: contents.put(path.read_bytes()))
+    member_monitor = monitor.MemberMonitor(node, None, None, has_crashed=False)
+
+    async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(member_monitor._scrub_each_database(tasks))
+        assert await contents.get() == b"own"
+        (tmp_path / "received").write_bytes(b"received")
+        (tmp_path / "received").replace(path)
+        assert await contents.get() == b"received"
+        task.cancel()
+
+
 async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(cluster):
     with create_operator_client(cluster.config) as operator:
         operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
@@ -44,6 +81,7 @@ async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(clus
             )
 
         await retry_until_available(verify_member)
+        check_each_step_of_the_tree_walk(member.node, cluster.config.directory / "copy")
         with pause_process(member.node, "member"):
             await member.corrupt_field(split_keys[0], "value")
             with pytest.raises(CorruptMemberError, match=split_keys[0]):

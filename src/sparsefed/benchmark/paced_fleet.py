@@ -24,6 +24,7 @@ from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings
 from sparsefed.coordinator.state.records import Epoch
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
+from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.protocol.messages import Identity, Reason, ShellProgress
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
@@ -93,6 +94,7 @@ class FleetBenchmark:
         is_expected = schedule.plan.tiers == self._plan.tiers
         slots = np.array(self._slots if is_expected else self._fleet.find_next_slots(schedule, 0))
         results: list[ContactResult] = []
+        start_status = self._fleet.client.get_status()
         time.sleep(max(schedule.get_check_in_time(0, rank=0) - time.time(), 0))
         start_time, start_cpu_seconds = time.monotonic(), self._monitor.sample_processes()
         with self._monitor.track_peak_pss():
@@ -105,7 +107,7 @@ class FleetBenchmark:
             self._fleet.wait_until_open()
         cpu_seconds = self._monitor.measure_cpu_seconds(start_cpu_seconds)
         seconds, total_cpu_seconds = time.monotonic() - start_time, sum(cpu_seconds.values())
-        version_count = self._fleet.client.get_status().version - self._first_version
+        status = self._fleet.client.get_status()
         acknowledged = [result for result in results if result.acknowledged_shell_count]
         if not acknowledged:
             raise InputError(
@@ -124,7 +126,8 @@ class FleetBenchmark:
             "start_time": schedule.origin,
             "measured_seconds": seconds,
             "round_seconds": round_seconds,
-            "version_count": version_count,
+            "version_count": status.version - self._first_version,
+            **_check_background_work(start_status, status),
             "contact_count": len(results),
             "update_count": len(acknowledged),
             "contacts_per_second": len(results) / seconds,
@@ -314,6 +317,22 @@ class FleetBenchmark:
         sampled = [result for result in acknowledged if result.download]
         step = len(sampled) // _VERIFIED_DOWNLOAD_COUNT + 1
         return is_verified and all(map(fleet.verify_download, sampled[::step]))
+
+
+def _check_background_work(start: ClusterStatus, end: ClusterStatus) -> dict[str, bool | None]:
+    """Return whether a checkpoint, and a scrub on every node, ended between the two."""
+    results: dict[str, bool | None] = {
+        "includes_checkpoint": end.checkpoint_version != start.checkpoint_version,
+        "includes_scrub": all(
+            before.scrub_count < after.scrub_count
+            for before, after in zip(start.nodes, end.nodes, strict=False)
+        ),
+    }
+    if end.checkpoint_version is None:  # Release 0.2.0 reports neither.
+        return dict.fromkeys(results)
+    if not all(results.values()):
+        print("the run lacks a checkpoint or a scrub; increase duration_seconds", file=sys.stderr)
+    return results
 
 
 def _print_progress(slot: int, results: Sequence[ContactResult]) -> None:

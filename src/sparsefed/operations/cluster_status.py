@@ -9,9 +9,11 @@ from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
+    CHECKPOINT_KEY,
     LEASE_KEY,
     MODEL_HEALTH_KEY,
     MODEL_KEY,
+    Checkpoint,
     Lease,
     ModelHealth,
     StoredModel,
@@ -52,6 +54,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_worse_than_regression: bool = False
     last_good_version: int | None = None
     """A retained version. None until enough devices have compared one with their regression."""
+    checkpoint_version: int | None = None
+    """A new leader replays the versions after this one."""
     model_version: int = 0
     """The first version of the current model."""
     previous_model_version: int | None = None
@@ -78,8 +82,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) -> ClusterStatus:
-    keys = [LEASE_KEY, MODEL_HEALTH_KEY, MODEL_KEY]
-    view, (lease, health_entry, model_entry) = await read_view_with(context, keys)
+    keys = [LEASE_KEY, MODEL_HEALTH_KEY, MODEL_KEY, CHECKPOINT_KEY]
+    view, (lease, health_entry, model_entry, checkpoint) = await read_view_with(context, keys)
     previous_model = decode_value(StoredModel, model_entry.value).previous if model_entry else None
     health = decode_value(ModelHealth, health_entry.value) if health_entry else None
     head = view.head
@@ -113,6 +117,7 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         nodes=nodes,
         settings=view.control.settings,
         plan=view.control.plan,
+        checkpoint_version=decode_value(Checkpoint, checkpoint.value).version if checkpoint else 0,
         model_version=head.model_version,
         previous_model_version=previous_model.version if previous_model else None,
         required_count=view.control.participation_peak.required_count,

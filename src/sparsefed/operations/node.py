@@ -23,6 +23,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The member's wall clock minus the answering node's."""
     disk_free_bytes: int | None = None
     software_version: str | None = None
+    scrub_count: int = 0
+    """The complete checks of its metadata since the node started."""
 
     @property
     def is_ready(self) -> bool:

@@ -67,7 +67,11 @@ async def verify_learner(client: EtcdClient, address: str, split_keys: KeySplitt
 
 
 async def scrub_member(
-    client: EtcdClient, address: str, split_keys: KeySplitter, has_crashed: bool = False
+    client: EtcdClient,
+    address: str,
+    split_keys: KeySplitter,
+    has_crashed: bool = False,
+    on_scrubbed: Callable[[], None] = lambda: None,
 ) -> NoReturn:
     """Check the member at `address` periodically, until CorruptMemberError is raised.
 
@@ -84,7 +88,7 @@ async def scrub_member(
             _logger.info("metadata_scrubbed", key_count=key_count)
         return key_count
 
-    await repeat_check(check_member)
+    await repeat_check(check_member, on_scrubbed)
 
 
 async def replace_leader(client: EtcdClient) -> None:

@@ -26,13 +26,16 @@ async def read_all_entries(store: MetadataStore) -> int:
     return sum([len(page) async for page in scan_pages(store, ALL_KEYS, SCAN_PAGE_SIZE)])
 
 
-async def repeat_check(check: Callable[[], Awaitable[int]]) -> NoReturn:
+async def repeat_check(
+    check: Callable[[], Awaitable[int]], on_success: Callable[[], None]
+) -> NoReturn:
     """Call `check`, which returns its key count, until it raises an error that is not transient."""
     key_count, minimum_seconds = 0, _FIRST_RETRY_SECONDS / 2
     while True:
         start_time = time.monotonic()
         try:
             key_count, minimum_seconds = await check(), MINIMUM_INTERVAL_SECONDS
+            on_success()
         except MetadataUnavailableError:  # Quick retries would add to an overload.
             minimum_seconds = min(2 * minimum_seconds, MINIMUM_INTERVAL_SECONDS)
         seconds = min(key_count * _INTERVAL_SECONDS_PER_KEY, _MAXIMUM_INTERVAL_SECONDS)

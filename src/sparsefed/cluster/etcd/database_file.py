@@ -8,8 +8,11 @@ import mmap
 import os
 import re
 import struct
+from bisect import bisect_right
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,8 +24,8 @@ _BRANCH_FLAG = 1
 REVISION_BUCKET = b"key"
 # Two revision numbers, and a mark for a deletion.
 _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
-# A larger file cannot be read between two of etcd's commits under load.
-_MAXIMUM_FILE_BYTES = 128 << 20
+# This many can be read between two of etcd's commits under load.
+_SPANS_PER_STEP = 4096
 
 
 class ByteRange(NamedTuple):
@@ -66,20 +69,35 @@ def read_applied_index(data_directory: Path) -> int:
 
 
 def check_database_file(data_directory: Path) -> None:
-    """Raise CorruptDatabaseError for a damaged tree. Skip a file that changes during the read."""
+    """Raise CorruptDatabaseError for a damaged tree. etcd may write to the file meanwhile."""
+    start_key: bytes | None = b""
     with get_database_path(data_directory).open("rb", buffering=0) as file:
-        meta_pages = file.read(2 * os.sysconf("SC_PAGE_SIZE"))
-        if (size := os.fstat(file.fileno()).st_size) > _MAXIMUM_FILE_BYTES:
-            return
-        data = os.pread(file.fileno(), size, 0)
-        if os.pread(file.fileno(), len(meta_pages), 0) != meta_pages:
-            return
-    previous_key = b""
-    for _, bucket, key in _iterate_spans(data):
-        if bucket == REVISION_BUCKET and key is not None:
-            if key <= previous_key or not _REVISION_PATTERN.fullmatch(key):
-                raise CorruptDatabaseError(f"the record {key[:18].hex()} is out of order")
-            previous_key = key
+        while start_key is not None:
+            meta_pages = os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0)
+            with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+                try:
+                    next_key = _check_records(data, start_key)
+                except CorruptDatabaseError:
+                    if data[: len(meta_pages)] == meta_pages:
+                        raise
+                else:
+                    if data[: len(meta_pages)] == meta_pages:  # A commit frees pages for reuse.
+                        start_key = next_key
+
+
+def _check_records(data: mmap.mmap, start_key: bytes) -> bytes | None:
+    """Check some records from the page of `start_key` on. Return where to continue, if needed."""
+    spans = list(islice(_iterate_spans(data, start_key), _SPANS_PER_STEP))
+    keys = [key for _, bucket, key in spans if bucket == REVISION_BUCKET and key is not None]
+    for previous_key, key in pairwise([b"", *keys]):
+        if key <= previous_key or not _REVISION_PATTERN.fullmatch(key):
+            raise CorruptDatabaseError(f"the record {key[:18].hex()} is out of order")
+    if len(spans) < _SPANS_PER_STEP:
+        return None
+    # The last key has not been compared with its successor, so it could be too high.
+    if len(keys) < 2 or keys[-2] <= start_key:
+        raise CorruptDatabaseError("the key of a branch page is out of order")
+    return keys[-2]
 
 
 def list_spans(data: bytes) -> list[ByteRange]:
@@ -87,27 +105,37 @@ def list_spans(data: bytes) -> list[ByteRange]:
     return list(_iterate_spans(data))
 
 
-def _iterate_spans(data: bytes) -> Iterator[ByteRange]:
+def _iterate_spans(data: bytes | mmap.mmap, start_key: bytes = b"") -> Iterator[ByteRange]:
     try:
         page_size = _META.unpack_from(data)[0]
         metas = [_META.unpack_from(data, offset) for offset in (0, page_size)]
         _, root_page, _ = max(metas, key=lambda meta: meta[2])
-        yield from _walk_tree(data, page_size, root_page, bucket=b"")
+        yield from _walk_tree(data, page_size, root_page, b"", start_key)
     except (struct.error, OverflowError, RecursionError) as error:
         raise CorruptDatabaseError("a page number or an element count is invalid") from error
 
 
-def _walk_tree(data: bytes, page_size: int, page: int, bucket: bytes) -> Iterator[ByteRange]:
+def _read_branch_key(data: bytes | mmap.mmap, element: int) -> bytes:
+    distance, key_size, _ = _BRANCH_ELEMENT.unpack_from(data, element)
+    return data[element + distance : element + distance + key_size]
+
+
+def _walk_tree(
+    data: bytes | mmap.mmap, page_size: int, page: int, bucket: bytes, start_key: bytes
+) -> Iterator[ByteRange]:
     stored_page, flags, element_count = _PAGE_HEADER.unpack_from(data, page * page_size)
     if stored_page != page:
         raise CorruptDatabaseError(f"page {page} has the number {stored_page}")
     first = page * page_size + _PAGE_HEADER.size
     elements = range(first, first + element_count * _LEAF_ELEMENT.size, _LEAF_ELEMENT.size)
     yield ByteRange(range(page * page_size, elements.stop), bucket)
+    if flags & _BRANCH_FLAG and bucket == REVISION_BUCKET:
+        index = bisect_right(elements, start_key, 1, key=partial(_read_branch_key, data))
+        elements = elements[index - 1 :]
     for element in elements:
         if flags & _BRANCH_FLAG:
             _, _, child_page = _BRANCH_ELEMENT.unpack_from(data, element)
-            yield from _walk_tree(data, page_size, child_page, bucket)
+            yield from _walk_tree(data, page_size, child_page, bucket, start_key)
             continue
         is_bucket, distance, key_size, value_size = _LEAF_ELEMENT.unpack_from(data, element)
         key_start = element + distance
@@ -119,4 +147,4 @@ def _walk_tree(data: bytes, page_size: int, page: int, bucket: bytes) -> Iterato
         yield ByteRange(range(key_start, value_start + value_size), bucket, key)
         # A small bucket has no page, but lies in its value.
         if is_bucket and (root := int.from_bytes(data[value_start : value_start + 8], "little")):
-            yield from _walk_tree(data, page_size, root, key)
+            yield from _walk_tree(data, page_size, root, key, start_key)

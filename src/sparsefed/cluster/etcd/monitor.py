@@ -11,6 +11,7 @@ import structlog
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.compaction import compact_history
+from sparsefed.cluster.etcd.database_file import get_database_path
 from sparsefed.cluster.etcd.history import read_history, save_vote_time
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
@@ -69,7 +70,7 @@ class MemberMonitor:
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
                 jobs = (
-                    scrub_member(self._client, self._address, sample_split_keys, self._has_crashed),
+                    self._scrub_each_database(tasks),
                     scrub_log(self._node),
                     compact_history(self._local_client),
                 )
@@ -82,6 +83,30 @@ class MemberMonitor:
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
             cause = StopCause.CORRUPTION
         return cause
+
+    async def _scrub_each_database(self, tasks: asyncio.TaskGroup) -> None:
+        """A voter that is far behind gets the leader's file, with any damage that it has."""
+        while True:
+            inode = self._find_database_inode()
+            scrub = tasks.create_task(
+                scrub_member(
+                    self._client,
+                    self._address,
+                    sample_split_keys,
+                    self._has_crashed,
+                    self._node.record_scrub,
+                )
+            )
+            try:
+                while self._find_database_inode() == inode:
+                    await asyncio.sleep(HEALTHY_POLL_SECONDS)
+            finally:
+                scrub.cancel()
+
+    def _find_database_inode(self) -> int | None:
+        with suppress(OSError):
+            return get_database_path(self._node.etcd_directory).stat().st_ino
+        return None
 
     async def _poll_member(self) -> StopCause:
         election_seconds = self._node.cluster_config.election_timeout_seconds

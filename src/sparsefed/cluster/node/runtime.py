@@ -52,6 +52,7 @@ class NodeState(ctypes.Structure):
         # The membership revision for which this node last held all the blobs that it should.
         ("repaired_revision", ctypes.c_int64),
         ("missing_blob_count", ctypes.c_int64),
+        ("scrub_count", ctypes.c_int64),
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
@@ -123,6 +124,9 @@ class Node:
             self.state.is_isolated = is_isolated
             self.life_cycle.wake_waiters()
             logger.warning("node_isolation_changed", is_isolated=is_isolated)
+
+    def record_scrub(self) -> None:
+        self.state.scrub_count += 1
 
     def record_device_activity(self) -> None:
         self.state.device_activity_time = time.monotonic()

@@ -32,6 +32,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     disk_free_bytes: int
     repaired_revision: int
     software_version: str = UNREPORTED_VERSION
+    scrub_count: int = 0
 
 
 def get_local_status(node: Node) -> PeerStatus:
@@ -44,6 +45,7 @@ def get_local_status(node: Node) -> PeerStatus:
         disk_free_bytes=shutil.disk_usage(node.data_directory).free,
         repaired_revision=node.state.repaired_revision,
         software_version=VERSION,
+        scrub_count=node.state.scrub_count,
     )
 
 
@@ -73,6 +75,7 @@ async def list_nodes(node: Node, stores: Stores) -> list[NodeStatus]:
             clock_offset_seconds=status.wall_time - time.time() if status else None,
             disk_free_bytes=status.disk_free_bytes if status else None,
             software_version=status.software_version if status else None,
+            scrub_count=status.scrub_count if status else 0,
         )
 
     try:

@@ -37,7 +37,7 @@ async def run_storage_service(node: Node) -> None:
 async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
     await read_all_entries(metadata)  # The node becomes ready only after this.
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(repeat_check(lambda: read_all_entries(metadata)))
+        tasks.create_task(repeat_check(lambda: read_all_entries(metadata), node.record_scrub))
         tasks.create_task(maintain_local_blobs(node, metadata))
 
 
