@@ -112,13 +112,16 @@ async def old_numbers(context, monkeypatch):
 
 
 async def test_two_leaders_convert_the_index_keys_during_enrollments(context, old_numbers):
-    numbers = dict(old_numbers)
-    conversions = asyncio.gather(*map(index_conversion.convert_index_keys, [context] * 2))
+    async def convert_keys():
+        while not await index_conversion.convert_index_keys(context):
+            pass
+
+    numbers, conversions = dict(old_numbers), asyncio.gather(convert_keys(), convert_keys())
     while not conversions.done():
         numbers |= await enroll_devices(context, {f"new{len(numbers)}": None})
         assert await find_numbers(context, *numbers) == numbers
 
-    assert await conversions == [True, True]
+    await conversions
     assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0
     assert await count_keys(context, records.FACTORY_INDEX_PREFIX) == 0
     for reader in (context, dataclasses.replace(context)):

@@ -30,11 +30,12 @@ def accept_connections(
     server_socket: socket.socket,
     on_accept: Callable[[socket.socket], None],
     get_pause_seconds: Callable[[], float] = float,
-    may_accept: Callable[[], bool] = lambda: True,
+    get_delay_seconds: Callable[[], float] = float,
 ) -> Iterator[None]:
     """Pass each connection to `on_accept` until the context exits and closes `server_socket`.
 
-    After each burst, new connections wait in the kernel for `get_pause_seconds`.
+    After each burst, new connections wait in the kernel for `get_pause_seconds`. Each one also
+    waits until `get_delay_seconds` returns 0.
     """
     loop, descriptor = asyncio.get_running_loop(), server_socket.fileno()
 
@@ -47,11 +48,11 @@ def accept_connections(
         loop.call_later(seconds, start_accepting)
 
     def accept_waiting_connections() -> None:
-        if not may_accept():
-            pause_accepting(_RETRY_SECONDS)
-            return
         try:
             for _ in range(_ACCEPTS_PER_LOOP_ITERATION):
+                if seconds := get_delay_seconds():
+                    pause_accepting(seconds)
+                    return
                 on_accept(server_socket.accept()[0])
         except BlockingIOError:
             if seconds := get_pause_seconds():

@@ -52,9 +52,7 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 _RETRY_SECONDS = 0.05
 
 
-async def run_gateway(
-    server_socket: socket.socket, steering: Steering, is_primary: bool, node: Node
-) -> None:
+async def run_gateway(server_socket: socket.socket, steering: Steering, node: Node) -> None:
     """Serve devices. While the node recovers or is slow the port is closed, so they try another."""
     async with open_stores(node) as stores, AsyncExitStack() as stack:
         context = _create_context(node, stores)
@@ -69,11 +67,7 @@ async def run_gateway(
             await node.life_cycle.wait_for_phase(Phase.STARTING_GATEWAYS, Phase.SERVING)
             server_socket.listen(socket.SOMAXCONN)
             async with serve_devices(
-                gateway,
-                server_socket.dup(),
-                tls_context,
-                node.record_device_activity,
-                lambda: steering.may_accept(is_primary, gateway.is_saturated()),
+                gateway, server_socket.dup(), tls_context, node.record_device_activity, steering
             ) as listener:
                 node.life_cycle.apply_event(Event.GATEWAY_STARTED)
                 try:

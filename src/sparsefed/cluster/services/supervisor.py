@@ -30,7 +30,7 @@ from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.cluster.services.coordinator_services import run_controller, run_gateway
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.storage_service import run_storage_service
-from sparsefed.coordinator.gateway.steering import Steering
+from sparsefed.coordinator.gateway.steering import create_steering
 from sparsefed.errors import InputError
 from sparsefed.network.listening import bind_socket
 from sparsefed.process.allocator import configure_allocator
@@ -101,12 +101,14 @@ def _list_stages(node: Node, device_socket: socket.socket) -> list[list[Service]
     """Return the services. Each stage depends only on the earlier ones."""
     default_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAXIMUM_DEFAULT_GATEWAY_COUNT)
     gateway_count = node.cluster_config.gateway_count or default_count
-    serve = partial(run_gateway, device_socket, Steering())
+    gateways = [
+        partial(run_gateway, device_socket, item) for item in create_steering(gateway_count)
+    ]
     return [
         [Service("member", run_member_service)] if node.runs_etcd else [],
         [Service("storage", run_storage_service)],
         [Service("controller", run_controller)],
-        [Service("gateway", partial(serve, index == 0)) for index in range(gateway_count)],
+        [Service("gateway", run) for run in gateways],
     ]
 
 

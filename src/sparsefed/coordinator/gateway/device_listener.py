@@ -9,6 +9,7 @@ import contextlib
 import functools
 import resource
 import socket
+import struct
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
@@ -17,6 +18,7 @@ from OpenSSL import SSL
 
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.http_connection import HttpConnection
+from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
 from sparsefed.network.tls_stream import TlsStream
 
@@ -34,6 +36,10 @@ _CAPACITY_POLL_SECONDS = 0.005
 # Under load, handshakes run in bursts, which saves wakeups and cache misses.
 _BUSY_REQUEST_COUNT = 16
 _ACCEPT_PAUSE_SECONDS = 0.05
+_STANDBY_PAUSE_SECONDS = 2 * _ACCEPT_PAUSE_SECONDS
+# Further connections are left to the other gateways, until the kernel's queue is half full.
+_SHORT_QUEUE_SIZE = 32
+_QUEUE_SIZES = struct.Struct("24xII")  # Of a listening socket's TCP_INFO: current and maximum.
 _SHUTDOWN_SECONDS = 5
 _TCP_ESTABLISHED = b"\x01"
 
@@ -44,16 +50,19 @@ async def serve_devices(
     server_socket: socket.socket,
     tls_context: SSL.Context,
     on_activity: Callable[[], None] = lambda: None,
-    may_accept: Callable[[], bool] = lambda: True,
+    steering: Steering | None = None,
 ) -> AsyncIterator["Listener"]:
     """Serve on `server_socket`. On exit, close it and finish the requests in progress.
 
     `on_activity` is called for each new connection and each authenticated request.
     """
-    listener = Listener(gateway, tls_context, on_activity)
+    listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
     try:
         with accept_connections(
-            server_socket, listener.enqueue_connection, listener.choose_pause, may_accept
+            server_socket,
+            listener.enqueue_connection,
+            listener.choose_pause,
+            functools.partial(listener.choose_delay, server_socket),
         ):
             yield listener
     finally:
@@ -62,8 +71,13 @@ async def serve_devices(
 
 class Listener:
     def __init__(
-        self, gateway: Gateway, tls_context: SSL.Context, on_activity: Callable[[], None]
+        self,
+        gateway: Gateway,
+        tls_context: SSL.Context,
+        on_activity: Callable[[], None],
+        steering: Steering,
     ) -> None:
+        self._steering = steering
         self._on_activity = on_activity
         self._gateway = gateway
         self._tls_context = tls_context
@@ -108,9 +122,21 @@ class Listener:
         self._queue.put_nowait(connected_socket)
 
     def choose_pause(self) -> float:
-        """Return the seconds for which no connection is accepted."""
-        is_busy = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
-        return _ACCEPT_PAUSE_SECONDS if is_busy and not self._gateway.is_saturated() else 0
+        """Return the seconds for which no connection is accepted, now that none waits."""
+        self._steering.claim_connections()
+        has_load = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
+        return _ACCEPT_PAUSE_SECONDS if has_load and not self._steering.is_busy() else 0
+
+    def choose_delay(self, server_socket: socket.socket) -> float:
+        """Return the seconds for which the waiting connections are left to other gateways."""
+        if self._steering.is_claimed():
+            return _STANDBY_PAUSE_SECONDS
+        if self._queue.qsize() < _SHORT_QUEUE_SIZE:
+            return 0
+        self._steering.mark_busy()
+        info = server_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _QUEUE_SIZES.size)
+        size, maximum_size = _QUEUE_SIZES.unpack(info)
+        return _CAPACITY_POLL_SECONDS if size < maximum_size / 2 else 0
 
     def _close_longest_idle(self) -> None:
         stream, _ = self._idle_streams.popitem(last=False)

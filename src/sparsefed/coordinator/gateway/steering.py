@@ -1,44 +1,51 @@
 """Decides which of a node's gateways accept connections from their shared socket.
 
-Each gateway has its own batches, so under light load only the primary one accepts. The others do
-when it is busy, hung or dead. See journal/million-devices.md.
+Each gateway has its own batches, so few gateways cost less than many. One accepts only if all
+those before it are busy, hung or dead. See journal/million-devices.md.
 """
 
-import ctypes
 import mmap
 import time
 
-_BUSY_CORE_SHARE = 0.35
+import numpy as np
+from numpy.typing import NDArray
+
+_BUSY_CORE_SHARE = 0.7
 _SAMPLE_SECONDS = 0.5
-# Load comes in bursts, whose start would otherwise overload the primary gateway in every round.
-_BUSY_SECONDS = 60.0
+_BUSY_SECONDS = 2.0
 
 
 class Steering:
-    """Must be created before the gateways are forked."""
-
-    def __init__(self) -> None:
-        shared_memory = mmap.mmap(-1, ctypes.sizeof(ctypes.c_double))
-        self._claim_time = ctypes.c_double.from_buffer(shared_memory)
+    def __init__(self, claim_times: NDArray[np.float64]) -> None:
+        """`claim_times` is shared memory: that of the earlier gateways, and last this one's."""
+        self._claim_times = claim_times
         self._seen_claim_time = 0.0
         self._sample_time = self._sample_cpu_seconds = self._busy_end_time = 0.0
 
-    def may_accept(self, is_primary: bool, is_saturated: bool) -> bool:
-        """Call this while connections wait, and after False again a little later."""
-        if not is_primary:
-            previous_time, self._seen_claim_time = self._seen_claim_time, self._claim_time.value
-            return self._seen_claim_time == previous_time
-        now = time.monotonic()
-        if is_saturated or self._sample_core_share(now) > _BUSY_CORE_SHARE:
-            self._busy_end_time = now + _BUSY_SECONDS
-        if now > self._busy_end_time:
-            self._claim_time.value = now
-        return True
+    def is_claimed(self) -> bool:
+        """Return whether an earlier gateway has shown spare capacity since the last call."""
+        previous_time = self._seen_claim_time
+        self._seen_claim_time = max(self._claim_times[:-1].tolist(), default=0.0)
+        return self._seen_claim_time != previous_time
 
-    def _sample_core_share(self, now: float) -> float:
-        """Return 0 until the sample is long enough."""
-        seconds, start_cpu_seconds = now - self._sample_time, self._sample_cpu_seconds
-        if seconds < _SAMPLE_SECONDS:
-            return 0.0
-        self._sample_time, self._sample_cpu_seconds = now, time.thread_time()
-        return (self._sample_cpu_seconds - start_cpu_seconds) / seconds
+    def is_busy(self) -> bool:
+        return time.monotonic() < self._busy_end_time
+
+    def mark_busy(self) -> None:
+        self._busy_end_time = time.monotonic() + _BUSY_SECONDS
+
+    def claim_connections(self) -> None:
+        """Keep the later gateways from accepting, unless this one is busy."""
+        now, start_cpu_seconds = time.monotonic(), self._sample_cpu_seconds
+        if (seconds := now - self._sample_time) > _SAMPLE_SECONDS:
+            self._sample_time, self._sample_cpu_seconds = now, time.thread_time()
+            if self._sample_cpu_seconds - start_cpu_seconds > _BUSY_CORE_SHARE * seconds:
+                self.mark_busy()
+        if not self.is_busy():
+            self._claim_times[-1] = now
+
+
+def create_steering(gateway_count: int) -> list[Steering]:
+    """Return that of each gateway. Call this before they are forked."""
+    claim_times = np.frombuffer(mmap.mmap(-1, 8 * gateway_count), np.float64)
+    return [Steering(claim_times[: index + 1]) for index in range(gateway_count)]
