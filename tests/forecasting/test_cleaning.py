@@ -7,14 +7,16 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.scenario.traffic import COLUMNS, generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry
 from tests.support.telemetry_faults import FAULTS, inject_fault
+from tools.cleaning_cost import ROWS_PER_DAY, generate_office, list_poll_rows, replay_rows
 
-ROWS_PER_DAY = 288
+MANIFEST = create_manifest(ForecasterConfig(15_000))
 
 
 def create_telemetry(index=0, day_count=16):
@@ -69,10 +71,29 @@ def test_lasting_change_of_unit_converts_the_earlier_rows(factor, day_count):
 
 def test_newest_rows_are_an_overflow_until_three_of_them_confirm_the_level():
     telemetry, expected = create_telemetry(), create_telemetry().values[:, 0]
-    telemetry.values[-2:, 0] = 2.0**32
+    telemetry.values[-2:, 0] = 4e9
     assert clean_telemetry(telemetry).telemetry.values[-1, 0] == expected[-3]
-    telemetry.values[-3, 0] = 2.0**32
+    telemetry.values[-3, 0] = 4e9
     assert clean_telemetry(telemetry).telemetry is telemetry
+
+
+def test_forecasts_have_a_new_unit_from_its_first_row_and_the_history_within_a_day():
+    telemetry, start = generate_office(1, 10, 1, 20), 9 * ROWS_PER_DAY
+    expected = 1e6 * telemetry.values[:, 0]
+    telemetry.values[start:, 0] = expected[start:]
+    rows = list_poll_rows(telemetry, range(start, telemetry.row_count, 7))
+    forecasts, faults = replay_rows(MANIFEST, telemetry, rows)
+    ratios = [forecast.forecast for forecast in forecasts] / expected[start:]
+    np.testing.assert_allclose(np.log10(ratios), 0, atol=1)
+    np.testing.assert_allclose(clean_telemetry(telemetry).telemetry.values[:, 0], expected, 1e-5)
+    assert faults == {DeviceFault.UNIT_CHANGE}
+
+
+def test_two_rows_in_another_unit_are_bounded_from_the_next_row_on():
+    telemetry, expected = create_telemetry(), create_telemetry().values
+    telemetry.values[-3:-1, 0] *= 1e6
+    expected[-3:-1, 0] = 3 * expected[:, 0].max()
+    np.testing.assert_array_equal(clean_telemetry(telemetry).telemetry.values, expected)
 
 
 @pytest.mark.parametrize("row_count", [1, 3, 24])
@@ -101,11 +122,11 @@ def test_nightly_backup_on_an_idle_link_survives():
     assert clean_telemetry(create_single_column(load)).faults == ()
 
 
-def test_overflow_on_an_idle_link_is_bounded_but_its_first_traffic_is_not():
+def test_overflow_on_an_idle_link_is_removed_but_its_first_traffic_is_not():
     load = np.zeros(1000)
     load[[500, 900]] = 2.0**32, 5e6
     values = clean_telemetry(create_single_column(load)).telemetry.values
-    assert values[[500, 900], 0].tolist() == [15e6, 5e6]
+    assert values[900, 0] == np.nanmax(values) == 5e6
 
 
 def test_idle_nights_and_weekends_are_no_fault():

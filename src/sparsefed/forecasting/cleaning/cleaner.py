@@ -26,6 +26,7 @@ from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_UNIT_CHANGE_COUNT = 8
 _MAXIMUM_NEGATIVE_SHARE = 0.01
+_INTEGER_LIMITS = np.exp2([31, 32, 63, 64], dtype=np.float32)
 _DENSE_SHARE = 0.8
 _UNCONFIRMED_ROW_COUNT = 2
 # With longer intervals, a "day" is this many rows.
@@ -85,16 +86,15 @@ def _clean_column(column: Floats, constant_runs: _RunsByKind, rows_per_day: int)
     yield from _remove_constant_runs(column, constant_runs)
     yield from _remove_counter_runs(column, rows_per_day)
     yield from _convert_units(column, rows_per_day)
-    for rows, ratio in bound_outliers(column, rows_per_day):
-        if ratio > OVERFLOW_RATIO:
-            yield DeviceFault.SPIKE, rows
+    for rows in bound_outliers(column, rows_per_day):
+        yield DeviceFault.SPIKE, rows
 
 
 def _replace_overflows(column: Floats) -> _Findings:
-    """Repeat the previous value for a counter's wrap: it is negative, or far beyond any crowd."""
-    is_overflow = column < 0
-    if is_overflow.sum() > _MAXIMUM_NEGATIVE_SHARE * len(column):
+    """Repeat the previous value for a counter's wrap: negative, at a limit, or beyond any crowd."""
+    if np.count_nonzero(column < 0) > _MAXIMUM_NEGATIVE_SHARE * len(column):
         return
+    is_overflow = (column < 0) | np.isin(column, _INTEGER_LIMITS)
     earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
     if _is_dense(earlier):
         is_overflow[len(earlier) :] |= newest / OVERFLOW_RATIO > np.fmax.reduce(earlier)

@@ -6,6 +6,7 @@ episode keeps its onset, and counts fully while it lasts and once such episodes 
 
 import numpy as np
 
+from sparsefed.forecasting.cleaning.runs import OVERFLOW_RATIO
 from sparsefed.forecasting.features import Floats, Rows
 
 _CREDIBLE_FACTOR = 20.0
@@ -18,27 +19,27 @@ _ONSET_ROW_COUNT = 3
 _SCHEDULE_JITTER_ROW_COUNT = 2
 
 
-def bound_outliers(column: Floats, rows_per_day: int) -> list[tuple[Rows, float]]:
+def bound_outliers(column: Floats, rows_per_day: int) -> list[Rows]:
     """Clip the first rows of each outlying episode in place, and mark the others as missing.
 
-    Return each such episode's rows, and the ratio of its peak to that of the remaining rows.
+    Return the episodes that are beyond any link's range. Those keep no row.
     """
     magnitudes = np.fmax(np.abs(column), 0)
     newest_magnitude = float(magnitudes[~np.isnan(column)][-1:].max(initial=0))
-    outliers: list[tuple[Rows, float]] = []
+    outliers: list[tuple[Rows, bool]] = []
     usual_peak = 0.0
     while found := _find_highest_episodes(magnitudes, newest_magnitude, rows_per_day):
         episodes, usual_peak = found
-        outliers += [(rows, float(magnitudes[rows].max()) / usual_peak) for rows in episodes]
+        outliers += [(e, magnitudes[e].max() / OVERFLOW_RATIO > usual_peak) for e in episodes]
         magnitudes[np.concatenate(episodes)] = 0
     limit = min(_BOUND_FACTOR * usual_peak, float(np.finfo(np.float32).max))
-    for episode, _ in outliers:
+    for episode, is_overflow in outliers:
         values = column[episode[0] : episode[-1] + 1]
         # A missing value repeats the previous one, so an onset would fill a long episode.
-        is_short = len(values) < rows_per_day / 4
-        values[_ONSET_ROW_COUNT if is_short else 0 :] = np.nan
+        has_onset = len(values) < rows_per_day / 4 and not is_overflow
+        values[_ONSET_ROW_COUNT if has_onset else 0 :] = np.nan
         np.clip(values, -limit, limit, out=values)
-    return outliers
+    return [episode for episode, is_overflow in outliers if is_overflow]
 
 
 def _find_highest_episodes(
