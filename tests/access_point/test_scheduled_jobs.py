@@ -41,7 +41,7 @@ def assert_job_is_forecast(forecast, mbps=400):
 @pytest.mark.parametrize("office_mbps", [(0, 0), (0.05, 0.1), (1, 20)], ids=str)
 @pytest.mark.parametrize(
     "days",
-    [range(21), [18, 19, 20], [0, 7, 14], WEEKDAYS, [0, 2, 7, 9, 14, 16], {*range(21)} - {14, 19}],
+    [range(21), [18, 19, 20], [7, 14], WEEKDAYS, [0, 2, 7, 9, 14, 16], {*range(21)} - {14, 19}],
     ids=["nightly", "new", "weekly", "weekdays", "twice_a_week", "skipped_runs"],
 )
 def test_job_is_forecast_at_its_size(days, office_mbps):
@@ -62,7 +62,7 @@ def test_long_job_is_forecast_from_its_start_to_its_end(mbps, forecaster_format)
 
 
 def test_missing_rows_are_no_evidence_against_a_job():
-    telemetry = create_telemetry([0, 7, 14], office_mbps=(1, 5))
+    telemetry = create_telemetry([0, 7, 14])
     telemetry.values[14 * ROWS_PER_DAY : 15 * ROWS_PER_DAY] = np.nan
     assert_job_is_forecast(predict_start(telemetry, 21))
 
@@ -83,7 +83,7 @@ def test_job_that_is_not_due_is_not_forecast(days, day):
 
 def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):
     path, output = tmp_path / "telemetry.csv", io.StringIO()
-    telemetry = create_telemetry([7, 14], office_mbps=(1, 5))
+    telemetry = create_telemetry([7, 14])
     columns = ("downlink_mbps", *(f"feature_{index}" for index in range(9)))
     table = np.column_stack([telemetry.timestamps, telemetry.values[:, [0] + [1] * 9]])
     rows = table[: 21 * ROWS_PER_DAY + START_ROW - HORIZON_STEPS + 1]

@@ -1,6 +1,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.fitted_history import fit_history, select_inputs
@@ -37,10 +38,13 @@ def test_new_device_ignores_a_model_with_random_weights():
     assert guard.get_source(3) == "regression"
 
 
-def test_cold_start_inputs_of_an_old_device_equal_those_of_a_new_one():
-    config = replace(CONFIG, feature_columns=(), target_scale=1.0)
+@pytest.mark.parametrize("fields", [{}, {"target_scale": 1.0}, {"forecaster_format": 2}], ids=str)
+def test_cold_start_inputs_of_an_old_device_equal_those_of_a_new_one(fields):
+    config = replace(CONFIG, feature_columns=(), **fields)
     telemetry = generate_telemetry(1, 0, 0, day_count=2.6)
-    stop = telemetry.row_count
+    stop, target = telemetry.row_count, telemetry.values[:, 0]
+    if config.design.target_scale is None:  # A rate limit gives both the same default scale.
+        target.clip(max=min(np.nanquantile(target[-n:], 0.8) for n in range(72, stop)), out=target)
     old = fit_history(config, telemetry).cold_start_set.series
     start = old.telemetry.row_count - SIX_HOUR_ROW_COUNT
     new = fit_history(config, select_inputs(config, telemetry, start, stop)).series.cold_start

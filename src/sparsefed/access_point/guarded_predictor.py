@@ -16,7 +16,6 @@ from sparsefed.telemetry.measurements import Telemetry
 
 # The first forecast waits for a guard, so that one is fitted on fewer rows.
 _FIRST_GUARD_ROW_COUNT = 32
-_REGRESSION_GUARD = Guard((0.0, 1.0))
 
 _logger = logging.getLogger(__name__)
 
@@ -44,7 +43,11 @@ class GuardedPredictor:
         model = self._get_model_slice()
         with self._forecaster.history.share_series():
             forecasts, source = self._predict(model, telemetry, rows)
-            regression_forecasts, _ = self._predict(None, telemetry, rows, _REGRESSION_GUARD)
+            try:
+                regression_forecasts = self._forecaster.predict_regression(telemetry, rows)
+            except Exception as error:
+                self._log_error("persistence", error)
+                regression_forecasts = telemetry.get_column(self._target_column)[rows]
             surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
         return forecasts, source, regression_forecasts, surges
 
@@ -55,11 +58,11 @@ class GuardedPredictor:
         return self._predict_surges(self._get_model_slice(), telemetry, rows, false_alarms_per_day)
 
     def _predict(
-        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows, guard: Guard | None = None
+        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
     ) -> tuple[Values, Source]:
         try:
             self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
-            guard = guard or self._guard.short_term or self._guard
+            guard = self._guard.short_term or self._guard
             forecasts, source = self._forecaster.predict_target(model, guard, telemetry, rows)
             if np.isfinite(forecasts).all():
                 return forecasts, source

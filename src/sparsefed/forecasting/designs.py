@@ -34,6 +34,7 @@ class Design:
     """Whether the surge classifier reads a long window of anomalies, and the distances."""
     has_cold_start: bool = False
     """Whether the network also learns to forecast from a few hours of rows, for new devices."""
+    has_scale_mixture: bool = False
     target_scale: float | None = 1.0
     """Errors are measured on `log1p(target / target_scale)`. None: each device fits its own."""
 
@@ -72,5 +73,6 @@ DESIGNS = {
 DESIGNS[3] = replace(
     DESIGNS[2],
     target_scale=None,
+    has_scale_mixture=True,
     has_surge_anomalies=True,
 )

@@ -6,14 +6,15 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Rows
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Rows, compute_target_scale
 from sparsefed.forecasting.series import (
     LocalStatistics,
     Series,
     TrainingSet,
     create_series,
     create_training_set,
-    fit_series,
+    fit_telemetry,
+    predict_series,
 )
 from sparsefed.telemetry.measurements import Telemetry
 
@@ -22,56 +23,67 @@ class FittedHistory:
     def __init__(self, config: ForecasterConfig, get_telemetry: Callable[[], Telemetry]) -> None:
         self._config = config
         self._get_telemetry = get_telemetry
-        self._last_fit: tuple[weakref.ref[Telemetry], LocalStatistics] | None = None
-        self._shared_series: list[tuple[Series, int] | None] | None = None
+        self._fits: dict[float, tuple[weakref.ref[Telemetry], LocalStatistics]] = {}
+        self._shared_series: dict[float, tuple[Series, int] | None] | None = None
 
     @contextmanager
     def share_series(self) -> Iterator[None]:
-        """Build one series for the predictions inside, which must all be for the same rows."""
-        self._shared_series = []
+        """Keep the last series for the predictions inside, which must all be for the same rows."""
+        self._shared_series = {}
         try:
             yield
         finally:
             self._shared_series = None
 
-    def get_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
-        shared = [] if self._shared_series is None else self._shared_series
-        if not shared:
-            shared.append(self._create_series(telemetry, origin_rows))
-        return shared[0]
+    def compute_default_scale(self) -> float:
+        target = self._get_telemetry().get_column(self._config.target_column)
+        return compute_target_scale(target[-HISTORY_ROW_COUNT:])
+
+    def get_series(
+        self, telemetry: Telemetry, origin_rows: Rows, target_scale: float | None = None
+    ) -> tuple[Series, int] | None:
+        """Return the series that `origin_rows` need, and its first row in `telemetry`."""
+        scale = target_scale or self._compute_training_scale()
+        shared = {} if self._shared_series is None else self._shared_series
+        if scale not in shared:
+            self._release_shared_series()
+            shared[scale] = self._create_series(telemetry, origin_rows, scale)
+        return shared[scale]
 
     def _release_shared_series(self) -> None:
         """Free it before other large arrays are built. The smallest tier has no room for both."""
         if self._shared_series:
             self._shared_series.clear()
 
-    def _create_series(self, telemetry: Telemetry, origin_rows: Rows) -> tuple[Series, int] | None:
-        """Return the series that `origin_rows` need, and its first row in `telemetry`."""
-        if len(origin_rows) == 0:
+    def _create_series(
+        self, telemetry: Telemetry, origin_rows: Rows, scale: float
+    ) -> tuple[Series, int] | None:
+        config, history = self._config, self._get_telemetry()
+        if len(origin_rows) == 0 or history.row_count == 0:
             return None
-        config, start = self._config, max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
+        design = replace(config.design, target_scale=scale)
+        start = max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
         inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
-        is_whole = inputs.row_count == telemetry.row_count <= HISTORY_ROW_COUNT
-        if is_whole and telemetry is self._get_telemetry():
-            fit = fit_series(config.design, inputs, config.horizon_steps)
-            self._last_fit = (weakref.ref(telemetry), fit[0]) if fit else None
-            return (fit[1], start) if fit else None
-        if (statistics := self._fit_statistics()) is None:
-            return None
-        return create_series(config.design, inputs, statistics, config.horizon_steps), start
-
-    def _fit_statistics(self) -> LocalStatistics | None:
-        if self._last_fit and self._last_fit[0]() is self._get_telemetry():
-            return self._last_fit[1]
-        data = self.create_training_set()
-        return data.statistics if data else None
+        self._fits = {key: fit for key, fit in self._fits.items() if fit[0]() is history}
+        if scale not in self._fits:
+            fit = fit_telemetry(design, _select_history(config, history), config.horizon_steps)
+            if fit is None:
+                return None
+            self._fits[scale] = weakref.ref(history), fit.statistics
+            if telemetry is history and inputs.row_count == history.row_count <= HISTORY_ROW_COUNT:
+                return predict_series(design, inputs, fit.signals, fit.statistics), start
+            del fit  # The next signals need the memory of these.
+        return create_series(design, inputs, self._fits[scale][1], config.horizon_steps), start
 
     def create_training_set(self) -> TrainingSet | None:
-        telemetry = self._get_telemetry()
         self._release_shared_series()
-        data = fit_history(self._config, telemetry)
-        self._last_fit = (weakref.ref(telemetry), data.statistics) if data else None
+        telemetry = self._get_telemetry()
+        if data := fit_history(self._config, telemetry):
+            self._fits = {self._compute_training_scale(): (weakref.ref(telemetry), data.statistics)}
         return data
+
+    def _compute_training_scale(self) -> float:
+        return self._config.design.target_scale or self.compute_default_scale()
 
 
 def select_inputs(
@@ -87,6 +99,10 @@ def fit_history(config: ForecasterConfig, telemetry: Telemetry) -> TrainingSet |
     """Return the training set of the newest rows of `telemetry`, or None if it has too few."""
     if telemetry.row_count == 0:
         return None
-    start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
-    history = select_inputs(config, telemetry, start, telemetry.row_count)
+    history = _select_history(config, telemetry)
     return create_training_set(config.design, history, config.horizon_steps)
+
+
+def _select_history(config: ForecasterConfig, telemetry: Telemetry) -> Telemetry:
+    start = max(telemetry.row_count - HISTORY_ROW_COUNT, 0)
+    return select_inputs(config, telemetry, start, telemetry.row_count)

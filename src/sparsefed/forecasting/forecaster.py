@@ -20,14 +20,17 @@ from sparsefed.forecasting.candidates import (
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, fill_forward
 from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.guard import (
+    LOCAL_CANDIDATE_COUNT,
     SOURCE_SHARE,
     Guard,
     Source,
 )
 from sparsefed.forecasting.network import Batch, Network
+from sparsefed.forecasting.scale_mixture import mix_scales
 from sparsefed.forecasting.schedule import Schedule
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
+    Series,
     TrainingSet,
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
@@ -108,17 +111,38 @@ class Forecaster:
         With too little history to fit the statistics, the forecast is persistence.
         """
         target = telemetry.get_column(self._config.target_column)
-        if (inputs := self.history.get_series(telemetry, origin_rows)) is None:
+        if len(origin_rows) == 0 or not self.has_training_data():
             return fill_forward(target)[origin_rows], "persistence"
-        series, start = inputs
-        network = self._create_network(*model) if model else None
-        candidates = compute_candidates(network, series, origin_rows - start)
-        shares = compute_change_shares(series, origin_rows - start)
-        changes = shares * (guard.mix_candidates(candidates) - candidates[0])
-        forecasts: Values = series.scaling.restore_target(candidates[0] + changes)
-        source = guard.get_source(len(candidates) if shares.max() > SOURCE_SHARE else 1)
+        design, network = self._config.design, self._create_network(*model) if model else None
+
+        def predict(target_scale: float | None) -> Values:
+            series, rows = self._get_series(telemetry, origin_rows, target_scale)
+            candidates = compute_candidates(network, series, rows)
+            return series.scaling.restore_target(guard.mix_candidates(candidates))
+
+        if design.has_scale_mixture:
+            forecasts = mix_scales(
+                predict, self.history.compute_default_scale(), design.target_scale
+            )
+        else:
+            forecasts = predict(design.target_scale)
+        series, rows = self._get_series(telemetry, origin_rows)
+        shares, latest = compute_change_shares(series, rows), series.latest_values[rows]
+        changes = series.scaling.standardize_target(forecasts) - latest
+        forecasts = series.scaling.restore_target(latest + shares * changes)
+        candidate_count = LOCAL_CANDIDATE_COUNT + (model is not None)
+        source = guard.get_source(candidate_count if shares.max() > SOURCE_SHARE else 1)
         forecasts = self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts)
         return limit_forecasts(forecasts, target, origin_rows), source
+
+    def predict_regression(self, telemetry: Telemetry, origin_rows: Rows) -> Values:
+        """Return the forecasts of the device's regression alone, as a baseline."""
+        target = telemetry.get_column(self._config.target_column)
+        if not self.has_training_data():
+            return fill_forward(target)[origin_rows]
+        series, rows = self._get_series(telemetry, origin_rows)
+        forecasts = series.scaling.restore_target(series.linear_forecasts[rows])
+        return limit_forecasts(forecasts, target, origin_rows)
 
     def create_schedule(self, telemetry: Telemetry) -> Schedule:
         config, earlier_target = self._config, self._get_earlier_target()
@@ -192,6 +216,13 @@ class Forecaster:
     def measure_regression_ratio(self, weights: Floats, shell_count: int) -> float | None:
         """Return the model's RMSE on recent held-out rows, divided by that of the regression."""
         return self._measure_ratio((weights, shell_count), baseline_index=1)
+
+    def _get_series(
+        self, telemetry: Telemetry, origin_rows: Rows, target_scale: float | None = None
+    ) -> tuple[Series, Rows]:
+        inputs = self.history.get_series(telemetry, origin_rows, target_scale)
+        assert inputs is not None
+        return inputs[0], origin_rows - inputs[1]
 
     def _measure_ratio(self, model: ModelSlice, baseline_index: int) -> float | None:
         norms = self._measure_error_norms(model)

@@ -113,7 +113,7 @@ class TrainingSet:
         )
 
 
-class _Fit(NamedTuple):
+class Fit(NamedTuple):
     statistics: LocalStatistics
     signals: Signals
     rows: Rows
@@ -133,7 +133,7 @@ def create_training_set(
     design: Design, telemetry: Telemetry, horizon_steps: int
 ) -> TrainingSet | None:
     """Fit the statistics to `telemetry` (target first). Return None if it has too few rows."""
-    if (fit := _fit_telemetry(design, telemetry, horizon_steps)) is None:
+    if (fit := fit_telemetry(design, telemetry, horizon_steps)) is None:
         return None
     return TrainingSet(
         design,
@@ -146,24 +146,15 @@ def create_training_set(
     )
 
 
-def fit_series(
-    design: Design, telemetry: Telemetry, horizon_steps: int
-) -> tuple[LocalStatistics, Series] | None:
-    """Return the statistics of `telemetry` and its `create_series`, from one set of signals."""
-    if (fit := _fit_telemetry(design, telemetry, horizon_steps)) is None:
-        return None
-    return fit.statistics, _predict_series(design, telemetry, fit.signals, fit.statistics)
-
-
 def create_series(
     design: Design, telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int
 ) -> Series:
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
     signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
-    return _predict_series(design, telemetry, signals, statistics)
+    return predict_series(design, telemetry, signals, statistics)
 
 
-def _fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> _Fit | None:
+def fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> Fit | None:
     rows = list_origin_rows(telemetry.values[:, 0], horizon_steps)
     if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
@@ -178,10 +169,10 @@ def _fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> 
         coefficients *= share
         forecasts = signals.target + share * (forecasts - signals.target)
     statistics = LocalStatistics(scaling, signals.variability, coefficients, is_cold)
-    return _Fit(statistics, signals, rows, weights, forecasts)
+    return Fit(statistics, signals, rows, weights, forecasts)
 
 
-def _predict_series(
+def predict_series(
     design: Design, telemetry: Telemetry, signals: Signals, statistics: LocalStatistics
 ) -> Series:
     forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
