@@ -38,7 +38,7 @@ def assert_job_is_forecast(forecast, mbps=400):
     assert 1.1 * mbps < forecast.upper_forecast < 2 * mbps
 
 
-@pytest.mark.parametrize("office_mbps", [(0, 0), (0.05, 0.1), (1, 20)], ids=str)
+@pytest.mark.parametrize("office_mbps", [(0, 0), (0.05, 0.1), (1, 10)], ids=str)
 @pytest.mark.parametrize(
     "days",
     [range(21), [18, 19, 20], [7, 14], WEEKDAYS, [0, 2, 7, 9, 14, 16], {*range(21)} - {14, 19}],

@@ -72,9 +72,7 @@ class ForecastHost(Host):
             self._fault_log,
             compute_row_limit(agent.credential.tier, len(config.columns)),
         )
-        self.forecaster = Forecaster(
-            agent.manifest, source.get_telemetry, source.get_earlier_target
-        )
+        self.forecaster = Forecaster(agent.manifest, source.get_telemetry, source.get_whole_target)
         self.stream = ForecastStream(
             config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
         )

@@ -50,9 +50,9 @@ class TelemetrySource:
         """Return the same rows until the next `poll`, so that all readers agree on row indices."""
         return self._cleaned.telemetry
 
-    def get_earlier_target(self) -> Floats:
-        """Return the target of the rows that `row_limit` excludes. A weekly job needs them."""
-        return self._earlier_target
+    def get_whole_target(self) -> Floats:
+        """Return the target with the rows that `row_limit` excludes. A weekly job needs them."""
+        return self._whole_target
 
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""
@@ -94,10 +94,10 @@ class TelemetrySource:
         self._recent_rows = rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
         all_rows = self._history.add_stored_rows(rows)
         self._cleaned = clean_telemetry(_select_newest_rows(all_rows, self._row_limit))
-        target = all_rows.select_columns(all_rows.columns[:1])
-        if target.row_count > self._row_limit:
-            target = clean_telemetry(target).telemetry
-        self._earlier_target = target.values[: -self._row_limit, 0].copy()
+        target = self._cleaned.telemetry
+        if all_rows.row_count > self._row_limit:
+            target = clean_telemetry(all_rows.select_columns(all_rows.columns[:1])).telemetry
+        self._whole_target = target.values[:, 0]
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)
 

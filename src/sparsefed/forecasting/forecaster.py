@@ -53,16 +53,16 @@ ERROR_RATIO_ROW_COUNT = 128
 class Forecaster:
     """Trains on, and takes all statistics from, the rows that `get_telemetry` returns.
 
-    `get_earlier_target` returns the target before those rows, if memory limits them.
+    If memory limits those rows, `get_whole_target` returns a target that starts earlier.
     """
 
     def __init__(
         self,
         manifest: Manifest,
         get_telemetry: Callable[[], Telemetry],
-        get_earlier_target: Callable[[], Floats] = lambda: np.empty(0, np.float32),
+        get_whole_target: Callable[[], Floats] | None = None,
     ) -> None:
-        self._get_earlier_target = get_earlier_target
+        self._get_whole_target = get_whole_target
         self._manifest = manifest
         self._config = ForecasterConfig.from_manifest(manifest)
         self._get_telemetry = get_telemetry
@@ -132,8 +132,8 @@ class Forecaster:
         forecasts = series.scaling.restore_target(latest + shares * changes)
         candidate_count = LOCAL_CANDIDATE_COUNT + (model is not None)
         source = guard.get_source(candidate_count if shares.max() > SOURCE_SHARE else 1)
-        forecasts = self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts)
-        return limit_forecasts(forecasts, target, origin_rows), source
+        forecasts = limit_forecasts(forecasts, target, origin_rows)
+        return self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts), source
 
     def predict_regression(self, telemetry: Telemetry, origin_rows: Rows) -> Values:
         """Return the forecasts of the device's regression alone, as a baseline."""
@@ -145,10 +145,12 @@ class Forecaster:
         return limit_forecasts(forecasts, target, origin_rows)
 
     def create_schedule(self, telemetry: Telemetry) -> Schedule:
-        config, earlier_target = self._config, self._get_earlier_target()
-        target = np.concatenate([earlier_target, telemetry.get_column(config.target_column)])
+        config, get_target = self._config, self._get_whole_target
+        target = get_target() if get_target else telemetry.get_column(config.target_column)
         rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
-        return Schedule(target, config.horizon_steps, rows_per_day, len(earlier_target))
+        return Schedule(
+            target, config.horizon_steps, rows_per_day, len(target) - telemetry.row_count
+        )
 
     def fit_surge_classifier(
         self, model: ModelSlice | None, margin: float | None = None
