@@ -156,6 +156,16 @@ def test_forecasts_follow_a_crowd_of_eight_times_the_peak(office_mbps):
         assert 0.95 * mbps < forecast.upper_forecast < 2 * mbps
 
 
+def test_new_clients_distinguish_a_crowd_from_a_download():
+    telemetry, forecasts = generate_office(1, 10, 1, 20), []
+    mbps = 8 * telemetry.values[:, 0].max()
+    for client_count in (telemetry.values[2_699, 1], 40):
+        telemetry.values[2_700] = mbps, client_count
+        forecasts += replay_rows(MANIFEST, telemetry, range(2_700, 2_701))[0]
+    download, crowd = forecasts
+    assert 1.5 * download.forecast < crowd.forecast < 0.999 * mbps < download.upper_forecast
+
+
 def test_burst_is_forecast_to_end_if_the_earlier_ones_did():
     telemetry = generate_office(1, 10)
     telemetry.values[[700, 1_330, 2_100, 2_700], 0] = [190, 210, 205, 200]

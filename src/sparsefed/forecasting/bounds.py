@@ -16,6 +16,7 @@ _IDLE_LEVEL = 0.003  # In target scales.
 _RARE_LEVEL = 30.0  # In default target scales: about 7 times the busy load.
 _RELEVANT_LEVEL = 5.0  # In target scales.
 _USUAL_PEAK_FACTOR = 3.0  # On the upper quartile of the daily peaks.
+_DOWNLOAD_FACTOR, _DOWNLOAD_ROW_COUNT = 4.0, 2
 _DISTANCE_WEIGHTS = np.array([[1.5], [1]], np.float32)  # Of the logarithms of load and age.
 _SUFFICIENT_END_RATE = 0.35
 
@@ -63,12 +64,24 @@ def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
         known = slice(max(row + 1 - horizon_steps, 0))
         weights = np.exp(-np.abs(points[:, known] - points[:, [row]]).sum(axis=0))
         end_rate = weights @ has_ended[known] / (weights.sum() + 1)
-        days = indices[: max(starts[row], 1) : max(round(series.rows_per_day), 1)]
-        peaks = np.sort(np.maximum.reduceat(loads[: max(starts[row], 1)], days))
-        usual_load = max(rare_load, _USUAL_PEAK_FACTOR * float(peaks[3 * (len(peaks) - 1) // 4]))
+        usual_load = max(rare_load, _compute_usual_peak(loads[: max(starts[row], 1)], series))
+        if _is_download(series.telemetry.values[max(starts[row] - 1, 0) : row + 1, 1:]):
+            usual_load *= _DOWNLOAD_FACTOR
         evidence = max((end_rate / _SUFFICIENT_END_RATE) ** 2, usual_load / float(loads[row]))
         shares[index] = min(evidence, 1) ** 2
     return shares
+
+
+def _compute_usual_peak(loads: Floats, series: Series) -> float:
+    day_starts = np.arange(0, len(loads), max(round(series.rows_per_day), 1))
+    peaks = np.sort(np.maximum.reduceat(loads, day_starts))
+    return _USUAL_PEAK_FACTOR * float(peaks[3 * (len(peaks) - 1) // 4])
+
+
+def _is_download(features: Floats) -> bool:
+    """Return whether a load is new and no feature rose with it. Row 0 is before its start."""
+    is_new = len(features) - 1 <= _DOWNLOAD_ROW_COUNT
+    return is_new and features.size > 0 and bool((features[-1] <= 1.5 * features[0]).all())
 
 
 def limit_forecasts(

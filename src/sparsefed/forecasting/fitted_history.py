@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Rows, compute_target_scale
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows, compute_target_scale
 from sparsefed.forecasting.series import (
     LocalStatistics,
     Series,
@@ -35,9 +35,8 @@ class FittedHistory:
         finally:
             self._shared_series = None
 
-    def compute_default_scale(self) -> float:
-        target = self._get_telemetry().get_column(self._config.target_column)
-        return compute_target_scale(target[-HISTORY_ROW_COUNT:])
+    def get_target(self) -> Floats:
+        return self._get_telemetry().get_column(self._config.target_column)[-HISTORY_ROW_COUNT:]
 
     def get_series(
         self, telemetry: Telemetry, origin_rows: Rows, target_scale: float | None = None
@@ -83,7 +82,7 @@ class FittedHistory:
         return data
 
     def _compute_training_scale(self) -> float:
-        return self._config.design.target_scale or self.compute_default_scale()
+        return self._config.design.target_scale or compute_target_scale(self.get_target())
 
 
 def select_inputs(

@@ -122,7 +122,7 @@ class Forecaster:
 
         if design.has_scale_mixture:
             forecasts = mix_scales(
-                predict, self.history.compute_default_scale(), design.target_scale
+                predict, self._config, self.history.get_target(), guard.confidence
             )
         else:
             forecasts = predict(design.target_scale)

@@ -47,6 +47,8 @@ class Guard:
     """Of each candidate. They are not negative, and their sum is 1."""
     short_term: "Guard | None" = None
     """The guard for the next few rows, if the last hours differ from the days before them."""
+    confidence: float = 1.0
+    """Near 0 if a few bursts carry the history's error, and near 1 if many rows do."""
 
     def mix_candidates(self, candidates: Floats) -> Floats:
         """Return the mix of `candidates[candidate, row]`. The last replaces any that is missing."""
@@ -85,7 +87,8 @@ def fit_guard(
         values, np.exp2(-ages / SHORT_HALF_LIFE_ROW_COUNT), model_share, noise_floor=0.0
     )
     has_changed = short_term_evidence > evidence + SHORT_TERM_EVIDENCE_MARGIN
-    return Guard(shares, Guard(short_term_shares) if has_changed else None)
+    short_term = Guard(short_term_shares, None, confidence) if has_changed else None
+    return Guard(shares, short_term, confidence)
 
 
 def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guard:

@@ -8,25 +8,38 @@ from collections.abc import Callable
 
 import numpy as np
 
+from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.features import Floats, compute_target_scale, fill_forward
+from sparsefed.forecasting.rolling import compute_changes
 from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.telemetry.measurements import apply_log_scale
 
-_SCALE_FACTORS = np.array([[0.12], [6.0]])  # On the default target scale.
-_LOSS_EXPONENT = 0.7  # A larger scale has smaller errors, so its loss needs a larger weight.
-_QUIET_DEVICE_SHARE = 1 / 3
+_SCALE_FACTORS = np.array([[0.1], [6.0]])  # On the default target scale.
+_LOSS_WEIGHTS = np.array([[1.0], [1.5]])  # A small scale underestimates the total traffic.
+_QUIET_DEVICE_SHARE = 0.4
+_MINIMUM_SHARE = 0.1  # A smaller one is not worth a second fit.
 
 
 def mix_scales(
-    predict: Callable[[float], Values], default_scale: float, target_scale: float | None
+    predict: Callable[[float], Values], config: ForecasterConfig, history: Floats, confidence: float
 ) -> Values:
-    """Return a mean of forecasts from `predict`, whose argument is a target scale."""
+    """Return a mean of forecasts from `predict`, whose argument is a target scale.
+
+    `history` is the fitted target, and `confidence` is that of the guard.
+    """
+    default_scale, target_scale = compute_target_scale(history), config.design.target_scale
     if target_scale is None:
-        forecasts = np.array([predict(default_scale * factor) for [factor] in _SCALE_FACTORS])
-        # Each loss's curvature at the forecast: this mean minimizes the sum of the two losses.
-        levels = np.abs(forecasts).mean(axis=0) / default_scale
-        weights = _SCALE_FACTORS**_LOSS_EXPONENT / np.square(levels + _SCALE_FACTORS)
-        return np.asarray(np.average(forecasts, axis=0, weights=weights))
-    if default_scale >= target_scale:
-        return predict(target_scale)
+        scales = default_scale * _SCALE_FACTORS
+        forecasts = np.array([predict(scale) for [scale] in scales])
+        # This mean minimizes the sum of the two losses, each relative to that of persistence.
+        errors = compute_changes(
+            apply_log_scale(fill_forward(history), scales), config.horizon_steps
+        )
+        losses = np.square(errors).mean(axis=1, keepdims=True) + 1e-20
+        curvatures = 1 / np.square(np.abs(forecasts).mean(axis=0) + scales)
+        return np.asarray(np.average(forecasts, 0, _LOSS_WEIGHTS * curvatures / losses))
     # Far below `target_scale` the loss is linear in the load, and a few bursts decide the fit.
-    share = _QUIET_DEVICE_SHARE * (1 - default_scale / target_scale)
+    share = _QUIET_DEVICE_SHARE * (1 - confidence) * (1 - default_scale / target_scale)
+    if share < _MINIMUM_SHARE:
+        return predict(target_scale)
     return share * predict(default_scale) + (1 - share) * predict(target_scale)

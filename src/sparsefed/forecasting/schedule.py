@@ -39,7 +39,7 @@ class Schedule:
         runs = self._find_runs(
             self._target, origin_rows, self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
         )
-        return np.asarray(np.fmax(forecasts, runs[:, -2]))
+        return np.asarray(np.fmax(forecasts, runs[:, 0]))
 
     def raise_uppers(self, origin_rows: Rows, uppers: Values) -> Values:
         """Return `uppers`, raised above each job that may run, also one row early or late."""
@@ -57,7 +57,7 @@ class Schedule:
         recent_count: int,
         minimum_probability: float,
     ) -> Values:
-        """Return the two highest recent loads of the job that is due in `lead` rows, or NaN.
+        """Return the lowest and highest recent load of the job that is due in `lead` rows, or NaN.
 
         Its probability is the share of periods in which it ran at this time, since its first run.
         The prior is how often the device's rises to this load recurred, at any time.
@@ -90,7 +90,9 @@ class Schedule:
                 run_count = runs[index, :first_run].sum() + _PRIOR_TRIAL_COUNT * prior
                 trial_count = trials[index, :first_run].sum() + _PRIOR_TRIAL_COUNT
                 if run_count >= minimum_probability * trial_count:
-                    due_runs[index] = np.fmax(due_runs[index], recent[index, -2:])
+                    due_runs[index] = np.fmax(
+                        due_runs[index], recent[index][recent[index] >= thresholds[index]][[0, -1]]
+                    )
         return due_runs
 
 
