@@ -5,8 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
-from tools.cleaning_cost import ROWS_PER_DAY, generate_office
+from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
 
 START_ROW = 9 * ROWS_PER_DAY + 70
 HOLIDAY_ROW_COUNT = 3 * ROWS_PER_DAY
@@ -85,3 +86,16 @@ def test_job_counts_fully_from_its_second_run(period_row_count, row_count):
     for row in (1_000, 1_000 + period_row_count):
         telemetry.values[row : row + row_count, 0] = 400
     assert clean_telemetry(telemetry).telemetry is telemetry
+
+
+@pytest.mark.parametrize("mbps", [0, 42])
+def test_constant_day_hardly_changes_later_forecasts(mbps):
+    def replay_forecasts(telemetry):
+        rows = range(10 * ROWS_PER_DAY, 11 * ROWS_PER_DAY, 48)
+        forecasts, _ = replay_rows(create_manifest(ForecasterConfig(15_000)), telemetry, rows)
+        return np.log1p([forecast.forecast for forecast in forecasts])
+
+    telemetry, expected = generate_office(1, 11, 1, 20), generate_office(1, 11, 1, 20)
+    day = slice(8 * ROWS_PER_DAY, 9 * ROWS_PER_DAY)
+    telemetry.values[day] = mbps, 0
+    assert np.std(replay_forecasts(telemetry) - replay_forecasts(expected)) < 0.035

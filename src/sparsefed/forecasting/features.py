@@ -17,6 +17,7 @@ INPUT_LIMIT = 6.0  # In standard deviations.
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
 _BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.24
+_PLATEAU_ROW_COUNT, _PLATEAU_ONSET_ROW_COUNT = 36, 3
 LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
@@ -54,12 +55,26 @@ class Features:
     """The sine and cosine of the forecast's time of day, and of its minute of the hour."""
 
 
+def mask_plateaus(target: NDArray[np.floating]) -> NDArray[np.floating]:
+    """Return a copy with NaN after the onset of a long constant run that has no precedent.
+
+    A first closure, a saturated day or a frozen reading is one observation, not hundreds.
+    """
+    masked, observed_count = target.copy(), np.count_nonzero(~np.isnan(target))
+    bounds = np.flatnonzero(np.r_[True, target[1:] != target[:-1], True])
+    lengths, is_idle = np.diff(bounds), target[bounds[:-1][: len(target)]] == 0
+    for index in np.flatnonzero((lengths >= _PLATEAU_ROW_COUNT) & (lengths < observed_count / 4)):
+        if (lengths[is_idle == is_idle[index]] - 1).sum() < 2 * lengths[index] - 2:
+            masked[bounds[index] + _PLATEAU_ONSET_ROW_COUNT : bounds[index + 1]] = np.nan
+    return masked
+
+
 def compute_target_scale(target: NDArray[np.floating]) -> float:
     """Return a device's default `target_scale`: a share of its busy load.
 
     It is proportional to the unit, and no row's size moves it. See journal/target-scale.md.
     """
-    magnitudes = np.sort(np.abs(target[np.abs(target) > 0]))
+    magnitudes = np.sort(np.abs(target[np.abs(mask_plateaus(target)) > 0]))
     if len(magnitudes) == 0:
         return 1.0
     return max(_BUSY_LOAD_SHARE * float(magnitudes[int(_BUSY_QUANTILE * len(magnitudes))]), 1e-30)

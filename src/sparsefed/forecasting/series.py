@@ -17,6 +17,7 @@ from sparsefed.forecasting.features import (
     Scaling,
     compute_features,
     fit_scaling,
+    mask_plateaus,
     stack_arrays,
 )
 from sparsefed.forecasting.inputs import InputGroup
@@ -154,8 +155,14 @@ def create_series(
     return predict_series(design, telemetry, signals, statistics)
 
 
+def list_fitted_rows(design: Design, target: Floats, horizon_steps: int) -> Rows:
+    """Return the origin rows whose outcome is known. A robust fit omits most of each plateau."""
+    values = mask_plateaus(target) if design.regression.is_robust else target
+    return list_origin_rows(values, horizon_steps)
+
+
 def fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> Fit | None:
-    rows = list_origin_rows(telemetry.values[:, 0], horizon_steps)
+    rows = list_fitted_rows(design, telemetry.values[:, 0], horizon_steps)
     if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
     scaling = fit_scaling(telemetry, design.target_scale)

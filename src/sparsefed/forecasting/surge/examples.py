@@ -17,14 +17,13 @@ from sparsefed.forecasting.rolling import (
     compute_periodic_means,
     compute_rolling_means,
 )
-from sparsefed.forecasting.series import Series
+from sparsefed.forecasting.series import Series, list_fitted_rows
 from sparsefed.forecasting.surge.onsets import (
     RECENT_ROW_COUNT,
     Mask,
     compute_default_margin,
     compute_onset_thresholds,
 )
-from sparsefed.telemetry.measurements import list_origin_rows
 from sparsefed.units import HOURS_PER_DAY
 
 EXAMPLE_ROW_COUNT = 4032  # Two weeks of 5-minute rows; bounds the memory and time of a fit.
@@ -96,7 +95,8 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
     channels = series.channels
     if series.design.has_surge_anomalies:
         channels = stack_arrays(_generate_anomalies(loads, series), len(target))
-    return Examples(series, margin, inputs, channels, is_onset, list_origin_rows(target, horizon))
+    rows = list_fitted_rows(series.design, target, horizon)
+    return Examples(series, margin, inputs, channels, is_onset, rows)
 
 
 def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
