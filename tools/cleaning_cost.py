@@ -8,10 +8,12 @@ Without a scenario, the devices are quiet offices. The newest rows are scored.
 import argparse
 from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
@@ -20,6 +22,7 @@ from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting import features, series
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
@@ -30,6 +33,7 @@ from sparsefed.simulation.scenario.setup import prepare_run
 from sparsefed.telemetry.measurements import Telemetry
 
 ROWS_PER_DAY = 288
+BATCH_HELP = "rows per poll (default: the horizon). More are faster, but fits then see outcomes"
 _MONDAY_TIME = 1_767_571_200
 
 
@@ -115,13 +119,19 @@ def replay_rows(
     return forecasts, kinds
 
 
-def measure_device(manifest: Manifest, weights, is_cleaned: bool, telemetry: Telemetry) -> dict:
+def measure_device(
+    manifest: Manifest, weights, batch_row_count: int | None, is_cleaned: bool, telemetry: Telemetry
+) -> dict:
     """Return the sums that `main` pools."""
     horizon, target = ForecasterConfig.from_manifest(manifest).horizon_steps, telemetry.values[:, 0]
     start = max(2 * len(target) // 3, len(target) - 8 * ROWS_PER_DAY)
     start += int(np.isfinite(target[start:]).argmax())
-    last_rows = list_poll_rows(telemetry, range(start, len(target) - horizon, horizon))
-    lines, kinds = replay_rows(manifest, telemetry, last_rows, is_cleaned, weights)
+    last_rows = range(start, len(target) - horizon, batch_row_count or horizon)
+    with ExitStack() as stack:
+        for module in () if is_cleaned else (features, series):
+            stack.enter_context(patch.object(module, "mask_plateaus", np.copy))
+        poll_rows = list_poll_rows(telemetry, last_rows)
+        lines, kinds = replay_rows(manifest, telemetry, poll_rows, is_cleaned, weights)
     rows = start + np.flatnonzero(np.isfinite(target[start:]))[: len(lines)]
     forecasts, uppers, flags = np.transpose(
         [(f.forecast, f.upper_forecast, f.surge) for f in lines]
@@ -145,6 +155,7 @@ def main() -> None:
     parser.add_argument("scenario", type=Path, nargs="?")
     parser.add_argument("--weights", type=Path, help="from sparsefed export (default: no version)")
     parser.add_argument("--device-count", type=int, default=10)
+    parser.add_argument("--batch-row-count", type=int, help=BATCH_HELP)
     parser.add_argument("--process-count", type=int, default=2)
     parser.add_argument("--events", nargs="+", choices=EVENTS, default=list(EVENTS))
     arguments = parser.parse_args()
@@ -164,7 +175,9 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.process_count) as pool:
         for name in arguments.events:
             for is_cleaned in (False, True):
-                measure = partial(measure_device, manifest, weights, is_cleaned)
+                measure = partial(
+                    measure_device, manifest, weights, arguments.batch_row_count, is_cleaned
+                )
                 results = list(pool.map(measure, [add_events(rows, name) for rows in fleet]))
                 sums = {key: sum(result[key] for result in results) for key in results[0]}
                 print(

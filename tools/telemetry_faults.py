@@ -29,7 +29,7 @@ from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
-from tools.cleaning_cost import list_poll_rows
+from tools.cleaning_cost import BATCH_HELP, list_poll_rows
 
 # Each returns the faulty values of one day. Those named `earlier_*` apply to all earlier rows too.
 FAULTS: dict[str, Callable[[np.ndarray], np.ndarray]] = {
@@ -50,7 +50,9 @@ FAULTS: dict[str, Callable[[np.ndarray], np.ndarray]] = {
 _MEASURED_DAY_COUNT = 2
 
 
-def measure_device(setup: RunSetup, weights: np.ndarray | None, fault: str, index: int) -> list:
+def measure_device(
+    setup: RunSetup, weights: np.ndarray | None, batch_row_count: int | None, fault: str, index: int
+) -> list:
     """Return the squared errors of the agent and persistence, the surge count and the faults."""
     logging.disable()
     config = ForecasterConfig.from_manifest(setup.manifest)
@@ -74,8 +76,8 @@ def measure_device(setup: RunSetup, weights: np.ndarray | None, fault: str, inde
         np.savetxt(file, table[:start], "%.12g", ",")
         host = ForecastHost(agent, Path(file.name), ReadOptions(), output)
         host.write_forecasts()
-        # No batch contains the outcome of one of its own forecasts.
-        last_rows = range(start - 1, start + _MEASURED_DAY_COUNT * rows_per_day, horizon)
+        stop = start + _MEASURED_DAY_COUNT * rows_per_day
+        last_rows = range(start - 1, stop, batch_row_count or horizon)
         poll_rows = list_poll_rows(replace(telemetry, values=np.float32(table[:, 1:])), last_rows)
         for previous_row, row in pairwise(poll_rows):
             while host.stream.update_calibration():
@@ -98,6 +100,7 @@ def main() -> None:
     parser.add_argument("scenario", type=Path, nargs="?")
     parser.add_argument("--weights", type=Path, help="from sparsefed export (default: no version)")
     parser.add_argument("--device-count", type=int, default=10)
+    parser.add_argument("--batch-row-count", type=int, help=BATCH_HELP)
     parser.add_argument("--process-count", type=int, default=2)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS)[1:])
     arguments = parser.parse_args()
@@ -109,7 +112,7 @@ def main() -> None:
     results = {}
     with ProcessPoolExecutor(arguments.process_count) as pool:
         for fault in ["none", *arguments.faults]:
-            measure = partial(measure_device, setup, weights, fault)
+            measure = partial(measure_device, setup, weights, arguments.batch_row_count, fault)
             results[fault] = np.array(list(pool.map(measure, indices)))
             errors, clean_errors = results[fault][:, 0] + 1e-9, results["none"][:, 0] + 1e-9
             error, persistence_error, surge_count, named_count = results[fault].sum(axis=0)
