@@ -1,0 +1,61 @@
+# Scheduled jobs and rare loads
+
+## Problem
+
+The regression limits each change to 6 volatilities, and the network is shared, so neither can learn a step
+of three orders of magnitude on one device. Three rules patched single cases: a weekly job, a steady crowd from
+its third row, and 20 times the peak. Between them the answers were wrong. With events added to 20 access points
+of `wifi`, and federated weights, the median forecast as a share of the true load was:
+
+| Event | Before | Now | Now, 10th percentile |
+|---|---|---|---|
+| Start of a nightly backup of 400 Mbit/s | 1% | 96 to 102% | The same |
+| The same at 8 times the peak | 8% | 96 to 102% | The same |
+| A second crowd of 200 Mbit/s, rows 1 and 2 | 14%, 59% | 101%, 110% | 41%, 90% |
+| A first crowd of 8 times the peak, rows 1 to 5 | 13 to 37% | 82 to 95% | 47 to 61% |
+
+`upper_forecast` was 0 to 3.3 times the load, and is 1.0 to 1.7 times.
+
+Gains below are in percent, on inner splits, at `target_scale = 1`, after one federated day with seed 101.
+Parentheses count the devices that are over 5% worse than their regression.
+
+## Scheduled jobs
+
+Two runs in three periods prove little: on real traffic 9 to 27% of those recurred. What tells a job from
+chance is how often the device's other rises of that size recurred, so that is the prior of a binomial estimate.
+
+| Design | `wifi` | `cesnet` | `abilene` | Generator |
+|---|---|---|---|---|
+| Before | 8.40 | 0.70 | 2.56 | 11.76 |
+| Replace the forecast at rises and falls, from a probability of 0.65 | 7.96 | -1.28 | 0.63 | 7.87 |
+| Only raise it | 8.36 | 0.24 | 2.08 | 11.45 |
+| From 0.8 | 8.35 | 0.67 | 2.47 | 11.75 |
+| Also during the job; a run counts from half of the load, not a third | 8.39 | 0.70 | 2.52 | 11.76 |
+
+Falls were the wrong guess: the model already predicts them, and knows precursors. Raising to the lowest
+recent run in place of the median won another 0.04 on `abilene`.
+
+With ten columns, the 128 MB tier fits to 12 days. It now keeps the target alone for 28. Appending older
+rows to the fitted ones failed, because the cleaner bounds the only run that those contain.
+
+## Rare loads
+
+On `wifi`, 59 to 82% of the loads above 30 default scales lasted through the horizon, where the model forecast about 30%
+of them. On `cesnet`, 10% of such first rows did. So no fixed rule suits both, and the device's precedents decide.
+
+| Precedents | `wifi` | `cesnet` | Generator |
+|---|---|---|---|
+| The three rules | 8.40 (5) | 0.70 (0) | 11.76 |
+| Runs above a third of the load, from 8 scales | 7.77 (9) | 0.31 (3) | 10.69 |
+| A kernel on load and age, from 40 scales | 8.19 (7) | 0.63 (0) | 11.35 |
+| Also from 3 times the usual daily peak | 8.10 (7) | 0.66 (0) | 11.56 |
+| Also from 5 times `target_scale` | 8.40 (6) | 0.64 (0) | 11.56 |
+| **Limits 4 times higher for two rows, if no other column rose** | 8.27 (3), with the [second scale](target-scale.md#quiet-devices) | 0.65 (0) | 11.75 |
+
+A hard threshold failed on `cesnet`: a record burst has no precedent, although hundreds of smaller ones ended at once.
+The generator's last 0.2 points were four rows, downloads of 3 to 7 times the peak without a new client. The
+first table is from before that last step, so it holds for crowds that bring clients. Without `target_scale`, the
+estimator gains 0.7 and 1.2 points on two inner splits of `wifi`.
+
+Not solved: a job that moves by an hour is missed twice, and a weekly job needs 2 weeks within 12,096 rows,
+which rules out rows of one minute.
