@@ -1,5 +1,6 @@
 """Runs one shard of a scenario, in this process, against a running cluster."""
 
+from dataclasses import replace
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
@@ -35,6 +36,9 @@ def run_attached_shard(
         raise InputError("cluster.faults needs a local cluster; remove it to attach a shard")
     setup = create_setup(scenario)
     _check_cluster(setup, config)
+    # A node serves enrollments one at a time, and all shards ask for their credentials at once.
+    first_index = shard_index % len(config.nodes)
+    config = replace(config, nodes=config.nodes[first_index:] + config.nodes[:first_index])
     layout = ShardLayout(
         setup, shard_count, options.output_directory, options.writes_forecasts, _TIMEOUT_SECONDS
     )
