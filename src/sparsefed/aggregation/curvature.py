@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.model.manifest import Manifest
+from sparsefed.process.threads import process_parts
 
 Floats = NDArray[np.float32]
 
@@ -44,12 +45,17 @@ def count_factor_elements(manifest: Manifest) -> int:
 
 def update_factors(manifest: Manifest, factors: Floats, means: Floats) -> list[Block]:
     """Add the mean update `means` to the flat array `factors`, and decompose them."""
-    blocks = []
+
+    def update_block(part: tuple[NDArray[np.intp], Floats, Floats]) -> Block:
+        indices, left, right = part
+        matrix = means[indices]
+        return Block(indices, _update_factor(left, matrix), _update_factor(right, matrix.T))
+
+    parts = []
     for indices in _generate_block_indices(manifest):
         left, right, factors = np.split(factors, np.cumsum(np.square(indices.shape)))
-        matrix = means[indices]
-        blocks.append(Block(indices, _update_factor(left, matrix), _update_factor(right, matrix.T)))
-    return blocks
+        parts.append((np.ascontiguousarray(indices), left, right))
+    return process_parts(update_block, parts)
 
 
 def _update_factor(elements: Floats, matrix: Floats) -> Spectrum:

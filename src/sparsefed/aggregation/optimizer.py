@@ -12,6 +12,7 @@ from sparsefed.aggregation.curvature import Block, count_factor_elements, update
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.model.manifest import Manifest
+from sparsefed.process.threads import process_parts
 
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
@@ -167,15 +168,21 @@ def _apply_kronecker_step(
     group_means = np.empty_like(roots)
     for chunk, _ in _iterate_chunks(manifest, 0):
         group_means[chunk] = roots[chunk].mean()
-    for indices, left, right in state.blocks:
+
+    def rotate_block(block: Block) -> None:
+        indices, left, right = block
         block_roots = np.sqrt(np.outer(left.values, right.values))
         block_roots *= np.sqrt(np.square(roots[indices]).mean())
         roots[indices], group_means[indices] = block_roots, block_roots.mean()
         steps[indices] = left.vectors.T @ steps[indices] @ right.vectors
+
+    def restore_block(block: Block) -> None:
+        steps[block.indices] = block.left.vectors @ steps[block.indices] @ block.right.vectors.T
+
+    process_parts(rotate_block, state.blocks)
     damping = recipe.damping * roots.mean() * (group_means / roots.mean()) ** GROUP_DAMPING_POWER
     steps *= rate / (roots + damping)
-    for indices, left, right in state.blocks:
-        steps[indices] = left.vectors @ steps[indices] @ right.vectors.T
+    process_parts(restore_block, state.blocks)
     master, rate_share = state.master[shell], rate / recipe.server_rate
     steps -= (recipe.weight_decay or 0) * rate_share * master
     _move_master(master, steps, manifest.index_limit)

@@ -5,13 +5,13 @@ size.
 """
 
 import math
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.aggregation.curvature import Spectrum
+from sparsefed.aggregation.curvature import Block, Spectrum
 from sparsefed.aggregation.optimizer import ModelState
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Downlink
@@ -70,34 +70,65 @@ def _select_weighted_moves(
 
     Each pass makes some of the moves, and the next one compensates for their rounding errors.
     """
-    metrics = [(b.indices, _compute_metric(b.left), _compute_metric(b.right)) for b in state.blocks]
-    clamped = np.flatnonzero(np.abs(state.lattice[: len(gaps)]) == index_limit)
-    moves, diagonal = np.zeros(len(gaps), np.int8), np.ones_like(gaps)
-    for indices, left, right in metrics:
-        diagonal[indices] *= np.outer(left.diagonal(), right.diagonal())
-
-    def apply_metric(vector: NDArray[np.float32]) -> NDArray[np.float32]:
-        product = vector.copy()
-        for indices, left, right in metrics:
-            product[indices] = left @ vector[indices] @ right
-        return product
-
-    slopes = apply_metric(gaps)
+    metric = _Metric(state.blocks, len(gaps))
+    lattice, slopes = state.lattice[metric.order], metric.multiply(gaps[metric.order])
+    clamped = np.flatnonzero(np.abs(lattice) == index_limit)
+    moves, thresholds = np.zeros(len(gaps), np.int8), dead_zone * metric.diagonal
+    benefits = np.empty_like(slopes)
     for remaining_pass_count in range(PASS_COUNT, 0, -1):
-        benefits = np.maximum(np.abs(slopes) - dead_zone * diagonal, 0) * (moves == 0)
-        benefits[clamped] *= slopes[clamped] * state.lattice[clamped] < 0
-        count = min(move_limit - np.count_nonzero(moves), np.count_nonzero(benefits))
+        np.maximum(np.abs(slopes, out=benefits), thresholds, out=benefits)
+        benefits -= thresholds
+        benefits[moves != 0] = 0
+        benefits[clamped] *= slopes[clamped] * lattice[clamped] < 0
+        count = min(move_limit - np.count_nonzero(moves), np.count_nonzero(benefits > 0))
         selected = select_top_k(benefits, math.ceil(count / remaining_pass_count))
-        moves[selected] = np.sign(slopes[selected])
-        next_slopes = apply_metric(gaps - moves)
+        previous_slopes = slopes[selected]
+        moves[selected] = np.sign(previous_slopes)
+        metric.add_sparse_product(slopes, selected, -moves[selected])
         # Moves that correct the same error overshoot together. Only the best of them stay.
-        overlap = moves[selected] @ (slopes - next_slopes)[selected] - diagonal[selected].sum()
+        overlap = moves[selected] @ (previous_slopes - slopes[selected])
+        overlap -= metric.diagonal[selected].sum()
         if overlap > (benefit := benefits[selected].sum()):
             kept_count = math.ceil(len(selected) * benefit / overlap)
-            moves[selected[np.argsort(-benefits[selected])[kept_count:]]] = 0
-            next_slopes = apply_metric(gaps - moves)
-        slopes = next_slopes
+            dropped = np.sort(selected[np.argsort(-benefits[selected])[kept_count:]])
+            metric.add_sparse_product(slopes, dropped, moves[dropped])
+            moves[dropped] = 0
+    moves[metric.order] = moves.copy()
     return moves
+
+
+class _Metric:
+    """A block-diagonal matrix. Its vectors are permuted by `order`, so each block is a range."""
+
+    def __init__(self, blocks: list[Block], size: int) -> None:
+        block_indices = np.concatenate([block.indices.ravel() for block in blocks])
+        self.order = np.append(block_indices, np.delete(np.arange(size), block_indices))
+        bounds = accumulate((block.indices.size for block in blocks), initial=0)
+        self._parts = [
+            (slice(*part), _compute_metric(block.left), _compute_metric(block.right))
+            for part, block in zip(pairwise(bounds), blocks, strict=True)
+        ]
+        self.diagonal = np.ones(size, np.float32)
+        for part, left, right in self._parts:
+            self.diagonal[part] = np.outer(left.diagonal(), right.diagonal()).ravel()
+
+    def multiply(self, vector: NDArray[np.float32]) -> NDArray[np.float32]:
+        product = vector.copy()
+        for part, left, right in self._parts:
+            product[part] = (left @ vector[part].reshape(len(left), -1) @ right).ravel()
+        return product
+
+    def add_sparse_product(
+        self, target: NDArray[np.float32], indices: NDArray[np.int64], values: NDArray[np.int8]
+    ) -> None:
+        """Add the product with the vector that has `values` at the ascending `indices`."""
+        stop = 0
+        for part, left, right in self._parts:
+            start, stop = stop, int(indices.searchsorted(part.stop))
+            if start < stop:
+                rows, columns = np.divmod(indices[start:stop] - part.start, len(right))
+                target[part] += (left[:, rows] * values[start:stop] @ right[columns]).ravel()
+        target[indices[stop:]] += values[stop:]
 
 
 def _compute_metric(spectrum: Spectrum) -> NDArray[np.float32]:

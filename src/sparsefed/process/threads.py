@@ -11,6 +11,9 @@ if TYPE_CHECKING:
     from concurrent.futures import Executor
 
 Part = TypeVar("Part")
+Result = TypeVar("Result")
+
+_MAXIMUM_THREAD_COUNT = 12  # More would mostly wait for the GIL.
 
 _executor: "Executor | None" = None
 _thread_count = 1
@@ -21,17 +24,18 @@ def set_thread_count(thread_count: int) -> None:
     from concurrent.futures import ThreadPoolExecutor  # An agent has no memory to spare for it.
 
     global _executor, _thread_count
+    thread_count = min(max(thread_count, 1), _MAXIMUM_THREAD_COUNT)
     _executor = ThreadPoolExecutor(thread_count - 1) if thread_count > 1 else None
     _thread_count = thread_count
 
 
-def process_parts(process_part: Callable[[Part], object], parts: Sequence[Part]) -> None:
-    """Call `process_part` for each of `parts`, in any order. It must not call this function."""
-    remaining_parts = iter(parts)
+def process_parts(process_part: Callable[[Part], Result], parts: Sequence[Part]) -> list[Result]:
+    """Return each part's result. The calls have any order, and must not call this function."""
+    remaining_parts, results = enumerate(parts), {}
 
     def process_remaining() -> None:
-        for part in remaining_parts:
-            process_part(part)
+        for index, part in remaining_parts:
+            results[index] = process_part(part)
 
     worker_count = min(_thread_count, len(parts)) - 1
     futures = [_executor.submit(process_remaining) for _ in range(worker_count) if _executor]
@@ -41,3 +45,4 @@ def process_parts(process_part: Callable[[Part], object], parts: Sequence[Part])
         for future in futures:
             if not future.cancel():  # On a busy machine, a thread may not have started yet.
                 future.result()
+    return [results[index] for index in range(len(parts))]

@@ -12,7 +12,6 @@ from sparsefed.process.threads import set_thread_count
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
 
-_MAXIMUM_THREAD_COUNT = 12  # More would mostly wait for the GIL.
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4  # From glibc's malloc.h.
 
 
@@ -43,8 +42,7 @@ class _ShardServer:
         """Share the cores among the shards that train at once. The widest device finishes last."""
         busy_share = min(assignment.plan.cohort_size / assignment.shard_count, 1)
         core_count = len(os.sched_getaffinity(0))
-        thread_count = math.ceil(2 * core_count / max(busy_share * self._shard_count, 2)) - 1
-        return min(max(thread_count, 1), _MAXIMUM_THREAD_COUNT)
+        return math.ceil(2 * core_count / max(busy_share * self._shard_count, 2)) - 1
 
 
 class ShardPool(WorkerPool):
