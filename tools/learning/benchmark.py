@@ -69,7 +69,7 @@ def create_scenario(run: Run, data_directory: Path) -> dict:
         "fleet": fleet | (BAD_LINKS if run.source == "bad_links" else {}),
         "model": {"parameter_count": run.parameter_count},
         "training": {"preset": run.preset, "daily_bytes": run.daily_bytes},
-        "telemetry": telemetry | {"full_history": run.full_history},
+        "telemetry": telemetry | dict.fromkeys(("full_history", "cache_fits"), run.full_history),
         "evaluation": {"interval_hours": run.interval_hours, "interval_share": 0.095},
     }
 

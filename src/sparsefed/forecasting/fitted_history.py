@@ -16,6 +16,7 @@ from sparsefed.forecasting.series import (
     fit_telemetry,
     predict_series,
 )
+from sparsefed.forecasting.surge.examples import Examples, create_examples
 from sparsefed.telemetry.measurements import Telemetry
 
 
@@ -80,6 +81,10 @@ class FittedHistory:
         if data := fit_history(self._config, telemetry):
             self._fits = {self._compute_training_scale(): (weakref.ref(telemetry), data.statistics)}
         return data
+
+    def create_training_examples(self, series: Series) -> Examples:
+        """Return the surge examples of `series`, which is that of `create_training_set`."""
+        return create_examples(series)
 
     def _compute_training_scale(self) -> float:
         return self._config.design.target_scale or compute_target_scale(self.get_target())

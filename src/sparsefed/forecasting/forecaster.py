@@ -98,7 +98,8 @@ class Forecaster:
         del data
         surge_step = None
         if surge := self._create_surge_network((weights, shell_count)):
-            surge_step = surge, surge.compute_gradients(create_examples(series), seed)
+            gradients = surge.compute_gradients(self.history.create_training_examples(series), seed)
+            surge_step = surge, gradients
         del series  # A forecast between two steps needs its memory.
         train_slice(network, steps, surge_step, rate, should_continue)
         return True

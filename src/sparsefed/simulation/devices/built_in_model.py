@@ -6,11 +6,13 @@ from functools import partial
 
 import numpy as np
 
+from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.model.manifest import Manifest
+from sparsefed.simulation.devices.cached_history import CachedHistory
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.scenario.definition import Scenario
@@ -27,15 +29,25 @@ class BuiltInModel:
         self._has_coordinator = scenario.training.preset != "local"
         self._manifest = manifest
         self._views = CleanedViews(telemetry, training_row_count)
+        self._cached_history = None
+        if self._section.cache_fits:
+            config = ForecasterConfig.from_manifest(manifest)
+            rows = self._views.get_history(training_row_count)
+            self._cached_history = CachedHistory(config, lambda: rows)
 
     def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
-        return Forecaster(self._manifest, lambda: self._views.get_history(get_row_count()))
+        return self._create_forecaster(lambda: self._views.get_history(get_row_count()))
+
+    def _create_forecaster(self, get_telemetry: Callable[[], Telemetry]) -> Forecaster:
+        forecaster = Forecaster(self._manifest, get_telemetry)
+        forecaster.history = self._cached_history or forecaster.history
+        return forecaster
 
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model`, with all local fits on the first `row_count` rows."""
         manifest, section = self._manifest, self._section
         fitted_history = self._views.get_history(row_count)
-        fitted_forecaster = Forecaster(manifest, lambda: fitted_history)
+        fitted_forecaster = self._create_forecaster(lambda: fitted_history)
         guard = fitted_forecaster.fit_guard(model)
 
         def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:

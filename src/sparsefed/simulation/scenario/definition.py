@@ -167,6 +167,11 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
     """The surge flag's false alarms per device and day, as a mean over the fleet."""
     full_history: bool = False
     """Whether devices can read all rows before the test period from the run's start."""
+    cache_fits: bool = False
+    """Gives the same results with half of the CPU time (journal/simulator-speed.md).
+
+    It is off because it needs about 5 MB of memory for each device. Turn it on if that fits.
+    """
 
     # Only for the built-in generator.
     history_days: _Day = 21.0
@@ -174,6 +179,8 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
 
     def __post_init__(self) -> None:
         options = self.get_read_options()
+        if self.cache_fits and not self.full_history:
+            raise InputError("cache_fits needs full_history")
         if self.directory is not None and self.pattern_change_day is not None:
             raise InputError("pattern_change_day needs the built-in generator; remove directory")
         for option in fields(options):
