@@ -1,5 +1,4 @@
 from dataclasses import replace
-from itertools import compress
 
 import numpy as np
 import pytest
@@ -51,11 +50,20 @@ def test_fault_that_has_ended_is_named_and_removed(name, column):
 
     cleaned = clean_telemetry(telemetry)
 
-    assert {(fault.kind, fault.column) for fault in cleaned.faults} == {
-        (kind, name) for name in compress(telemetry.columns, is_faulty.any(axis=0)) if kind
-    }
+    expected_faults = {(kind, telemetry.columns[column])} if kind else set()
+    assert {(fault.kind, fault.column) for fault in cleaned.faults} == expected_faults
     assert not (cleaned.telemetry.values == telemetry.values)[is_faulty].any()
     assert np.count_nonzero((cleaned.telemetry.values != expected)[~is_faulty]) < ROWS_PER_DAY / 4
+
+
+def test_frozen_rows_with_a_usual_client_count_are_named_and_removed():
+    telemetry = generate_office(1, 8, 1, 20)
+    telemetry.values[:, 1] = np.random.default_rng(0).poisson(40, telemetry.row_count)
+    expected = telemetry.values.copy()
+    telemetry.values[1_000:1_080], expected[1_000:1_080] = (4.2, 41), np.nan
+    cleaned = clean_telemetry(telemetry)
+    np.testing.assert_array_equal(cleaned.telemetry.values, expected)
+    assert [fault.kind for fault in cleaned.faults] == [DeviceFault.STUCK] * 2
 
 
 @pytest.mark.parametrize("factor", [1e-6, 1e-3, 8e3, 1e6])

@@ -73,6 +73,13 @@ def test_closure_is_unchanged_while_an_uncorrelated_column_varies():
     assert_unchanged(telemetry)
 
 
+def test_shaper_in_both_directions_is_unchanged():
+    telemetry = generate_office(1, 16, 1, 20)
+    telemetry.values[:, 1] = 0.1 * telemetry.values[:, 0] * draw_noise(0.2, telemetry.row_count)
+    telemetry.values[START_ROW : START_ROW + 80] = 4, 1
+    assert_unchanged(telemetry)
+
+
 def test_single_download_on_a_quiet_link_is_no_fault():
     telemetry = generate_office(1, 16)
     telemetry.values[START_ROW, 0] = 900

@@ -29,7 +29,6 @@ FAULTS = {
         lambda span: np.concatenate([*map(accumulate_bytes, np.array_split(span, 8))]),
     ),
     "zeros": (DeviceFault.ZEROS, np.zeros_like),
-    "stuck": (DeviceFault.STUCK, lambda span: np.full_like(span, np.median(span, axis=0))),
     "gap": (DeviceFault.GAP, lambda span: span * np.nan),
 }
 
@@ -37,7 +36,5 @@ FAULTS = {
 def inject_fault(values, name, rows, column=0):
     """Change `values[rows, column]` in place, and return the kind that a device should report."""
     kind, change_span = FAULTS[name]
-    if kind is DeviceFault.STUCK:  # A hung collector repeats whole rows.
-        column = slice(None)
     values[rows, column] = change_span(values[rows, column])
     return kind

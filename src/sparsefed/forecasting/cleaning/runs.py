@@ -73,7 +73,8 @@ def find_false_zeros(values: Floats, index: int, rows_per_day: int) -> list[Span
 def find_frozen_runs(values: Floats, rows_per_day: int) -> list[Span]:
     """Return the long runs of one whole row, with several values that otherwise hardly repeat.
 
-    A shaper or a constant bit rate holds one column, and a full or empty cell is at its extremes.
+    A shaper or a constant bit rate holds only rates, and a full or empty cell is at its extremes.
+    So one of those values must be a usual count.
     """
     is_repeat = values[1:] == values[:-1]
     runs = list_runs(np.logical_and.reduce([*is_repeat.T]), get_minimum_run_length(rows_per_day))
@@ -82,10 +83,12 @@ def find_frozen_runs(values: Floats, rows_per_day: int) -> list[Span]:
         return []
     is_volatile = is_repeat[is_other].mean(axis=0) <= _MAXIMUM_REPEAT_SHARE
     others = values[1:][is_other]
+    is_count = is_volatile & ~(others % 1 > 0).any(axis=0)
 
     def is_frozen(row: Floats) -> bool:
-        ranks = (others < row).mean(axis=0)[is_volatile & (row != 0)]
-        return len(ranks) > 1 and bool(((ranks > 0.02) & (ranks < 0.98)).any())
+        ranks = (others < row).mean(axis=0)[is_count]
+        has_usual_count = ((ranks > 0.02) & (ranks < 0.98)).any()
+        return bool(has_usual_count and np.count_nonzero(row[is_volatile]) > 1)
 
     return [(start, stop + 1) for start, stop in runs if is_frozen(values[start])]
 

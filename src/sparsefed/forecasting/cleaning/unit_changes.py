@@ -15,8 +15,9 @@ from sparsefed.forecasting.features import Floats, Rows
 # All shifts are natural logarithms.
 _PREFIX_SHIFT, _BYTE_SHIFT = math.log(1000), math.log(8)
 _QUANTILES = [0.01, 0.1, 0.5, 0.8, 0.9]
-_MINIMUM_SHIFT, _MINIMUM_MEAN_SHIFT = math.log(20), math.log(200)
-"""Of the quantiles. A weekend in the span, or outside it, hides a part of the shift."""
+"""The first is for a link that is often idle, whose nights have few nonzero values."""
+_MINIMUM_SHIFT = math.log(250)
+_MINIMUM_QUANTILE_SHIFT = math.log(20)  # A weekend hides a part of the higher quantiles' shift.
 _MAXIMUM_SPREAD_LOSS = math.log(10)
 """Lower rows with a narrower range are a closure. Only a weekend explains that in higher rows."""
 _WEEKEND_DAY_COUNT = 3
@@ -36,7 +37,7 @@ def find_unit_change(
         return None
     logs = np.log(np.abs(values))
     lowest, median, highest = select_quantiles(logs, [0, 0.5, 1])
-    if highest - lowest < _MINIMUM_MEAN_SHIFT:
+    if highest - lowest < _MINIMUM_SHIFT:
         return None
     logs -= median
 
@@ -57,17 +58,18 @@ def find_unit_change(
         parts = span_logs, np.delete(logs, slice(start, stop))
         inside, outside = (select_quantiles(part, _QUANTILES) for part in parts)
         shifts = sign * (inside - outside)
+        shift = float(shifts[1] if is_dense else shifts.mean())
         spread_losses = shifts[-2:] - shifts[1]
         if len(parts[sign < 0]) > _WEEKEND_DAY_COUNT * rows_per_day:
             spread_losses = np.abs(spread_losses)
         volatilities = [np.abs(np.diff(part)).mean() for part in parts]
         if (
-            shifts.min() > _MINIMUM_SHIFT
-            and shifts.mean() > _MINIMUM_MEAN_SHIFT
+            shifts[int(is_dense) :].min() > _MINIMUM_QUANTILE_SHIFT
+            and shift > _MINIMUM_SHIFT
             and (spread_losses.max() < _MAXIMUM_SPREAD_LOSS or not is_dense)
             and max(volatilities) < _MAXIMUM_VOLATILITY_RATIO * min(volatilities)
         ):
-            return (start, stop), math.exp(sign * _round_to_unit(shifts, is_dense))
+            return (start, stop), math.exp(sign * _round_to_unit(shift, is_dense))
     return None
 
 
@@ -93,9 +95,8 @@ def _find_highest_span(logs: Floats, penalty: float) -> Span:
     return start, stop
 
 
-def _round_to_unit(shifts: Floats, is_dense: bool) -> float:
+def _round_to_unit(shift: float, is_dense: bool) -> float:
     """Return the nearest ratio of bits or bytes with SI prefixes. Prefixes alone are likelier."""
-    shift = float(shifts[1] if is_dense else shifts.mean())
     nearest = _PREFIX_SHIFT * round(shift / _PREFIX_SHIFT)
     is_near = not is_dense or abs(shift - nearest) < 0.75 * _BYTE_SHIFT
     return nearest if is_near else nearest + math.copysign(_BYTE_SHIFT, shift - nearest)
