@@ -9,10 +9,12 @@ of `wifi`, and federated weights, the median forecast as a share of the true loa
 
 | Event | Before | Now | Now, 10th percentile |
 |---|---|---|---|
-| Start of a nightly backup of 400 Mbit/s | 1% | 96 to 102% | The same |
-| The same at 8 times the peak | 8% | 96 to 102% | The same |
-| A second crowd of 200 Mbit/s, rows 1 and 2 | 14%, 59% | 101%, 110% | 41%, 90% |
-| A first crowd of 8 times the peak, rows 1 to 5 | 13 to 37% | 82 to 95% | 47 to 61% |
+| Start of a nightly backup of 400 Mbit/s | 1% | 98% | 98% |
+| The same at 8 times the peak | 8% | 98% | 98% |
+| A second load of 200 Mbit/s, rows 1 and 2 | 14%, 59% | 77%, 102% | 57%, 77% |
+| The same with 40 clients | | 101%, 110% | 54%, 97% |
+| A first load of 8 times the peak, rows 1 to 3 | 14%, 13%, 27% | 50%, 29%, 88% | 18%, 10%, 57% |
+| The same with 40 clients | | 90%, 99%, 88% | 58%, 56%, 56% |
 
 `upper_forecast` was 0 to 3.3 times the load, and is 1.0 to 1.7 times.
 
@@ -53,9 +55,8 @@ of them. On `cesnet`, 10% of such first rows did. So no fixed rule suits both, a
 | **Limits 4 times higher for two rows, if no other column rose** | 8.27 (3), with the [second scale](target-scale.md#quiet-devices) | 0.65 (0) | 11.75 |
 
 A hard threshold failed on `cesnet`: a record burst has no precedent, although hundreds of smaller ones ended at once.
-The generator's last 0.2 points were four rows, downloads of 3 to 7 times the peak without a new client. The
-first table is from before that last step, so it holds for crowds that bring clients. Without `target_scale`, the
-estimator gains 0.7 and 1.2 points on two inner splits of `wifi`.
+The generator's last 0.2 points were four rows, downloads of 3 to 7 times the peak without a new client. Without `target_scale`,
+the estimator gains 0.7 and 1.2 points on two inner splits of `wifi`.
 
 Not solved: a job that moves by an hour is missed twice, and a weekly job needs 2 weeks within 12,096 rows,
 which rules out rows of one minute.
