@@ -32,6 +32,7 @@ from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
     Series,
     TrainingSet,
+    list_fitted_rows,
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import create_examples
@@ -41,7 +42,7 @@ from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, gather_batch, train_slice
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
-from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
+from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.units import SECONDS_PER_DAY
 
 ModelSlice = tuple[Floats, int]
@@ -72,8 +73,8 @@ class Forecaster:
 
     def has_training_data(self) -> bool:
         """Return whether `train` would find usable data. It fits nothing."""
-        target = self._get_telemetry().get_column(self._config.target_column)
-        rows = list_origin_rows(target[-HISTORY_ROW_COUNT:], self._config.horizon_steps)
+        config = self._config
+        rows = list_fitted_rows(config.design, self.history.get_target(), config.horizon_steps)
         return len(rows) >= MINIMUM_TRAINING_ROW_COUNT
 
     def set_input_noise(self, input_noise: float) -> None:
