@@ -11,7 +11,7 @@ offset and count that the other kernels use.
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import cast
+from typing import Any, cast
 
 import numba
 import numpy as np
@@ -50,6 +50,7 @@ _CURSOR_DTYPE = np.dtype(
 )
 
 Blocks = NDArray[np.void]
+Sums = NDArray[np.signedinteger[Any]]
 
 _count_trailing_zeros = cast(Callable[[uint64], uint64], numbers.trailing_zeros)
 
@@ -66,13 +67,12 @@ _buffers = _Buffers()
 _threads = ThreadPoolExecutor(_THREAD_COUNT, "merge")
 
 
-def add_updates(sums: NDArray[np.int64], payloads: Buffer) -> None:
+def add_updates(sums: Sums, payloads: Buffer) -> None:
     """Add concatenated `payloads`, each of which `inspect_update` has accepted, to `sums`.
 
     Other bytes give a meaningless sum or CodecError, but never an access outside an array.
     """
-    # Numba would compile the kernels once more for a writable array.
-    data = np.frombuffer(memoryview(payloads).toreadonly(), np.uint8)
+    data = _view_bytes(payloads)
     blocks = _parse_blocks(data)
     if (blocks["start"] >= len(sums)).any():
         raise CodecError(f"index {blocks['start'].max()} is outside a vector of size {len(sums)}")
@@ -90,6 +90,17 @@ def add_updates(sums: NDArray[np.int64], payloads: Buffer) -> None:
 
     # The ranges are disjoint, and the kernels release the GIL.
     list(_threads.map(add_range, np.unique(range_indices)))
+
+
+def compute_change_bound(payloads: Buffer) -> float:
+    """Return an upper bound of what `add_updates` adds to or subtracts from any one sum."""
+    blocks = _parse_blocks(_view_bytes(payloads))
+    return np.inf if blocks["excess_count"].any() else float(blocks["magnitude"].sum(dtype=float))
+
+
+def _view_bytes(payloads: Buffer) -> NDArray[np.uint8]:
+    # Numba would compile the kernels once more for a writable array.
+    return np.frombuffer(memoryview(payloads).toreadonly(), np.uint8)
 
 
 def _split_groups(blocks: Blocks) -> list[Blocks]:
@@ -158,7 +169,7 @@ def _read_rice(data: NDArray[np.uint8], offset: int, count: int) -> tuple[int, i
 
 
 @numba.njit(nogil=True)
-def _add_sparse_blocks(sums: NDArray[np.int64], data: NDArray[np.uint8], blocks: Blocks) -> None:
+def _add_sparse_blocks(sums: Sums, data: NDArray[np.uint8], blocks: Blocks) -> None:
     """Add `blocks` with any Rice parameter directly to `sums`."""
     for block in blocks:
         count, parameter, rank = block["value_count"], block["parameter"], 0
@@ -220,7 +231,7 @@ def _load_word(data: NDArray[np.uint8], offset: int) -> uint64:
 
 @numba.njit(nogil=True)
 def _add_group(
-    sums: NDArray[np.int64],
+    sums: Sums,
     data: NDArray[np.uint8],
     blocks: Blocks,
     low_words: NDArray[uint64],

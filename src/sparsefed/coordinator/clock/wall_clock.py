@@ -27,6 +27,8 @@ _REACHED_TIME_INTERVAL_SECONDS = 10.0
 # A large cohort is rarely complete, and an early seal that is this much later delays no device.
 _ROUND_POLL_SECONDS_PER_DEVICE = 1e-3
 _ROUND_POLL_SHARE = 0.01
+# The leader wakes this long before a deadline, to merge the segments that have arrived.
+_MERGE_LEAD_SECONDS = 1.5
 
 ClockReadings = Mapping[str, ClockReading | None]
 """By member, all taken at one instant. None marks an unreachable member."""
@@ -62,9 +64,9 @@ class WallClockDriver:
         poll_seconds = max(
             poll_seconds, min(cohort_seconds, _ROUND_POLL_SHARE * plan.round_seconds)
         )
-        timeout_seconds = min(
-            view.head.deadline - now, _REACHED_TIME_INTERVAL_SECONDS + _POLL_SECONDS
-        )
+        seconds = view.head.deadline - now
+        seconds -= _MERGE_LEAD_SECONDS if seconds > _MERGE_LEAD_SECONDS + poll_seconds else 0
+        timeout_seconds = min(seconds, _REACHED_TIME_INTERVAL_SECONDS + _POLL_SECONDS)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 await asyncio.sleep(poll_seconds)

@@ -24,7 +24,7 @@ _PARTIAL_SUM_BYTES_PER_PARAMETER = 3
 _BASE_TIMEOUT_SECONDS = 10.0
 _MINIMUM_BYTES_PER_SECOND = 20_000_000
 # Most of a cohort uploads long before the deadline. After such a gap, few segments will follow.
-_ARRIVAL_GAP_SECONDS = 5.0
+_ARRIVAL_GAP_SECONDS = 1.0
 
 _logger = structlog.get_logger()
 

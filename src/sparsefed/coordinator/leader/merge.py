@@ -8,7 +8,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from sparsefed.compression.codec import BLOCK_SIZE, add_payload, encode_dense
-from sparsefed.coordinator.state.partial_sums import PartialSum
+from sparsefed.coordinator.state.partial_sums import PartialSum, Sums, compute_magnitude
 from sparsefed.coordinator.state.records import Segment
 from sparsefed.coordinator.state.segments import Segments, count_bytes, count_updates
 from sparsefed.model.manifest import Manifest
@@ -16,21 +16,23 @@ from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError
 
 # Each call of the kernel passes over the whole sum, which only enough payload repays.
-_PASS_BYTES_PER_PARAMETER = 1.5
+_PASS_BYTES_PER_PARAMETER = 1.0
 # Bounds the payloads of one call of the kernel. The next group is read meanwhile.
-_GROUP_BYTES = 40 << 20
+_GROUP_BYTES = 24 << 20
 # More reads would queue on the link until they are hedged, which multiplies the traffic.
 _CONCURRENT_READ_COUNT = 12
 _CONCURRENT_READ_BYTES = 4 << 20
 # Importing and compiling the kernel takes 3 s, which a small model repays only with large cohorts.
 _KERNEL_UPDATE_COUNT = 1000
+_DIGEST_CHUNK_SIZE = 1 << 16
 
 
 class Merge:
     """The sum of `segments`. Discard it after any exception except BlobUnavailableError."""
 
     def __init__(self, manifest: Manifest) -> None:
-        self.sums = np.zeros(manifest.parameter_count, "<i8")
+        self.sums = _create_sums(manifest.parameter_count)
+        self._bound = 0.0  # Of the absolute values of `sums`.
         self.segments: Segments = {}
         self._shell_bounds = manifest.shell_bounds
         self._buffers: list[NDArray[np.uint8]] = []  # Reused, to avoid page faults.
@@ -38,7 +40,7 @@ class Merge:
     async def retain_subset(self, segments: Segments) -> None:
         """Clear the sum unless it holds only some of `segments`."""
         if any(segments.get(key) != segment for key, segment in self.segments.items()):
-            self.segments = {}
+            self.segments, self._bound = {}, 0.0
             await asyncio.to_thread(self.sums.fill, 0)  # Cheaper than faulting in new pages.
 
     def select_missing(self, segments: Segments) -> Segments:
@@ -58,7 +60,7 @@ class Merge:
             while read is not None:
                 buffer, size = await read
                 read = next(reads, None)
-                await asyncio.to_thread(_add_payloads, self.sums, buffer[:size].data, update_count)
+                await asyncio.to_thread(self._add_payloads, buffer[:size].data, update_count)
                 self.segments |= groups[added_count]
                 added_count += 1
                 self._buffers.append(buffer)
@@ -72,6 +74,9 @@ class Merge:
     async def add_partial_sum(self, partial_sum: PartialSum, segments: Segments) -> None:
         """Add `partial_sum` if it is the sum of exactly `segments`, and all of them are missing."""
         if partial_sum.get_keys() == segments.keys() and self.segments.keys().isdisjoint(segments):
+            await asyncio.to_thread(
+                lambda: self._reserve_range(partial_sum.compute_bound(self.sums))
+            )
             await asyncio.to_thread(partial_sum.add_to, self.sums)
             self.segments |= segments
 
@@ -83,9 +88,26 @@ class Merge:
 
     def compute_digests(self) -> list[bytes]:
         return [
-            xxhash.xxh3_128_digest(self.sums[start:stop].data)
-            for start, stop in pairwise(self._shell_bounds)
+            _compute_digest(self.sums[start:stop]) for start, stop in pairwise(self._shell_bounds)
         ]
+
+    def _add_payloads(self, payloads: BlobData, version_update_count: int) -> None:
+        if len(self.sums) > BLOCK_SIZE or version_update_count >= _KERNEL_UPDATE_COUNT:
+            from sparsefed.aggregation.merge_kernel import add_updates, compute_change_bound
+
+            self._reserve_range(compute_change_bound(payloads))
+            add_updates(self.sums, payloads)
+        else:
+            add_payload(self.sums, payloads)
+
+    def _reserve_range(self, change_bound: float) -> None:
+        """Widen `sums` if a change of up to `change_bound` could overflow it."""
+        limit = np.iinfo(np.int32).max
+        self._bound += change_bound
+        if self.sums.dtype == np.int32 and self._bound > limit:
+            self._bound = compute_magnitude(self.sums) + change_bound
+            if self._bound > limit:
+                self.sums = self.sums.astype(np.int64)
 
     async def _read_payloads(
         self, blobs: BlobStore, segments: Segments
@@ -122,8 +144,22 @@ class Merge:
 
 def compile_merge(manifest: Manifest) -> None:
     """Compile the kernel if the model needs it, so that the process's first merge is not slow."""
-    sums = np.zeros(min(manifest.parameter_count, BLOCK_SIZE + 1), np.int64)
-    _add_payloads(sums, encode_dense(np.ones(1, np.int8)), version_update_count=1)
+    if manifest.parameter_count > BLOCK_SIZE:
+        from sparsefed.aggregation.merge_kernel import add_updates
+
+        add_updates(np.zeros(1, np.int32), encode_dense(np.ones(1, np.int8)))
+
+
+def _create_sums(size: int) -> Sums:
+    """The norm bound keeps nearly every sum within 32 bits, which halves a large one's memory."""
+    return np.zeros(size, np.int32 if size > BLOCK_SIZE else np.int64)
+
+
+def _compute_digest(sums: Sums) -> bytes:
+    digest = xxhash.xxh3_128()
+    for start in range(0, len(sums), _DIGEST_CHUNK_SIZE):
+        digest.update(sums[start : start + _DIGEST_CHUNK_SIZE].astype("<i8").data)
+    return digest.digest()
 
 
 def _copy_payloads(segment: Segment, content: memoryview, target: NDArray[np.uint8]) -> None:
@@ -137,15 +173,6 @@ def _copy_payloads(segment: Segment, content: memoryview, target: NDArray[np.uin
             )
         target[: update.size] = np.frombuffer(payload, np.uint8)
         target = target[update.size :]
-
-
-def _add_payloads(sums: NDArray[np.int64], payloads: BlobData, version_update_count: int) -> None:
-    if len(sums) > BLOCK_SIZE or version_update_count >= _KERNEL_UPDATE_COUNT:
-        from sparsefed.aggregation.merge_kernel import add_updates
-
-        add_updates(sums, payloads)
-    else:
-        add_payload(sums, payloads)
 
 
 def _split_groups(segments: Segments) -> list[Segments]:

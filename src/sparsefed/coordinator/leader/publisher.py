@@ -82,6 +82,7 @@ class Publisher:
         merge = await self._merge.compute_sum(segments)
         # From here until the commit is known to have succeeded, the model is ahead of the cluster.
         self._model = None
+        sum_digests = asyncio.create_task(asyncio.to_thread(merge.compute_digests))
         if head.rollback and update_count == 0:
             target_version = head.rollback.target_version
             lattice = await DifferenceStore(self._context).read_lattice(target_version)
@@ -90,7 +91,7 @@ class Publisher:
             target_version = None
             moves = await asyncio.to_thread(model.apply_version, merge, view.control.plan)
         _logger.info(RoundEvent.MERGED, version=model.version, update_count=update_count)
-        if await self._publish(view, model, merge, moves, target_version):
+        if await self._publish(view, model, merge, await sum_digests, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
             del merge  # Otherwise its memory could not be released.
@@ -101,14 +102,14 @@ class Publisher:
         view: ClusterView,
         model: MasterModel,
         merge: Merge,
+        sum_digests: list[bytes],
         moves: list[bytes],
         rollback_target: int | None,
     ) -> bool:
         version, context = model.version, self._context
-        stored_moves, snapshot, sum_digests, checksums = await asyncio.gather(
+        stored_moves, snapshot, checksums = await asyncio.gather(
             write_payloads(context.blobs, retention.MOVES_KIND, version, moves),
             retention.write_snapshot(context, model),
-            asyncio.to_thread(merge.compute_digests),
             asyncio.to_thread(model.compute_checksums),
         )
         record = VersionRecord(

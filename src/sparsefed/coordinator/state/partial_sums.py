@@ -15,6 +15,8 @@ _CHUNK_SIZE = 1 << 13
 _ITEM_SIZES = (1, 2, 4, 8)
 _HEADER_SIZE = struct.Struct("<I")
 
+Sums = NDArray[np.signedinteger[Any]]
+
 
 class SumRequest(msgspec.Struct, frozen=True, array_like=True):
     """Names every segment of the sum, so its result does not depend on earlier requests."""
@@ -46,7 +48,12 @@ class PartialSum:
         """Return the keys of the segments in the sum."""
         return set(self._header.keys)
 
-    def add_to(self, sums: NDArray[np.int64]) -> None:
+    def compute_bound(self, sums: Sums) -> int:
+        """Return the largest absolute value that `add_to` adds."""
+        pairs = _pair_chunks(sums, self._chunks, self._header.item_sizes)
+        return max(compute_magnitude(chunk) for _, chunk in pairs)
+
+    def add_to(self, sums: Sums) -> None:
         for target, chunk in _pair_chunks(sums, self._chunks, self._header.item_sizes):
             target += chunk
 
@@ -61,7 +68,7 @@ class MergePeers(Protocol):
         """Send an encoded `SumRequest` and return the response, or raise BlobUnavailableError."""
 
 
-def encode_partial_sum(keys: Iterable[str], sums: NDArray[np.int64]) -> memoryview:
+def encode_partial_sum(keys: Iterable[str], sums: Sums) -> memoryview:
     chunks = _split_chunks(sums)
     item_sizes = list(map(_select_item_size, chunks))
     header = msgspec.msgpack.encode(_Header(list(keys), item_sizes))
@@ -75,14 +82,18 @@ def encode_partial_sum(keys: Iterable[str], sums: NDArray[np.int64]) -> memoryvi
     return data
 
 
-def _select_item_size(chunk: NDArray[np.int64]) -> int:
+def compute_magnitude(sums: Sums) -> int:
+    return max(int(sums.max()), -int(sums.min()))
+
+
+def _select_item_size(chunk: Sums) -> int:
     magnitude = max(int(chunk.max()), ~int(chunk.min()))
     return next(size for size in _ITEM_SIZES if magnitude.bit_length() < 8 * size)
 
 
 def _pair_chunks(
-    sums: NDArray[np.int64], data: memoryview, item_sizes: Sequence[int]
-) -> Iterator[tuple[NDArray[np.int64], NDArray[np.signedinteger[Any]]]]:
+    sums: Sums, data: memoryview, item_sizes: Sequence[int]
+) -> Iterator[tuple[Sums, Sums]]:
     """Yield a view of each chunk of `sums`, and a view of its encoding in `data`."""
     offset = 0
     for chunk, item_size in zip(_split_chunks(sums), item_sizes, strict=True):
@@ -90,5 +101,5 @@ def _pair_chunks(
         offset += item_size * len(chunk)
 
 
-def _split_chunks(sums: NDArray[np.int64]) -> list[NDArray[np.int64]]:
+def _split_chunks(sums: Sums) -> list[Sums]:
     return [sums[start : start + _CHUNK_SIZE] for start in range(0, len(sums), _CHUNK_SIZE)]
