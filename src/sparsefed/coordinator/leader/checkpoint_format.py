@@ -1,19 +1,50 @@
 """A checkpoint's blob, which is a safetensors file. That library would copy each array twice."""
 
+import dataclasses
 import json
 import struct
+import weakref
+from collections.abc import Callable
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.aggregation.optimizer import ModelState
 from sparsefed.storage.blobs import BlobData
 
 _HEADER_SIZE = struct.Struct("<Q")
+_ALIGNMENT_BYTES = 64
 _OPTIONAL_ARRAYS = ("first_moment", "curvature_factors")
 
 
+class CheckpointBuffer:
+    """Keeps `state` inside its own checkpoint, so that saving it needs no copy."""
+
+    def __init__(self, state: ModelState) -> None:
+        self._copy_state(state)
+
+    def export_data(self) -> memoryview:
+        """Return the checkpoint. It never changes, if each write follows `prepare_write`."""
+        if (view := self._get_export()) is None:
+            view = np.frombuffer(self._data, np.uint8)
+            self._get_export: Callable[[], NDArray[np.uint8] | None] = weakref.ref(view)
+        return view.data
+
+    def prepare_write(self) -> ModelState:
+        """Return `state`, in a new buffer if a slow replica still reads the exported one."""
+        if self._get_export() is not None:
+            self._copy_state(self.state)
+        return self.state
+
+    def _copy_state(self, state: ModelState) -> None:
+        self._data, self._get_export = encode_state(state), lambda: None
+        self.state = dataclasses.replace(state, **_view_arrays(state, self._data))
+
+
 def encode_state(state: ModelState) -> memoryview:
-    arrays, offset = state.get_arrays(), 0
+    # This order and the header's padding align every array.
+    arrays, offset = dict(sorted(state.get_arrays().items(), key=lambda item: -item[1].itemsize)), 0
     header: dict[str, object] = {"__metadata__": {"format_version": "1"}}
     for name, array in arrays.items():
         header[name] = {
@@ -22,6 +53,7 @@ def encode_state(state: ModelState) -> memoryview:
             "data_offsets": (offset, offset := offset + array.nbytes),
         }
     text = json.dumps(header).encode()
+    text += b" " * (-(_HEADER_SIZE.size + len(text)) % _ALIGNMENT_BYTES)
     parts: list[BlobData] = [
         _HEADER_SIZE.pack(len(text)) + text,
         *(array.data for array in arrays.values()),
@@ -35,11 +67,17 @@ def restore_state(state: ModelState, data: BlobData) -> None:
 
     A checkpoint from before release 0.3.0 lacks the Kronecker optimizer's arrays, which start at 0.
     """
+    arrays = dict.fromkeys(_OPTIONAL_ARRAYS, 0) | _view_arrays(state, data)
+    for name, array in state.get_arrays().items():
+        array[...] = arrays[name]
+
+
+def _view_arrays(state: ModelState, data: BlobData) -> dict[str, Any]:
     arrays_offset = _HEADER_SIZE.size + _HEADER_SIZE.unpack_from(data)[0]
     header = json.loads(bytes(data[_HEADER_SIZE.size : arrays_offset]))
     content = memoryview(data)[arrays_offset:]
-    for name, array in state.get_arrays().items():
-        if name in _OPTIONAL_ARRAYS and name not in header:
-            array.fill(0)
-        else:
-            array[...] = np.frombuffer(content[slice(*header[name]["data_offsets"])], array.dtype)
+    return {
+        name: np.frombuffer(content[slice(*header[name]["data_offsets"])], array.dtype)
+        for name, array in state.get_arrays().items()
+        if name in header
+    }

@@ -84,10 +84,6 @@ class DistributedMerge:
         self._merge.release_buffers()  # The selection of moves needs as much memory.
         return self._merge
 
-    def release_memory(self) -> None:
-        """Drop the result of `compute_sum`. A new sum gets its pages only when it is written."""
-        self._merge = Merge(self._context.manifest)
-
     async def _prepare_sum(self, segments: Segments) -> None:
         """Wait for the addition in progress, then clear a sum that has other segments."""
         addition, self._addition = self._addition, None

@@ -7,13 +7,13 @@ therefore writes only its moves, and the large state is checkpointed off the cri
 import asyncio
 from itertools import pairwise
 
-from sparsefed.aggregation.optimizer import apply_sums, create_state, reset_optimizer
+from sparsefed.aggregation.optimizer import ModelState, apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.coordinator.downloads.differences import Lattice
-from sparsefed.coordinator.leader.checkpoint_format import encode_state, restore_state
+from sparsefed.coordinator.leader.checkpoint_format import CheckpointBuffer, restore_state
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -45,7 +45,11 @@ class MasterModel:
         self.replay_bytes = 0
         """The payload that a new leader would have to merge again."""
         self._manifest = manifest
-        self._state = create_state(manifest)
+        self._buffer = CheckpointBuffer(create_state(manifest))
+
+    @property
+    def _state(self) -> ModelState:
+        return self._buffer.state
 
     def apply_version(self, merge: Merge, plan: Plan) -> list[bytes]:
         """Become the next version by applying `merge`. Return the moves of each shell."""
@@ -79,16 +83,16 @@ class MasterModel:
         return [encode_dense(shell) for shell in self._split_shells(self._state.lattice)]
 
     def encode_checkpoint(self) -> memoryview:
-        return encode_state(self._state)
+        return self._buffer.export_data()
 
     def restore_checkpoint(self, version: int, data: bytes) -> None:
-        restore_state(self._state, data)
+        restore_state(self._buffer.prepare_write(), data)
         self.version = self.checkpoint_version = version
 
     def _apply_merge(self, merge: Merge, recipe: Recipe) -> None:
         counts = merge.count_shell_updates()
         apply_sums(
-            self._state,
+            self._buffer.prepare_write(),
             self._manifest,
             recipe,
             self.version - self._model_version,
@@ -102,7 +106,8 @@ class MasterModel:
         reset_optimizer(self._state)
 
     def _apply_moves(self, moves: list[bytes]) -> None:
-        for shell, payload in zip(self._split_shells(self._state.lattice), moves, strict=True):
+        shells = self._split_shells(self._buffer.prepare_write().lattice)
+        for shell, payload in zip(shells, moves, strict=True):
             add_payload(shell, payload)
         self.version += 1
 

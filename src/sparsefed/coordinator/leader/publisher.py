@@ -29,9 +29,6 @@ from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
-# A checkpoint uses the memory of the sum, so the next merge waits for it, but only this long.
-_CHECKPOINT_WAIT_SECONDS = 10.0
-
 _logger = structlog.get_logger()
 
 
@@ -45,7 +42,6 @@ class Publisher:
         self._model: MasterModel | None = None
         self._merge = DistributedMerge(context)
         self._checkpoint_task: asyncio.Task[None] | None = None
-        self._unawaited_checkpoint: asyncio.Task[None] | None = None
 
     async def read_segments(self, version: int) -> Segments:
         self.segments = await read_segments(self._context.metadata, version, self.segments)
@@ -53,15 +49,11 @@ class Publisher:
 
     def is_prepared(self, base_version: int) -> bool:
         """Return whether `prepare_version` has nothing to wait for."""
-        has_model = self._model is not None and self._model.version == base_version
-        return has_model and self._unawaited_checkpoint is None
+        return self._model is not None and self._model.version == base_version
 
     async def prepare_version(self, base_version: int, segments: Segments) -> None:
         """Do the work that need not wait for the seal of `base_version`."""
         await self._load_model(base_version)
-        if self._unawaited_checkpoint is not None:
-            await asyncio.wait([self._unawaited_checkpoint], timeout=_CHECKPOINT_WAIT_SECONDS)
-            self._unawaited_checkpoint = None
         await self._merge.add_early(segments)
 
     async def roll_forward(self, view: ClusterView) -> None:
@@ -94,8 +86,7 @@ class Publisher:
         if await self._publish(view, model, merge, await sum_digests, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
-            del merge  # Otherwise its memory could not be released.
-            await self._start_checkpoint(model, head.oldest_version)
+            self._start_checkpoint(model, head.oldest_version)
 
     async def _publish(
         self,
@@ -140,13 +131,13 @@ class Publisher:
             self._model = await load_master(self._context, version, self._merge)
         return self._model
 
-    async def _start_checkpoint(self, model: MasterModel, oldest_version: int) -> None:
+    def _start_checkpoint(self, model: MasterModel, oldest_version: int) -> None:
         is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
         if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
-            self._merge.release_memory()
-            data = await asyncio.to_thread(model.encode_checkpoint)
-            self._checkpoint_task = self._unawaited_checkpoint = asyncio.create_task(
-                self._save_checkpoint(model, model.version, data, oldest_version)
+            self._checkpoint_task = asyncio.create_task(
+                self._save_checkpoint(
+                    model, model.version, model.encode_checkpoint(), oldest_version
+                )
             )
 
     async def _save_checkpoint(
