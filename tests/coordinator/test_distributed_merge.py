@@ -152,15 +152,15 @@ async def test_repeated_computation_adds_nothing_twice(cluster):
 
 
 async def test_peer_discards_a_sum_whose_addition_failed_halfway(cluster, monkeypatch):
-    def add_and_fail(sums, *arguments):
-        sums[0] += 1
+    def add_and_fail(merge, *arguments):
+        merge.sums[0] += 1
         raise MemoryError
 
     segments = await cluster.create_segments(0, 2)
     share = {key: item for key, item in segments.items() if item.blob.writer_name == "first"}
     request = msgspec.msgpack.encode(SumRequest(share, is_final=False))
     with monkeypatch.context() as patch:
-        patch.setattr("sparsefed.coordinator.leader.merge._add_payloads", add_and_fail)
+        patch.setattr("sparsefed.coordinator.leader.merge.Merge._add_payloads", add_and_fail)
         with pytest.raises(MemoryError):
             await cluster.services["first"].handle_request(request)
     await cluster.check_sum(segments)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -82,9 +83,10 @@ def apply_sums(
 ) -> None:
     """Apply the sum of the updates to `version`. A shell without updates does not change."""
     state.blocks.clear()
-    for shell, update_count in enumerate(update_counts):
-        if update_count == 0:
-            continue
+
+    def apply_shell(shell: int) -> None:
+        if (update_count := update_counts[shell]) == 0:
+            return
         rate = compute_rate(recipe, version, update_count)
         mean_factor = 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
         if recipe.server_optimizer == ServerOptimizer.KRONECKER and shell == 0:
@@ -96,6 +98,11 @@ def apply_sums(
             for chunk, lattice_step in _iterate_chunks(manifest, shell):
                 steps = sums[chunk].astype(np.float32) * (rate * mean_factor / lattice_step)
                 _move_master(state.master[chunk], steps, manifest.index_limit)
+
+    with ThreadPoolExecutor(1) as executor:
+        wide_shells = executor.map(apply_shell, range(1, len(update_counts)))
+        apply_shell(0)
+        list(wide_shells)
 
 
 def compute_rate(recipe: Recipe, version: int, update_count: int) -> float:

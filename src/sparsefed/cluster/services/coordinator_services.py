@@ -91,7 +91,7 @@ async def _forward_isolation(node: Node, gateway: Gateway) -> None:
 
 async def run_controller(node: Node) -> None:
     """Serve the operator API and compete for the leadership."""
-    set_thread_count(len(os.sched_getaffinity(0)) // 2)  # For the server optimizer.
+    set_thread_count(len(os.sched_getaffinity(0)))  # The gateways wait for the optimizer.
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
         clock, clock_routes = _create_clock_driver(node, stores, context)
