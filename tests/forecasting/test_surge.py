@@ -106,6 +106,19 @@ def test_pooled_false_alarms_follow_the_option(rate):
     assert false_alarms.mean() * ROWS_PER_DAY == pytest.approx(rate, rel=0.25)
 
 
+def test_false_alarms_follow_the_option_with_12_to_24_hours_of_history():
+    false_alarms, generator = [], np.random.default_rng(0)
+    for index in range(40):
+        telemetry = generate_telemetry(3, index, index, 9)
+        for start in range(index, 7 * ROWS_PER_DAY, 199):
+            row_count = generator.integers(ROWS_PER_DAY // 2, ROWS_PER_DAY)
+            values = telemetry.values[start : start + row_count + 72]
+            rows = replace(telemetry, start_time=telemetry.timestamps[start], values=values)
+            surges, is_onset = predict_test_rows(rows, row_count)
+            false_alarms.append(surges.flags & ~is_onset)
+    assert np.hstack(false_alarms).mean() * ROWS_PER_DAY == pytest.approx(2, rel=0.25)
+
+
 def test_false_alarm_rate_holds_when_onsets_become_five_times_as_frequent():
     onset_rates = np.repeat([0.004, 0.02], 4_000)
     results = [predict_test_rows(create_bursts(onset_rates, seed=i), 4_000) for i in range(6)]
@@ -174,3 +187,14 @@ def test_scheduled_surge_on_a_quiet_link_is_flagged_in_a_busy_fleet(name, traine
         flags = surges.select_flags(fleet_threshold=0.35)  # That of the built-in generator's fleet.
         assert set(flags[is_onset & is_scheduled]) == {True}
         assert flags[~is_onset].sum() <= 2
+
+
+def test_weekly_job_is_flagged_when_only_the_whole_target_has_its_runs():
+    telemetry, start = add_events(generate_office(1, 29), "weekly_backup"), 23 * ROWS_PER_DAY
+    values, start_time = telemetry.values, telemetry.timestamps[start]
+    row = 28 * ROWS_PER_DAY + 24 - HORIZON_STEPS
+    history = replace(telemetry, start_time=start_time, values=values[start : row + 1])
+    forecaster = Forecaster(MANIFEST, lambda: history, lambda: values[: row + 1, 0])
+    classifier, rows = forecaster.fit_surge_classifier(None), np.array([row - 1, row]) - start
+    surges = forecaster.predict_surges(None, classifier, history, rows, 2)
+    assert surges.select_flags(fleet_threshold=0.35).tolist() == [False, True]

@@ -27,7 +27,7 @@ from sparsefed.forecasting.guard import (
 )
 from sparsefed.forecasting.network import Batch, Network
 from sparsefed.forecasting.scale_mixture import mix_scales
-from sparsefed.forecasting.schedule import Schedule
+from sparsefed.forecasting.schedule import FORECAST_PROBABILITY, Schedule
 from sparsefed.forecasting.series import (
     MINIMUM_TRAINING_ROW_COUNT,
     Series,
@@ -37,7 +37,7 @@ from sparsefed.forecasting.series import (
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.flag import Surges, flag_surges
-from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.forecasting.surge.onsets import Values, compute_onset_thresholds
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, gather_batch, train_slice
 from sparsefed.model.layout import unflatten_slice
@@ -184,7 +184,12 @@ class Forecaster:
         series, start = inputs
         examples = create_examples(series, classifier.margin)
         network = self._create_surge_network(model)
-        return flag_surges(classifier, network, examples, origin_rows - start, false_alarms_per_day)
+        rows = origin_rows - start
+        surges = flag_surges(classifier, network, examples, rows, false_alarms_per_day)
+        thresholds = compute_onset_thresholds(series.telemetry.values[:, 0], rows, examples.margin)
+        del inputs, series, examples  # The schedule needs their memory.
+        loads = self.create_schedule(telemetry).raise_forecasts(origin_rows, thresholds)
+        return surges.add_onsets(loads > thresholds, FORECAST_PROBABILITY)
 
     def generate_guard_steps(
         self, get_model: Callable[[], ModelSlice | None], row_count: int = HISTORY_ROW_COUNT

@@ -12,17 +12,18 @@ from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.forecasting.surge.shared_network import PRIOR_LOGIT, SurgeNetwork, apply_sigmoid
 
 LOCAL_PENALTIES = (25.0,)
-CORRECTION_PENALTIES = (500.0, 40.0)
-"""The ridge penalties with a shared network. The lower one suits a device unlike the fleet."""
+CORRECTION_PENALTIES = (1e5, 500.0, 40.0)
+"""The ridge penalties with a shared network. The lowest suits a device unlike the fleet."""
 
 _FOLD_COUNT = 5
 _FOLD_BLOCK_ROW_COUNT = 36
-_CALIBRATION_GAIN = 3.0
-"""Weakens the penalty on the intercept and on the shared logit."""
+_INTERCEPT_GAIN = 3.0  # Weakens its penalty.
+_SHARED_LOGIT_GAIN = 0.5  # An error in its coefficient moves the highest probabilities most.
 _MAXIMUM_ITERATION_COUNT = 12
 _MAXIMUM_LOGIT_STEP = 3.0  # A longer Newton step can diverge.
 _LOGIT_TOLERANCE = 0.5
-_PARAMETER_COST = 2.0  # In log loss. Twice Akaike's, because consecutive rows are correlated.
+_EVENT_ROW_COUNT = 3.0
+"""The correlated rows of one surge. The log loss divided by this is that of independent events."""
 _TOLERATED_LOG_LOSS = 30.0  # In total, so that a few surprising rows do not discard the network.
 _BATCH_SIZE = 192  # Bounds the memory of temporary arrays.
 
@@ -98,11 +99,13 @@ def fit_classifier(network: SurgeNetwork | None, examples: Examples) -> SurgeCla
         steps = np.array([solve_step(total - part) for part in generate_derivatives(coefficients)])
         logits = np.hstack([coefficients @ inputs + offsets for inputs, offsets in designs])
         parameter_count = np.trace(np.linalg.solve(total[:, :-1] + ridge, total[:, :-1]))
-        loss = _compute_log_loss(logits, is_onset) + _PARAMETER_COST * parameter_count
+        loss = _compute_log_loss(logits, is_onset) / _EVENT_ROW_COUNT + parameter_count
         return loss, coefficients + steps
 
     penalties = CORRECTION_PENALTIES if network else LOCAL_PENALTIES
-    _, coefficients = min(map(fit_penalty, penalties), key=lambda fit: fit[0])
+    losses, fits = zip(*map(fit_penalty, penalties), strict=True)
+    akaike_weights = np.exp(np.subtract(min(losses), losses), dtype=np.float32)
+    coefficients = np.average(fits, axis=0, weights=akaike_weights)
     return SurgeClassifier(
         examples.margin, means, coefficients, float(is_onset.mean()), bool(network)
     )
@@ -122,8 +125,8 @@ def _gather_design(
     else:
         inputs = examples.gather_inputs(rows, anomaly_gain=1)  # A larger one overfits a device.
         outputs = np.zeros(len(rows), np.float32)
-    calibration_inputs = _CALIBRATION_GAIN * np.array([outputs, np.ones_like(outputs)])
-    return np.vstack([inputs, calibration_inputs]), outputs + PRIOR_LOGIT
+    calibration_inputs = _SHARED_LOGIT_GAIN * outputs, np.full_like(outputs, _INTERCEPT_GAIN)
+    return np.vstack([inputs, *calibration_inputs]), outputs + PRIOR_LOGIT
 
 
 def _assign_folds(examples: Examples, rows: Rows) -> Rows:

@@ -102,11 +102,14 @@ def create_examples(series: Series, margin: float | None = None) -> Examples:
 def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
     """Yield each column's distance from its recent mean, in multiples of its usual distance.
 
-    The scale is linear. On a log scale, the noise of idle hours is larger than a precursor.
+    On a log scale, the noise of idle hours is larger than a precursor. The target stays linear.
+    Other columns are mostly counts, whose square root has the same noise at any level.
     """
     pairs = zip(series.telemetry.values.T[1:], series.scaling.units[1:], strict=True)
     for values in chain([loads], (fill_forward(c).astype(np.float64) / u for c, u in pairs)):
         limited = values.clip(-_LOAD_LIMIT, _LOAD_LIMIT).astype(np.float32)
+        if values is not loads:
+            limited = np.sign(limited) * np.sqrt(np.abs(limited))
         anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
         scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
         yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)

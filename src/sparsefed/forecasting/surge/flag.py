@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.series import Series
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.examples import EXAMPLE_ROW_COUNT, Examples
 from sparsefed.forecasting.surge.onsets import Mask
@@ -24,8 +25,12 @@ EXCESS_HALF_LIFE_DAYS = 5.0
 
 _REPLAY_ROW_COUNT = 2016
 _SORT_INTERVAL_ROW_COUNT = 24
-_MAXIMUM_RATE_FACTOR = 4.0  # Limits the alarms after a long quiet period.
-_MINIMUM_RATE_FACTOR = 0.35  # One burst of false alarms must not silence the next days.
+_SORTS_PER_HISTORY = 48
+_FEEDBACK_LIMIT = math.log(3)
+"""A burst of false alarms must not silence the next days, nor a quiet period flood them. A factor
+of 2 no longer holds the rate on real traffic. See journal/surge-flag.md."""
+_SHORT_HISTORY_DAYS, _SHORT_HISTORY_FACTOR = 2.0, 1.8
+"""A short history lacks part of the daily cycle: new rows exceed its tail by up to this factor."""
 _TAIL_SCALE = 0.6
 """The rise of the threshold that divides the false alarms by about e."""
 _MINIMUM_LOGIT = -7.0
@@ -50,6 +55,11 @@ class Surges:
         """Return the result of a device that has no classifier."""
         logits = np.full(row_count, PRIOR_LOGIT, np.float32)
         return cls(apply_sigmoid(logits), np.zeros(row_count, np.bool_))
+
+    def add_onsets(self, is_expected: Mask, probability: float) -> "Surges":
+        """Return a copy with a flag, and at least `probability`, where `is_expected` is set."""
+        probabilities = np.maximum(self.probabilities, np.float32(probability) * is_expected)
+        return Surges(probabilities, self.flags | is_expected, self.onset_rate)
 
     def compute_scores(self) -> Floats:
         """Return what the fleet's threshold applies to: 1 is always a flag, and 0 never."""
@@ -94,29 +104,32 @@ def _replay_flags(
     horizon, row_budget = examples.series.horizon_steps, daily_budget / examples.series.rows_per_day
     gain = FEEDBACK_GAIN / (daily_budget + 0.5)  # One alarm says little about a small budget.
     decay = 0.5 ** (1 / (EXCESS_HALF_LIFE_DAYS * examples.series.rows_per_day))
-    tail_shares = _estimate_tail_shares(logits, is_quiet, start, horizon)
+    tail_shares = _estimate_tail_shares(logits, is_quiet, start, examples.series)
     tail_shares[logits[start:] < minimum_logit] = np.inf
     flags, log_factor = np.zeros(len(logits), np.bool_), 0.0
     for index, tail_share in enumerate(tail_shares.tolist(), start):
         is_false_alarm = index >= horizon and flags[index - horizon] and is_quiet[index - horizon]
         excess = bool(is_false_alarm) - row_budget  # The budget is per day, also during a gap.
-        log_factor = min(decay * log_factor - gain * excess, math.log(_MAXIMUM_RATE_FACTOR))
-        log_factor = max(log_factor, math.log(_MINIMUM_RATE_FACTOR))
+        log_factor = min(max(decay * log_factor - gain * excess, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
         flags[index] = tail_share < row_budget * math.exp(log_factor)
     return flags
 
 
-def _estimate_tail_shares(logits: Floats, is_quiet: Mask, start: int, horizon: int) -> Floats:
+def _estimate_tail_shares(logits: Floats, is_quiet: Mask, start: int, series: Series) -> Floats:
     """Return the share of the known quiet rows that exceed each logit from the index `start`."""
     shares = np.full(len(logits), np.inf, np.float32)
-    for index in range(start, len(logits), _SORT_INTERVAL_ROW_COUNT):
-        known_count = max(index - horizon + 1, 0)
+    # Until the next sort, every row of a new level is flagged. Short histories often meet one.
+    interval = min(start // _SORTS_PER_HISTORY + 1, _SORT_INTERVAL_ROW_COUNT)
+    for index in range(start, len(logits), interval):
+        known_count = max(index - series.horizon_steps + 1, 0)
         known = slice(max(known_count - EXAMPLE_ROW_COUNT, 0), known_count)
         past = np.sort(logits[known][is_quiet[known]])
         if len(past):
-            block = slice(index, index + _SORT_INTERVAL_ROW_COUNT)
+            block = slice(index, index + interval)
             ranks = np.interp(logits[block], past, np.arange(len(past), 0, -1))
             # A budget below one of the past rows needs the tail beyond their maximum.
             ranks *= np.exp(np.minimum(past[-1] - logits[block], 0) / _TAIL_SCALE)
+            day_count = len(past) / series.rows_per_day
+            ranks *= np.interp(day_count, [0, _SHORT_HISTORY_DAYS], [_SHORT_HISTORY_FACTOR, 1])
             shares[block] = ranks / (len(past) + 1)
     return shares[start:]
