@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import socket
+import ssl
 from collections import Counter
 
 import pytest
@@ -68,6 +69,26 @@ def test_upload_leaves_a_paused_node_without_a_backoff_and_the_device_returns(de
     run_devices([device], START_TIME + 2.9 * SECONDS_PER_HOUR)
     assert count_acknowledgements(device) == 3
     assert [node.connection_count for node in nodes] == [3, 1, 0]
+
+
+def test_paused_node_does_not_get_a_large_payload(device, nodes, monkeypatch):
+    monkeypatch.setattr("sparsefed.device.transport._MINIMUM_DEFERRED_BYTES", 1, raising=False)
+    monkeypatch.setattr("sparsefed.coordinator.gateway.http_connection.FIRST_INTERIM_SECONDS", 60)
+    run_until_trained(device)
+    nodes[0].is_paused = True
+    payload, written, write = device.agent.updates.read_payload(), [], ssl.SSLObject.write
+
+    def record_write(stream, data):
+        written.append(bytes(data))
+        return write(stream, data)
+
+    monkeypatch.setattr(ssl.SSLObject, "write", record_write)
+    device.run_step()
+    device.run_step()
+
+    assert list_failures(device) == ["the gateway was silent for 1.2 s"]
+    assert (count_acknowledgements(device), b"".join(written).count(payload)) == (1, 1)
+    check_meter(device)
 
 
 def test_timeout_grows_while_every_node_is_silent(device, nodes):

@@ -58,6 +58,16 @@ def test_exchange_takes_simulated_time_and_counts_headers(link, sockets):
     assert link.take_wire_bytes() == {}
 
 
+@pytest.mark.parametrize("fault", [Fault.REQUEST_CUT, Fault.RESPONSE_CUT, Fault.RESPONSE_LOSS])
+def test_fault_spares_the_exchange_before_a_deferred_payload(link, sockets, fault):
+    device, gateway = sockets
+    link.announce_request(50_000)
+    link.fault = fault
+    assert device.send(REQUEST) == len(REQUEST)
+    gateway.sendall(b"interim")
+    assert device.recv(10_000) == b"interim"
+
+
 def test_slow_host_costs_no_simulated_time(link, sockets):
     device, gateway = sockets
     device.settimeout(0.001)

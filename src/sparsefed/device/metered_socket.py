@@ -122,13 +122,17 @@ class MeteredSocket:
         self._socket.settimeout(min(self.timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
         self._socket.connect(address)
         self._socket.settimeout(_POLL_SECONDS)
+        self.start_request()
 
     def is_established(self) -> bool:
         return self._read_counters().state == _TCP_ESTABLISHED
 
+    def start_request(self) -> None:
+        """Restart the age with which the timeout grows."""
+        self._request_uptime = self._host.get_uptime()
+
     def send(self, data: bytes, response_bytes: int | None) -> None:
         """Send `data`, which causes a response of at most `response_bytes` (None: unknown)."""
-        self._request_uptime = self._host.get_uptime()
         size = self._read_bytes - self._response_start
         self._earlier_segment_count += _count_segments(size, self._get_segment_bytes())
         self._largest_response_bytes = max(self._largest_response_bytes, size)

@@ -209,7 +209,7 @@ class Runner:
         body = framing.encode_request(credential.device_number, credential.secret, message)
         agent.observer.record_request(message, payload)
         response_bytes = None if isinstance(message, CheckIn) else _REPLY_BYTES
-        response = self._transport.post(body + payload, response_bytes)
+        response = self._transport.post(body, response_bytes, payload)
         size = framing.decode_reply_size(response.read(framing.REPLY_PREFIX_BYTES))
         reply = framing.decode_reply(response.read(size))
         if response.remaining_bytes != sum(part.length for part in reply.parts):

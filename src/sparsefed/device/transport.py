@@ -27,6 +27,8 @@ _VERIFY_NO_CHECK_TIME = 0x200000
 _TLS_RECORD_BYTES = 16_384
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
+# Deferring a payload costs about 250 wire bytes, which is under 1% from this size on.
+_MINIMUM_DEFERRED_BYTES = 32_768
 _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
@@ -190,17 +192,32 @@ class Transport:
             ) from error
         self._socket.timeouts = self._timeouts
 
-    def post(self, body: bytes, response_bytes: int | None) -> Response:
-        """Send a request and return its response, of which the caller must read the whole body."""
-        assert self._socket is not None
-        assert self._stream is not None
-        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n" % len(body)
-        self._stream.write(b"".join((head, self._get_header(), b"\r\n", body)), response_bytes)
-        skip_interim = self._socket.skip_interim_response
-        response = Response(
-            self._stream.read, lambda size: skip_interim(_bound_ciphertext_bytes(size))
-        )
-        self._socket.limit_response(_bound_ciphertext_bytes(response.total_bytes))
+    def post(self, message: bytes, response_bytes: int | None, payload: bytes = b"") -> Response:
+        """Send a request and return its response, of which the caller must read the whole body.
+
+        A large `payload` waits for an interim response, so that a failed node does not get it.
+        """
+        metered_socket, stream = self._socket, self._stream
+        assert metered_socket is not None
+        assert stream is not None
+        size = len(message) + len(payload)
+        head = b"POST / HTTP/1.1\r\nHost:s\r\nContent-Length:%d\r\n%b" % (size, self._get_header())
+        metered_socket.start_request()
+        if is_deferred := len(payload) >= _MINIMUM_DEFERRED_BYTES:
+            stream.write(head + b"Expect:100-continue\r\n\r\n" + message, response_bytes)
+        else:
+            stream.write(head + b"\r\n" + message + payload, response_bytes)
+
+        def handle_interim(head_bytes: int) -> None:
+            nonlocal is_deferred
+            if is_deferred:
+                is_deferred = False
+                stream.write(payload, response_bytes)
+            else:
+                metered_socket.skip_interim_response(_bound_ciphertext_bytes(head_bytes))
+
+        response = Response(stream.read, handle_interim)
+        metered_socket.limit_response(_bound_ciphertext_bytes(response.total_bytes))
         if response.status != HTTPStatus.OK:
             raise StatusError(response.status, response.retry_seconds)
         self.router.record_success()

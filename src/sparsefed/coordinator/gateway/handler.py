@@ -192,6 +192,7 @@ class Gateway:
         _check_content_length(head, prefix, payload_size)
         clock = RequestClock(head.headers)
         self._check_capacity(payload_size)
+        connection.request_payload(head)
         # A request counts only once it has arrived, so that slow uploads delay no other request.
         with self._reserve_capacity(upload_bytes=payload_size):
             payload = await connection.read_body(payload_size)

@@ -102,6 +102,11 @@ class HttpConnection:
         self._buffer = self._buffer[missing_bytes:]
         return b"".join(chunks)
 
+    def request_payload(self, head: RequestHead) -> None:
+        """Let a device continue that has withheld its payload."""
+        if head.headers.get(b"expect", b"").lower() == b"100-continue":
+            self._stream.send_immediately(INTERIM_RESPONSE)
+
     @contextlib.contextmanager
     def send_interim_responses(self, head: RequestHead) -> Iterator[None]:
         """Show the device that this process is running, until the context exits."""

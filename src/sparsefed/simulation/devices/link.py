@@ -62,6 +62,8 @@ class Link:
         self.fault: Fault | None = None
         """The fault of the current request."""
         self.has_injected_failure = False
+        self.unsent_bytes = 0
+        """If positive, the current request's payload is incomplete."""
         self._is_online = is_online
         self._socket: _LinkSocket | None = None
         self._request_bytes = 0
@@ -73,7 +75,7 @@ class Link:
 
     def create_socket(self, family: socket.AddressFamily) -> socket.socket:
         self.close_socket()
-        self.fault, self.has_injected_failure = None, False
+        self.fault, self.has_injected_failure, self.unsent_bytes = None, False, 0
         self._socket = _LinkSocket(family, self)
         return self._socket
 
@@ -83,7 +85,7 @@ class Link:
             self._socket = None
 
     def announce_request(self, payload_bytes: int) -> None:
-        self._request_bytes = payload_bytes
+        self._request_bytes = self.unsent_bytes = payload_bytes
 
     def start_request(self) -> bytes:
         """Draw the request's fault, and return the header with the time at which it arrives."""
@@ -169,6 +171,7 @@ class _LinkSocket(socket.socket):
         else:
             prefix = self._cut_data(data, Fault.REQUEST_CUT)
             size = self._transfer(EVENT_WRITE, super().send, prefix, flags)
+        link.unsent_bytes -= size
         link.advance_time(size / link.profile.bytes_per_second)
         return size
 
@@ -177,7 +180,7 @@ class _LinkSocket(socket.socket):
         self._check_connection()
         data = self._transfer(EVENT_READ, super().recv, size, flags)
         # A lost response is awaited first, so that the gateway has acted on the request.
-        if link.fault is Fault.RESPONSE_LOSS:
+        if link.fault is Fault.RESPONSE_LOSS and link.unsent_bytes <= 0:
             raise self._simulate_timeout()
         latency_seconds = link.profile.latency_seconds if self._is_awaiting_response else 0.0
         self._is_awaiting_response = False
@@ -228,10 +231,9 @@ class _LinkSocket(socket.socket):
 
     def _cut_data(self, data: bytes | memoryview, fault: Fault) -> bytes | memoryview:
         """Return a prefix if the transfer is cut in this chunk. A short chunk may be its last."""
-        generator = self._link.generator
-        if self._link.fault is not fault or len(data) < 2:
+        generator, is_short = self._link.generator, len(data) < _TLS_RECORD_BYTES
+        precedes_payload = is_short and len(data) < self._link.unsent_bytes
+        if self._link.fault is not fault or len(data) < 2 or precedes_payload:
             return data
-        self._is_cut = (
-            len(data) < _TLS_RECORD_BYTES or generator.random() < _CUT_PROBABILITY_PER_CHUNK
-        )
+        self._is_cut = is_short or generator.random() < _CUT_PROBABILITY_PER_CHUNK
         return data[: generator.integers(1, len(data))] if self._is_cut else data
