@@ -1,7 +1,10 @@
 import asyncio
 import dataclasses
+from unittest.mock import DEFAULT, AsyncMock
 
 from sparsefed.coordinator.gateway.admission import Admission
+from sparsefed.protocol.messages import Verdict
+from sparsefed.storage.metadata import FailoverError
 from tests.support.coordinator_harness import CoordinatorHarness
 
 
@@ -10,11 +13,11 @@ async def test_requests_share_commits_while_the_quorum_is_slow(tmp_path, monkeyp
     harness.admission = Admission(dataclasses.replace(harness.context, is_quorum_slow=lambda: True))
     transact, record_counts = harness.context.metadata.transact, []
 
-    async def record_commit(comparisons, puts):
+    async def record_commit(comparisons, puts, *arguments):
         record_counts.append(len(puts))
         if len(record_counts) == 1:
             await asyncio.sleep(1.5)  # The delay follows the duration of recent commits.
-        return await transact(comparisons, puts)
+        return await transact(comparisons, puts, *arguments)
 
     monkeypatch.setattr(harness.context.metadata, "transact", record_commit)
     await harness.devices[0].check_in()
@@ -25,3 +28,13 @@ async def test_requests_share_commits_while_the_quorum_is_slow(tmp_path, monkeyp
 
     assert record_counts == [1, 6]
     await harness.context.metadata.close()
+
+
+async def test_election_during_a_commit_does_not_write_the_segment_again(harness):
+    blobs, metadata, device = harness.context.blobs, harness.context.metadata, harness.devices[0]
+    update = await device.train()
+    blobs.write = AsyncMock(wraps=blobs.write)
+    metadata.transact = AsyncMock(wraps=metadata.transact, side_effect=[FailoverError, DEFAULT])
+
+    assert (await device.upload(*update)).verdict is Verdict.ACKNOWLEDGED
+    assert blobs.write.await_count == 1

@@ -110,7 +110,7 @@ class EtcdClient:
         answered: set[EtcdEndpoint] = set()
 
         async def call_member(endpoint: EtcdEndpoint) -> Answer:
-            response = await endpoint.call(method, request, timeout_seconds)
+            response = await _read_across_elections(endpoint, method, request, timeout_seconds)
             _check_revision(endpoint, response.header.revision, minimum_revision)
             if endpoint in answered:
                 raise MetadataUnavailableError(f"fewer than {member_count} etcd members answer")
@@ -222,6 +222,18 @@ class EtcdClient:
             if await self._join_probe() is not endpoint or self._raft_term != raft_term:
                 await asyncio.sleep(LATE_RESPONSE_SECONDS)
                 return
+
+
+async def _read_across_elections(
+    endpoint: EtcdEndpoint, method: str, request: Any, timeout_seconds: float
+) -> Any:
+    """Each new leader fails all waiting reads, which would use up the attempts of a hedged call."""
+    while True:
+        try:
+            return await endpoint.call(method, request, timeout_seconds)
+        except _InterruptedError as error:
+            if "leader changed" not in str(error):
+                raise
 
 
 def _check_revision(endpoint: EtcdEndpoint, revision: int, minimum_revision: int) -> None:

@@ -44,7 +44,8 @@ FIXED_OPTIONS = {
     "snapshot-count": 1000,
     "max-wals": 2,
     # The log makes a write durable. Each read copies the writes that the database file lacks.
-    "backend-batch-interval": "2s",
+    # A commit of that file every 2 s would take over half of a disk with 20 IOPS.
+    "backend-batch-interval": "10s",
     "backend-batch-limit": 500,
     # The check refuses a learner until every voter has been connected for 5 s, so a node could
     # not rejoin while another is down. Only a stopped member or a checked removal is requested.

@@ -39,8 +39,11 @@ _FIRST_HOLD_SECONDS = 5.0
 _MAXIMUM_HOLD_SECONDS = 80.0
 _RECURRENCE_SECONDS = 20.0
 _ISOLATION_SECONDS = 0.7
+_BULK_WRITE_ISOLATION_SECONDS = 1.2
 # Longer than one slow write stays in the mean of a report.
 _SLOW_QUORUM_SECONDS = 3.0
+# At the usual rate, the probe alone would saturate a disk that the quorum needs.
+_SLOW_DISK_PROBE_SECONDS = 10.0
 
 logger = structlog.get_logger()
 
@@ -57,6 +60,7 @@ class HealthMonitor:
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
         self._hold_seconds = _FIRST_HOLD_SECONDS
         self._transfer: asyncio.Task[None] | None = None
+        self._disk_probe_time = 0.0
         self._fast_quorum_time = math.inf
         self._quorum_wait_time = math.inf
         """The start of the running `_wait_for_quorum`."""
@@ -118,7 +122,10 @@ class HealthMonitor:
             probe.has_devices = self._node.has_active_devices()
             probe.is_repeating = is_loss_suspected
             probe.start_operation(tasks)
-        self._disk_probe.start_operation(tasks)
+        if time.monotonic() >= self._disk_probe_time:
+            self._disk_probe.start_operation(tasks)
+            if self._node.is_quorum_slow():
+                self._disk_probe_time = time.monotonic() + _SLOW_DISK_PROBE_SECONDS
 
     async def _measure_sample(self, quorum: int) -> Sample:
         end_time, start_counts = time.monotonic() + SAMPLE_SECONDS, read_segment_counts()
@@ -141,8 +148,9 @@ class HealthMonitor:
         if sample.round_trip_seconds > SLOW_SECONDS and self._quorum_wait_time == math.inf:
             self._quorum_wait_time = now
             tasks.create_task(self._wait_for_quorum())
-        if not sample.is_busy:
-            silent_seconds = min(sample.round_trip_seconds, now - self._quorum_wait_time)
+        silent_seconds = min(sample.round_trip_seconds, now - self._quorum_wait_time)
+        is_writing = now < self._node.state.bulk_write_end_time
+        if not sample.is_busy or (is_writing and silent_seconds > _BULK_WRITE_ISOLATION_SECONDS):
             self._node.set_isolated(silent_seconds > _ISOLATION_SECONDS)
 
     def _detect_slow_quorum(self, sample: Sample, quorum: int) -> None:
@@ -184,7 +192,8 @@ class HealthMonitor:
                 self._recovery_time = now
                 node.life_cycle.apply_event(Event.LATENCY_NORMAL)
                 logger.info("slow_node_serves_again", has_recovered=not is_needed)
-        elif anomaly and anomaly.affects_devices:
+        # Saturated disks take turns at being the slowest.
+        elif anomaly and anomaly.affects_devices and not node.is_quorum_slow():
             doubled_seconds = min(2 * self._hold_seconds, _MAXIMUM_HOLD_SECONDS)
             is_recurrence = now < self._recovery_time + _RECURRENCE_SECONDS
             self._hold_seconds = doubled_seconds if is_recurrence else _FIRST_HOLD_SECONDS

@@ -81,7 +81,8 @@ class DifferenceStore:
 
     async def _load_difference(self, key: DifferenceKey) -> Difference:
         [record] = await self._read_records(key.to_version, key.to_version)
-        if self._shell_sizes[key.shell] < _MINIMUM_SHARED_SHELL_SIZE:
+        is_small = self._shell_sizes[key.shell] < _MINIMUM_SHARED_SHELL_SIZE
+        if is_small or self._context.is_quorum_slow():
             payload = await self._compute_difference(key)
         else:
             # The time distinguishes the versions that have one number in different epochs.

@@ -12,7 +12,6 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, gen
 from prometheus_client.core import CounterMetricFamily
 from prometheus_client.parser import text_string_to_metric_families
 
-from sparsefed.files import write_atomically
 from sparsefed.protocol.framing import Rejection
 
 _DIRECTORY_NAME = "metrics"
@@ -60,8 +59,10 @@ class RequestMetrics:
         self._is_write_scheduled = False
         with contextlib.suppress(OSError):  # A full disk must not disturb the gateway.
             self._path.parent.mkdir(parents=True, exist_ok=True)
-            # zlib adds a checksum, so that a damaged file is skipped instead of exported.
-            write_atomically(self._path, [zlib.compress(generate_latest(self._registry), level=0)])
+            # zlib's checksum replaces an fsync, which would take half of a slow disk's operations.
+            path = self._path.with_suffix(".tmp")
+            path.write_bytes(zlib.compress(generate_latest(self._registry), level=0))
+            path.replace(self._path)
 
 
 def collect_request_metrics(

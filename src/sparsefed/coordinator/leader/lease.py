@@ -12,7 +12,9 @@ from sparsefed.storage.watches import Watch, watch_keys
 
 _RENEWAL_SECONDS = 1.0
 _EXPIRY_SECONDS = 3.0
-_SLOW_QUORUM_EXPIRY_SECONDS = 20.0
+# A renewal each second would take half of a slow disk's operations.
+_SLOW_QUORUM_RENEWAL_SECONDS = 10.0
+_SLOW_QUORUM_EXPIRY_SECONDS = 30.0
 _RETRY_SECONDS = 0.2
 # A slow node leads only if no other node has taken the lease in this time, and then offers it
 # again after the second one. Otherwise a cluster of slow nodes would publish nothing.
@@ -36,9 +38,8 @@ class LeaderLease:
             while True:
                 try:
                     entry = await self._read_entry()
-                    seconds = self._get_takeover_seconds(entry)
-                    if time.monotonic() < self._observed_time + seconds:
-                        await self._watch_renewals(watch, seconds)
+                    if self._get_remaining_seconds(entry) > 0:
+                        await self._watch_renewals(watch, entry)
                     elif await self._write_lease():
                         return
                 except MetadataUnavailableError:
@@ -54,6 +55,8 @@ class LeaderLease:
         while True:
             age_seconds = time.monotonic() - self._observed_time
             await asyncio.sleep(max(_RENEWAL_SECONDS - age_seconds, _RETRY_SECONDS))
+            if self._context.is_quorum_slow() and age_seconds < _SLOW_QUORUM_RENEWAL_SECONDS:
+                continue
             if not self._context.is_node_slow():
                 earliest_release_time = max(earliest_release_time, time.monotonic())
             release_time = earliest_release_time + is_version_due() * _MAXIMUM_RELEASE_DELAY_SECONDS
@@ -67,18 +70,19 @@ class LeaderLease:
                 if not self._is_own(await self._read_entry()):
                     return
 
-    def _get_takeover_seconds(self, entry: Entry | None) -> float:
-        """Return how long `entry` must stay unchanged before this node replaces it."""
+    def _get_remaining_seconds(self, entry: Entry | None) -> float:
+        """Return for how much longer the lease must stay unchanged before this node replaces it."""
         if self._is_own(entry):
             return 0.0
-        delay_seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
-        is_quorum_slow = self._context.is_quorum_slow()
-        expiry_seconds = _SLOW_QUORUM_EXPIRY_SECONDS if is_quorum_slow else _EXPIRY_SECONDS
-        return delay_seconds + (expiry_seconds if entry else 0.0)
+        seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
+        if entry is not None:
+            is_quorum_slow = self._context.is_quorum_slow()
+            seconds += _SLOW_QUORUM_EXPIRY_SECONDS if is_quorum_slow else _EXPIRY_SECONDS
+        return self._observed_time + seconds - time.monotonic()
 
-    async def _watch_renewals(self, watch: Watch, seconds: float) -> None:
-        """Return `seconds` after the last renewal, or after any other change."""
-        while await watch.wait_for_change(self._observed_time + seconds - time.monotonic()):
+    async def _watch_renewals(self, watch: Watch, entry: Entry | None) -> None:
+        """Return once the renewals of `entry` have stopped, or after any other change."""
+        while await watch.wait_for_change(self._get_remaining_seconds(entry)):
             if watch.revision < max(self._revision, 1):
                 return
             self._observe_revision(watch.revision)

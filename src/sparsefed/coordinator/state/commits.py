@@ -13,6 +13,7 @@ from sparsefed.coordinator.state.records import (
     get_device_key,
     get_segment_prefix,
 )
+from sparsefed.coordinator.state.transactions import transact_across_failovers
 from sparsefed.coordinator.state.versions import join_payloads, list_payload_offsets
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
@@ -109,7 +110,8 @@ async def _commit_records(
             key = f"{segment.key_prefix}{staged[0].device_number}"
             comparisons |= segment.comparisons | {key: 0}
             puts[key] = encode_value(Segment(segment.blob, staged))
-        if await metadata.transact(comparisons, puts):
+        # A new decision would write the segment again, and on a slow disk cause another election.
+        if await transact_across_failovers(metadata, comparisons, puts):
             break
         writes = await _drop_conflicts(metadata, writes, segment)
     return writes

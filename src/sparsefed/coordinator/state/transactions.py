@@ -1,9 +1,12 @@
 """The compare-and-swap loop for one record."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from sparsefed.coordinator.state.records import RecordT, decode_value, encode_value
-from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.storage.metadata import Entry, FailoverError, KeyRange, MetadataStore
+
+_FAILOVER_RETRY_COUNT = 4
 
 
 async def read_record(
@@ -31,3 +34,19 @@ async def update_record(
         return encode_value(change(decode_value(type(default), entry.value) if entry else default))
 
     return decode_value(type(default), await update_value(metadata, key, change_entry))
+
+
+async def transact_across_failovers(
+    metadata: MetadataStore,
+    comparisons: dict[str, int],
+    puts: dict[str, bytes],
+    delete_ranges: Sequence[KeyRange] = (),
+) -> int | None:
+    """`puts` must change a key of `comparisons`, so that at most one attempt commits.
+
+    After None, an earlier attempt may have committed.
+    """
+    for _ in range(_FAILOVER_RETRY_COUNT):
+        with suppress(FailoverError):
+            return await metadata.transact(comparisons, puts, delete_ranges)
+    return await metadata.transact(comparisons, puts, delete_ranges)
