@@ -116,6 +116,8 @@ def main() -> None:
         record_local_run(arguments)
     elif arguments.command == "attach":
         record_run(arguments, LocalCluster(load_config(arguments.config)), lambda _: {})
+        if arguments.remote_agents:
+            return
     recording = msgspec.json.decode(arguments.path.read_bytes(), type=Recording)
     if path := getattr(arguments, "contacts", None):
         recording.contacts = msgspec.json.Decoder(ContactRecord).decode_lines(path.read_bytes())

@@ -126,7 +126,7 @@ class _Device(Observer):
         self._record_event((reply.verdict or reply.reason or reply.action).name.lower())
         wait_seconds = reply.next_check_in - reply.time
         self._is_version_late = (
-            reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
+            reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 3
         )
         if reply.assignment and contact.assignment_seconds is None:
             contact.assignment_seconds = time.time() - contact.start_time

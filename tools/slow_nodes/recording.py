@@ -35,9 +35,9 @@ class Recording(msgspec.Struct):
     start_time: float
     round_seconds: float
     replayed_counts: list[int]
-    """The acknowledged updates of the replayed load, by the round in which their contact began."""
+    """The acknowledged updates of the replayed load, by the round in which they got their verdict."""
     replayed_reasons: list[dict[str, int]]
-    """The last reasons of its other contacts."""
+    """The last reasons of its other contacts, by the round in which they began."""
     contacts: list[ContactRecord]
     applied_count: int
     fault_times: FaultTimes
@@ -48,6 +48,7 @@ class OverlappingLoad(LoadGenerator):
 
     def __init__(self, options: LoadOptions) -> None:
         super().__init__(options)
+        self.acknowledgement_times: list[float] = []
         self._spare = LoadGenerator(options)
         self._lock = Lock()
         self._active_numbers: set[int] = set()
@@ -64,14 +65,20 @@ class OverlappingLoad(LoadGenerator):
 
     def run_arrivals(self, workload: Workload, arrivals: Sequence[Arrival]) -> list[ContactResult]:
         arrivals = [item for item in arrivals if item.device.number not in self._active_numbers]
-        numbers = {item.device.number for item in arrivals}
-        self._active_numbers |= numbers
+        offset_seconds = time.time() - time.monotonic()
+        start_times = {item.device.number: item.time + offset_seconds for item in arrivals}
+        self._active_numbers.update(start_times)
         if self._lock.acquire(blocking=False):
             results = super().run_arrivals(workload, arrivals)
             self._lock.release()
         else:
             results = self._spare.run_arrivals(workload, arrivals)
-        self._active_numbers -= numbers
+        self._active_numbers.difference_update(start_times)
+        self.acknowledgement_times += [
+            start_times[item.device.number] + item.contact_seconds
+            for item in results
+            if item.acknowledged_shell_count
+        ]
         return results
 
 
@@ -97,7 +104,6 @@ class MixedFleet(FleetBenchmark):
             list(map(schedule.get_check_in_time, range(round_count), repeat(0))),
             schedule.get_slot_start(round_count),
         )
-        counts = [0] * round_count
         reasons: list[dict[str, int]] = [{}] * round_count
 
         def run_round(slot: int) -> None:
@@ -105,9 +111,9 @@ class MixedFleet(FleetBenchmark):
             if schedule.get_slot(time.time()) <= slot:
                 results = self._run_round(schedule, slot, slots, math.inf)
                 others = [item for item in results if not item.acknowledged_shell_count]
-                counts[slot] = len(results) - len(others)
+                count = len(results) - len(others)
                 reasons[slot] = dict(Counter(item.reason.name.lower() for item in others))
-                print(f"Round {slot}: {counts[slot]} replayed updates, {reasons[slot]}", flush=True)
+                print(f"Round {slot}: {count} replayed updates, {reasons[slot]}", flush=True)
 
         with ThreadPoolExecutor() as executor, ThreadPoolExecutor(2) as round_executor:
             agents = executor.submit(run_agents, plan)
@@ -115,6 +121,10 @@ class MixedFleet(FleetBenchmark):
             list(round_executor.map(run_round, range(round_count)))
         fleet.publish_staged_updates()
         versions = fleet.client.list_versions(self._first_version + 1)
+        assert isinstance(self._load, OverlappingLoad)
+        counts = [0] * round_count
+        for acknowledgement_time in self._load.acknowledgement_times:
+            counts[min(schedule.get_slot(acknowledgement_time), round_count - 1)] += 1
         return Recording(
             schedule.origin,
             round_seconds,

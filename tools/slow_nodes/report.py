@@ -18,12 +18,12 @@ class Report:
     def __init__(self, recording: Recording) -> None:
         self._recording = recording
         self._rounds: list[list[ContactRecord]] = [[] for _ in recording.replayed_counts]
+        self._update_counts = list(recording.replayed_counts)
         for contact in recording.contacts:
             self._rounds[self._get_round_index(contact.start_time)].append(contact)
-        self._update_counts = [
-            count + sum(contact.is_acknowledged for contact in contacts)
-            for count, contacts in zip(recording.replayed_counts, self._rounds, strict=True)
-        ]
+            self._update_counts[self._get_round_index(_get_end_time(contact))] += (
+                contact.is_acknowledged
+            )
         clean = [item for item in recording.contacts if item.is_acknowledged and not item.errors]
         self._overhead = sum(c.wire_bytes for c in clean) / sum(c.useful_bytes for c in clean)
 
