@@ -1,12 +1,16 @@
 """A leader that seals late, as after a failover, costs the next round no updates."""
 
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.state.head_transitions import seal_round
 from sparsefed.coordinator.state.segments import count_updates, read_segments
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.protocol.messages import Reason, Verdict
+from sparsefed.storage.metadata import FailoverError
 from tests.support.coordinator_harness import AMPLE_SETTINGS, ROUND_SECONDS, CoordinatorHarness
 
 LATE_SECONDS = ROUND_SECONDS / 10
@@ -26,6 +30,18 @@ async def large_fleet(tmp_path):
 
 async def delay_leader(harness):
     await harness.set_time((await harness.read_view()).head.deadline + LATE_SECONDS)
+
+
+async def seal_late(harness):
+    """Return the sealed view, after devices 0 and 1 have contributed."""
+    for device in harness.devices[:2]:
+        await device.contribute()
+    await delay_leader(harness)
+    view = await harness.read_view()
+    await write_head(
+        harness.context, view, seal_round(view.head, view.schedule.get_deadline(view.time), 2)
+    )
+    return await harness.read_view()
 
 
 async def count_staged(harness, version):
@@ -70,3 +86,38 @@ async def test_leader_that_is_always_late_still_publishes(large_fleet):
     await large_fleet.advance_time(ROUND_SECONDS)
 
     assert (await large_fleet.read_view()).head.version == 1
+
+
+async def test_only_a_device_that_waited_for_the_version_starts_late(harness):
+    last_time = (await seal_late(harness)).head.deadline - 180
+    while (await harness.read_view()).time <= last_time:
+        await harness.set_time((await harness.devices[0].check_in()).next_check_in)
+
+    await harness.advance_time(0)
+
+    assert (await harness.devices[1].check_in()).reason is Reason.ROUND_CLOSING
+    await harness.devices[0].contribute()
+    assert await count_staged(harness, version=1) == 1
+
+
+@pytest.mark.parametrize("outcome", ["lost", "committed", "other leader", "other plan"])
+async def test_leader_keeps_its_model_only_if_that_was_published(harness, monkeypatch, outcome):
+    view, transact = await seal_late(harness), harness.context.metadata.transact
+    plan = replace(view.control.plan, recipe=replace(view.control.plan.recipe, server_rate=0.1))
+    other_view = dataclasses.replace(view, control=replace(view.control, plan=plan))
+
+    async def fail_once(*arguments):
+        monkeypatch.undo()
+        if outcome == "committed":
+            await transact(*arguments)
+        elif outcome != "lost":
+            await Publisher(harness.context).roll_forward(
+                other_view if outcome == "other plan" else view
+            )
+        raise FailoverError
+
+    monkeypatch.setattr(harness.context.metadata, "transact", fail_once)
+    await harness.publisher.roll_forward(view)
+
+    assert (await harness.read_view()).head.version == 1
+    assert harness.publisher.is_prepared(1) == (outcome != "other plan")

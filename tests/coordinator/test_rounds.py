@@ -21,6 +21,7 @@ from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.errors import InputError
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -89,7 +90,17 @@ async def test_failed_read_adds_nothing_and_can_be_repeated(harness):
 def test_replay_limit_is_proportional_to_the_model(harness, bytes_per_parameter, is_due):
     model = MasterModel(harness.manifest)
     model.replay_bytes = bytes_per_parameter * harness.manifest.parameter_count
-    assert is_checkpoint_due(model, harness.manifest) == is_due
+    assert is_checkpoint_due(model, harness.manifest, 60) == is_due
+
+
+@pytest.mark.parametrize(
+    ("replay_bytes", "round_seconds", "is_due"),
+    [(4e8, 20, True), (4e8, 60, False), (1e8, 1, False)],
+)
+def test_short_rounds_limit_the_replay(harness, replay_bytes, round_seconds, is_due):
+    model, manifest = MasterModel(harness.manifest), create_manifest(ForecasterConfig(16_250_000))
+    model.replay_bytes = replay_bytes
+    assert is_checkpoint_due(model, manifest, round_seconds) == is_due
 
 
 async def test_replay_refuses_a_version_whose_segments_are_incomplete(harness):

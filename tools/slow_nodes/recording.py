@@ -35,7 +35,7 @@ class Recording(msgspec.Struct):
     start_time: float
     round_seconds: float
     replayed_counts: list[int]
-    """The acknowledged updates of the replayed load, by the round in which they got their verdict."""
+    """The acknowledged updates of the replayed load, by the round of their verdict."""
     replayed_reasons: list[dict[str, int]]
     """The last reasons of its other contacts, by the round in which they began."""
     contacts: list[ContactRecord]

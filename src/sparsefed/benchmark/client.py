@@ -168,7 +168,7 @@ class ReplayContact:
         self._result.reason = reply.verdict_reason or reply.reason
         # While a version is late, the gateway names another time in the same round.
         wait_seconds = reply.next_check_in - reply.time
-        is_sealed = reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 4
+        is_sealed = reply.reason is Reason.ROUND_CLOSING and wait_seconds < reply.round_seconds / 3
         if is_sealed and endpoints.has_agent_options:
             await asyncio.sleep(wait_seconds)
             return False

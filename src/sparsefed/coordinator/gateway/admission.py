@@ -196,7 +196,7 @@ class Admission:
     ) -> _Read:
         read = await self._read(sender, clock, is_retry)
         view = read.context.view
-        if view.head.sealed and await self._publication.wait_for_new_head(view.revisions[HEAD_KEY]):
+        if view.head.sealed and await self._publication.wait_for_new_head(view):
             read = await self._read(sender, clock, is_retry=True)
         return read
 

@@ -6,12 +6,15 @@ import time
 
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import HEAD_KEY
+from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.watches import watch_keys
 
 # Waiting for the next version is cheaper for a device than another contact. A version that takes
 # longer needs a new leader, and check-ins that wait for it would keep others from being accepted.
 _TIMEOUT_SECONDS = 1.2
+# From the start of a round. A device that comes later may have lost 1.2 s to the failed leader.
+_LATEST_SECONDS = 1.8
 _POLL_SECONDS = 0.5
 
 
@@ -22,11 +25,16 @@ class PublicationWait:
         self._waiting_count = self._sealed_revision = 0
         self._deadline = 0.0
 
-    async def wait_for_new_head(self, sealed_revision: int) -> bool:
-        """Return True once the head may have changed, or False after the timeout."""
+    async def wait_for_new_head(self, view: ClusterView) -> bool:
+        """Return True once the sealed `view.head` may have changed, or False after the timeout."""
+        head, sealed_revision = view.head, view.revisions[HEAD_KEY]
         if sealed_revision != self._sealed_revision:
             self._sealed_revision = sealed_revision
-            self._deadline = time.monotonic() + _TIMEOUT_SECONDS
+            seconds = _TIMEOUT_SECONDS
+            if head.deadline and head.rollback is None and view.clock.window is None:
+                start_time = head.deadline - view.control.plan.round_seconds
+                seconds = min(seconds, start_time + _LATEST_SECONDS - view.time)
+            self._deadline = time.monotonic() + seconds
         if (timeout_seconds := self._deadline - time.monotonic()) <= 0:
             return False
         if self._task is None or self._task.done():

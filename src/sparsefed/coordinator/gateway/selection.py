@@ -19,6 +19,10 @@ _MINIMUM_ROUND_SECONDS = 180
 _MINIMUM_RETRY_DAILY_BYTES = 1_000_000
 _RETRY_SECONDS = 1.0
 _RETRY_GROWTH = 0.3
+# More would slow down the new leader's replay, and overload the gateways once it has published.
+_RETRIES_PER_SECOND = 1000
+# A device that has waited for a late version needs only this share of the usual time.
+_RETRY_TIME_SHARE = 0.4
 # The first devices of a tier train at their first contact, so a new cluster starts at once.
 _IMMEDIATE_RANK_COUNT = 4
 
@@ -47,7 +51,11 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return Reason.CANNOT_TRAIN
     if record.acknowledged_version == view.head.version:
         return Reason.ROUND_CLOSING if context.is_version_closing else Reason.ALREADY_CONTRIBUTED
-    if view.head.sealed or context.time > _get_last_assignment_time(context):
+    contact, get_slot = record.contact, view.schedule.get_slot
+    is_retry = contact and get_slot(contact.time) == get_slot(contact.next_check_in) == get_slot(
+        context.time
+    )
+    if view.head.sealed or context.time > _get_last_assignment_time(context, bool(is_retry)):
         return Reason.ROUND_CLOSING
     return Reason.NONE
 
@@ -59,13 +67,15 @@ def find_retry_time(context: RequestContext) -> float | None:
     if not context.is_version_closing or not is_affordable:
         return None
     slot_start = view.schedule.get_slot_start(view.schedule.get_slot(context.time))
-    retry_time = context.time + _RETRY_SECONDS + _RETRY_GROWTH * (context.time - slot_start)
-    return retry_time if retry_time < _get_last_assignment_time(context) else None
+    seconds = _RETRY_SECONDS + _RETRY_GROWTH * (context.time - slot_start)
+    retry_time = context.time + max(seconds, view.control.plan.cohort_size / _RETRIES_PER_SECOND)
+    return retry_time if retry_time < _get_last_assignment_time(context, True) else None
 
 
-def _get_last_assignment_time(context: RequestContext) -> float:
+def _get_last_assignment_time(context: RequestContext, is_retry: bool) -> float:
     round_seconds = context.view.control.plan.round_seconds
     required_seconds = min(_MINIMUM_ROUND_SHARE * round_seconds, _MINIMUM_ROUND_SECONDS)
+    required_seconds *= _RETRY_TIME_SHARE if is_retry else 1
     return context.view.schedule.get_deadline(context.time) - required_seconds
 
 

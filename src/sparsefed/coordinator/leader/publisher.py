@@ -3,6 +3,7 @@
 import asyncio
 
 import structlog
+from msgspec.structs import replace
 
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.leader import retention
@@ -23,6 +24,7 @@ from sparsefed.coordinator.state.records import (
     get_version_key,
 )
 from sparsefed.coordinator.state.segments import Segments, count_updates, read_segments
+from sparsefed.coordinator.state.transactions import read_record, transact_across_failovers
 from sparsefed.coordinator.state.version_archive import archive_versions
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
@@ -86,7 +88,7 @@ class Publisher:
         if await self._publish(view, model, merge, await sum_digests, moves, target_version):
             _logger.info(RoundEvent.PUBLISHED, version=model.version, update_count=update_count)
             self._model = model
-            self._start_checkpoint(model, head.oldest_version)
+            self._start_checkpoint(model, view)
 
     async def _publish(
         self,
@@ -122,18 +124,26 @@ class Publisher:
             comparisons |= snapshot.lattice.blob.get_comparisons()
             puts[get_snapshot_key(version)] = encode_value(snapshot)
         expired = [(SNAPSHOT_PREFIX, get_snapshot_key(head.oldest_version))]
-        return await context.metadata.transact(comparisons, puts, expired) is not None
+        if await transact_across_failovers(context.metadata, comparisons, puts, expired):
+            return True
+        # If an earlier attempt or leader has published the same result, no replay is needed.
+        stored = await read_record(context.metadata, get_version_key(version), VersionRecord)
+        return bool(stored and stored == replace(record, time=stored.time, moves=stored.moves))
 
     async def _load_model(self, version: int) -> MasterModel:
         """Return the model of `version`, or of a later one that another leader has published."""
         if self._model is None or self._model.version != version:
             self._model = None  # Frees the memory before the next model is allocated.
-            self._model = await load_master(self._context, version, self._merge)
+            await self._merge.add_early(await self.read_segments(version))
+            self._model = await load_master(self._context, version, DistributedMerge(self._context))
+            _logger.info("model_loaded", version=self._model.version)
         return self._model
 
-    def _start_checkpoint(self, model: MasterModel, oldest_version: int) -> None:
+    def _start_checkpoint(self, model: MasterModel, view: ClusterView) -> None:
         is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
-        if retention.is_checkpoint_due(model, self._context.manifest) and not is_saving:
+        manifest, oldest_version = self._context.manifest, view.head.oldest_version
+        is_due = retention.is_checkpoint_due(model, manifest, view.control.plan.round_seconds)
+        if is_due and not is_saving:
             self._checkpoint_task = asyncio.create_task(
                 self._save_checkpoint(
                     model, model.version, model.encode_checkpoint(), oldest_version
