@@ -18,8 +18,14 @@ from sparsefed.process.threads import process_parts
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
 """A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
-MOMENTUM = 0.65
-GAP_DECAY = 0.085
+MOMENTUM = 0.6
+CENTERING = 0.9
+"""The share of the first moment that the second moments omit.
+
+Directions that overshoot then get short steps, and consistent ones long steps. Below 1, the step
+of a constant update stays bounded.
+"""
+GAP_DECAY = 0.11
 """The share of `master - published` that a full-rate version of the Kronecker optimizer discards.
 
 Devices compute their updates at the published weights, so they send an unpublished step again.
@@ -164,14 +170,15 @@ def _apply_kronecker_step(
     direction. journal/server-optimizer.md has the measurements.
     """
     shell = slice(len(means))
+    deviations = means - CENTERING * state.first_moment
     state.first_moment[:] += (1 - MOMENTUM) * (means - state.first_moment)
     state.first_moment[np.abs(state.first_moment) < 1e-20] = 0  # Subnormal numbers are slow.
     steps = MOMENTUM * state.first_moment + (1 - MOMENTUM) * means
     moment = state.second_moment[shell]
-    moment += (1 - recipe.second_moment_decay) * (np.square(means) - moment) + 1e-30
+    moment += (1 - recipe.second_moment_decay) * (np.square(deviations) - moment) + 1e-30
     state.step_counts[0] += 1
     roots = np.sqrt(moment / (1 - recipe.second_moment_decay ** int(state.step_counts[0])))
-    state.blocks.extend(update_factors(manifest, state.curvature_factors, means))
+    state.blocks.extend(update_factors(manifest, state.curvature_factors, deviations))
     group_means = np.empty_like(roots)
     for chunk, _ in _iterate_chunks(manifest, 0):
         group_means[chunk] = roots[chunk].mean()

@@ -20,7 +20,7 @@ from sparsefed.compression.top_k import select_top_k
 from sparsefed.model.manifest import Manifest
 
 # The factors are noisy estimates, so the metric is only a weak power of them.
-METRIC_POWER = 0.22
+METRIC_POWER = 0.18
 METRIC_DAMPING = 0.35
 PASS_COUNT = 8
 

@@ -50,10 +50,10 @@ class _DayAllowance:
 class ChargeTracker:
     """Checks that the charges fit the budget, cover the downloads and count each transfer once.
 
-    `upload_limits` maps a shell count to the `upload_bytes` of its assignments.
+    `upload_limits` maps a shell count to each `upload_bytes` that its assignments can have.
     """
 
-    def __init__(self, daily_bytes: int | None, upload_limits: Mapping[int, int]) -> None:
+    def __init__(self, daily_bytes: int | None, upload_limits: Mapping[int, set[int]]) -> None:
         self.violations: list[Violation] = []
         self._daily_bytes = daily_bytes
         self._upload_limits = upload_limits
@@ -135,8 +135,9 @@ class ChargeTracker:
         lowest = allowance.credit_bytes + allowance.count_excess_bytes()
         highest = lowest + allowance.credit_tolerance_bytes
         if any(
-            lowest <= self._upload_limits.get(shell_count, lowest) <= highest
+            lowest <= limit <= highest
             for shell_count in self._list_lost_shell_counts(check_in, reply)
+            for limit in self._upload_limits.get(shell_count, {lowest})
         ):
             allowance.raise_credit(lowest)
 
@@ -149,9 +150,8 @@ class ChargeTracker:
         attempts have left too few wire bytes for the next wider upload.
         """
         wider_count = reply.assigned_shell_count + 1
-        wider_limit = self._upload_limits.get(wider_count)
-        if reply.assigned_shell_count and wider_limit is not None:
-            wire_bytes = compute_contact_bytes(_sum_part_bytes(reply) + wider_limit)
+        if reply.assigned_shell_count and (wider_limits := self._upload_limits.get(wider_count)):
+            wire_bytes = compute_contact_bytes(_sum_part_bytes(reply) + max(wider_limits))
             spent_bytes = check_in.get_spent_bytes(reply.day)
             if self._daily_bytes is None or spent_bytes + wire_bytes < self._daily_bytes:
                 return range(0)

@@ -26,6 +26,7 @@ class RunDescription(_Array):
     shard_count: int = 1
     upload_limits: tuple[int, ...] = ()
     """The planned `upload_bytes` of an assignment, by its widest shell."""
+    first_day_upload_limits: tuple[int, ...] = ()
 
 
 class PayloadRange(_Array):

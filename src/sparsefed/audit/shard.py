@@ -55,10 +55,13 @@ def audit_shard(directory: Path) -> ShardSummary:
     description, history = read_history(directory)
     summary = ShardSummary(directory / PAYLOADS_FILE_NAME, description)
     events_by_device: dict[int, list[events.DeviceEvent]] = defaultdict(list)
-    upload_limits = dict(enumerate(description.upload_limits, start=1))
+    upload_limits: dict[int, set[int]] = defaultdict(set)
+    for limits in (description.upload_limits, description.first_day_upload_limits):
+        for shell_count, limit in enumerate(limits, start=1):
+            upload_limits[shell_count].add(limit)
     for event in history:
-        if isinstance(event, events.ReplyReceived):
-            upload_limits.setdefault(event.assigned_shell_count, event.assigned_upload_bytes)
+        if isinstance(event, events.ReplyReceived) and not description.upload_limits:
+            upload_limits[event.assigned_shell_count].add(event.assigned_upload_bytes)
         if isinstance(event, events.DeviceEvent):
             events_by_device[event.device_number].append(event)
         elif isinstance(event, events.ClusterObserved):
@@ -90,7 +93,7 @@ def _audit_updates(
 def _audit_budget(
     summary: ShardSummary,
     device_events: Sequence[events.DeviceEvent],
-    upload_limits: Mapping[int, int],
+    upload_limits: Mapping[int, set[int]],
 ) -> None:
     wire_bytes = sum_wire_bytes(device_events)
     charges = [e.charged_bytes for e in device_events if isinstance(e, events.ReplyReceived)]

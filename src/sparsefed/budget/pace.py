@@ -12,7 +12,7 @@ PEAK_DAY_CONTACT_COUNT = 43
 FAST_DAILY_CONTACTS = 240.0
 FAST_ROUND_FACTOR = 1 / 3
 """On the shortest round. More versions gain more than the local steps that slow devices omit."""
-FAST_BUDGET_SHARE = 0.45
+FAST_BUDGET_SHARE = 0.75
 """The share of a day's bytes that the fast pace may spend."""
 _FAST_SECONDS_RANGE = 0.05 * SECONDS_PER_DAY, 0.1 * SECONDS_PER_DAY
 SLOW_PACE_FACTOR = 4.0
@@ -24,6 +24,10 @@ class Pace(StrEnum):
     REDUCED = "reduced"  # For the rest of its day, repays what the fast pace has borrowed.
     NORMAL = "normal"
     SLOW = "slow"
+
+    @property
+    def is_first_day(self) -> bool:
+        return self in (Pace.FAST, Pace.REDUCED)
 
 
 def is_pace_automatic(settings: Settings) -> bool:

@@ -28,7 +28,11 @@ from sparsefed.budget.pace import (
 )
 from sparsefed.budget.plan import Plan, ShellPlan, TierPlan
 from sparsefed.budget.recipe import Downlink, Recipe
-from sparsefed.budget.regularization import compute_input_noise, regularize_recipe
+from sparsefed.budget.regularization import (
+    compute_input_noise,
+    count_first_day_nonzeros,
+    regularize_recipe,
+)
 from sparsefed.budget.settings import (
     MAXIMUM_DAILY_BYTES,
     Settings,
@@ -162,7 +166,10 @@ class _Planner:
         )
         self._fleet_size = sum(self.device_counts.values())
         self._pace = pace
-        self.fast_seconds = choose_fast_seconds(min(map(self._count_affordable_contacts, TIERS)))
+        self.fast_seconds = choose_fast_seconds(
+            min(self._count_affordable_contacts(tier, Pace.FAST) for tier in TIERS)
+        )
+        self.limit_contacts(Pace.NORMAL)  # Rejects a budget that is too small at any pace.
         self._contact_limits = self.limit_contacts(pace)
         round_factor = FAST_ROUND_FACTOR if pace == Pace.FAST else 1
         self._shortest_round_seconds = max(round_factor * self.recipe.shortest_round_seconds, 1)
@@ -170,7 +177,7 @@ class _Planner:
     def limit_contacts(self, pace: Pace) -> dict[int, float]:
         return {
             tier: limit_daily_contacts(
-                self._settings, pace, self.fast_seconds, self._count_affordable_contacts(tier)
+                self._settings, pace, self.fast_seconds, self._count_affordable_contacts(tier, pace)
             )
             for tier in TIERS
         }
@@ -223,8 +230,8 @@ class _Planner:
         return ShellPlan(
             move_limit=size if self.recipe.downlink == Downlink.EXACT else move_limit,
             version_bytes=estimate_version_bytes(move_limit),
-            nonzero_count=self._count_nonzeros(shell + 1),
-            upload_bytes=self._bound_upload_bytes(shell + 1),
+            nonzero_count=self._count_nonzeros(shell + 1, self._pace),
+            upload_bytes=self._bound_upload_bytes(shell + 1, self._pace),
             norm_bound=round(self.recipe.norm_bound * SCALE),
         )
 
@@ -232,11 +239,13 @@ class _Planner:
         contact_limit = self.recipe.maximum_daily_contacts or NORMAL_DAILY_CONTACTS
         return replace(self.recipe, maximum_daily_contacts=contact_limit, fixed_names=UNSET)
 
-    def _count_nonzeros(self, shell_count: int) -> int:
-        return math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])
+    def _count_nonzeros(self, shell_count: int, pace: Pace) -> int:
+        count = math.ceil(self.recipe.uplink_density * self._manifest.shell_bounds[shell_count])
+        first_day_count = count_first_day_nonzeros(self.recipe, self._manifest, self.daily_bytes)
+        return max(count, first_day_count) if pace.is_first_day else count
 
-    def _bound_upload_bytes(self, shell_count: int) -> int:
-        nonzero_count = self._count_nonzeros(shell_count)
+    def _bound_upload_bytes(self, shell_count: int, pace: Pace) -> int:
+        nonzero_count = self._count_nonzeros(shell_count, pace)
         compression = self.recipe.compression
         return bound_update_bytes(self._manifest, shell_count, compression, nonzero_count)
 
@@ -245,12 +254,12 @@ class _Planner:
         is_held = shell < self.recipe.maximum_shell_count
         return self.daily_bytes * self.recipe.downlink_shares[shell] if is_held else 0.0
 
-    def _count_affordable_contacts(self, tier: int) -> float:
+    def _count_affordable_contacts(self, tier: int, pace: Pace) -> float:
         shell_count = self.shell_counts[tier]
         downlink_bytes = sum(map(self._get_downlink_bytes, range(shell_count)))
         upload_bytes = compute_mean_upload_bytes(
-            self._bound_upload_bytes(1),
-            self._bound_upload_bytes(shell_count),
+            self._bound_upload_bytes(1, pace),
+            self._bound_upload_bytes(shell_count, pace),
             self.wide_round_share,
         )
         # The ledger charges the bound, and the wire carries the expected size.
@@ -259,7 +268,7 @@ class _Planner:
         scheduled_bytes = compute_scheduled_bytes(self.daily_bytes)
         # Unused bytes do not carry over, so a fraction of a contact cannot be spent.
         contact_count = (scheduled_bytes - downlink_bytes) // contact_bytes
-        if contact_count < 1:
+        if contact_count < 1 and not pace.is_first_day:
             reserve_bytes = self.daily_bytes - scheduled_bytes
             raise InputError(
                 f"daily_bytes {self.daily_bytes:,} does not pay for one contact a day in the "
@@ -268,7 +277,7 @@ class _Planner:
                 f"{downlink_bytes:,.0f} of downloads + {reserve_bytes:,.0f} of reserve = "
                 f"{contact_bytes + downlink_bytes + reserve_bytes:,.0f}"
             )
-        return contact_count
+        return max(contact_count, 1)  # The reserve pays for the first day's larger update.
 
     def _compute_cohort_size(self, round_count: float) -> float:
         """Return the largest cohort that the fleet can supply for `round_count` rounds."""

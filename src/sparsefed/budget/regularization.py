@@ -1,8 +1,11 @@
-"""Keeps a small fleet, which has few rows, from overfitting them."""
+"""Adapts a recipe's defaults to the model, and to the fleet: a small one overfits its few rows."""
+
+import math
 
 from msgspec.structs import replace
 
 from sparsefed.budget.recipe import Recipe
+from sparsefed.compression.change import limit_nonzero_count
 from sparsefed.model.manifest import Manifest
 
 _FLEET_WEIGHT_DECAY = 0.15
@@ -17,19 +20,38 @@ _LEARNING_RATE_EXPONENT = -0.67
 _OWN_MODEL_SERVER_RATE = 1.5
 _TUNED_FORECASTER_FORMATS = (2, 3)
 _FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
+_DAILY_BYTES_PER_NONZERO = 60  # On a smaller budget, more contacts gain more than larger updates.
 
 
 def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Recipe:
     """Return `recipe` with the values that suit the fleet and the model in place of defaults."""
     noise = compute_input_noise(fleet_size)
     changes = {"weight_decay": _FLEET_WEIGHT_DECAY * max(noise, 1) ** 2 / max(fleet_size, 10)}
-    if manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS:
+    if _is_tuned(manifest):
         rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
     elif "forecaster" not in manifest.attributes:
         changes["server_rate"] = _OWN_MODEL_SERVER_RATE
     names = [name for name in changes if not recipe.is_set(name)]
     return replace(recipe, **{name: changes[name] for name in names})
+
+
+def count_first_day_nonzeros(recipe: Recipe, manifest: Manifest, daily_bytes: int) -> int:
+    """Return the fewest values that an update has on a model's first day.
+
+    `uplink_density` then counts on the whole model in every tier, as far as flash and budget allow.
+    """
+    if recipe.is_set("uplink_density") or not _is_tuned(manifest):
+        return 0
+    return min(
+        math.ceil(recipe.uplink_density * manifest.parameter_count),
+        limit_nonzero_count(manifest.shell_bounds[1], manifest.parameter_count),
+        daily_bytes // _DAILY_BYTES_PER_NONZERO,
+    )
+
+
+def _is_tuned(manifest: Manifest) -> bool:
+    return manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
 
 
 def compute_input_noise(fleet_size: int) -> float:

@@ -32,9 +32,14 @@ class RoundedChange:
 
 def is_rounded(size: int, update_nonzero_count: int, parameter_count: int) -> bool:
     """Return whether a change of `size` values is rounded, in a model of `parameter_count`."""
-    is_large = parameter_count >= _MINIMUM_PARAMETER_COUNT and size >= _MINIMUM_SLICE_SIZE
     kept_count = _count_kept_values(size, update_nonzero_count)
-    return is_large and size > _MINIMUM_SPARSITY_FACTOR * kept_count
+    return _is_large(size, parameter_count) and size > _MINIMUM_SPARSITY_FACTOR * kept_count
+
+
+def limit_nonzero_count(size: int, parameter_count: int) -> int:
+    """Return the most values that an update can have without enlarging the stored change."""
+    is_large = _is_large(size, parameter_count)
+    return _count_kept_values(size, 0) // NONZERO_FACTOR if is_large else size
 
 
 def round_change(
@@ -64,6 +69,10 @@ def round_change(
         chunk[indices] = step * multiples
         blocks.append(encode_sparse(indices + start, multiples))
     return RoundedChange(step, b"".join(blocks))
+
+
+def _is_large(size: int, parameter_count: int) -> bool:
+    return parameter_count >= _MINIMUM_PARAMETER_COUNT and size >= _MINIMUM_SLICE_SIZE
 
 
 def _count_kept_values(size: int, update_nonzero_count: int) -> int:

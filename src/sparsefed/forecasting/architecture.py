@@ -22,18 +22,30 @@ WIDTHS = (0.25, 0.5, 1.0)
 KERNEL_SIZES = (2, 2, 2)
 """Each layer's stride equals its kernel size, so the window has their product of rows."""
 
-# Initial standard deviations, times the square root of the fan-in.
-INPUT_GAIN = 0.55
-HIDDEN_GAIN = 1.2
 # Each outer shell's heads are multiplied by this once more.
 OUTER_GAIN = 0.5
-# Lattice steps, relative to each tensor's scale. Coarse steps carry the most per downlink byte.
-INPUT_STEP = 1.4
-HIDDEN_STEP = 0.55
-HEAD_STEP = 0.55
 
 FINE_LATTICE_FACTOR = 256
 """A downlink that publishes real values needs a lattice with this many points per default step."""
+
+
+class Scales(NamedTuple):
+    """Initial standard deviations and lattice steps, times the square root of the fan-in.
+
+    Coarse steps carry the most per downlink byte.
+    """
+
+    first_layer: float = 0.55
+    hidden: float = 1.2
+    head: float = 0.0
+    first_layer_step: float = 1.4  # This and the next are relative to the deviation.
+    hidden_step: float = 0.55
+    head_step: float = 0.55
+
+
+NARROW_SCALES = Scales(first_layer=0.17, head=2.2, first_layer_step=3.9, head_step=0.33)
+"""Of shell 0 from format 3 on. With random heads, the kernels learn from the first version on."""
+_NARROW_SCALES_FORMAT = 3
 
 
 class Multipliers(NamedTuple):
@@ -123,7 +135,7 @@ def create_manifest(
         )
     remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
     layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
-    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config.multipliers)
+    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config)
     attributes = asdict(config) | {
         "feature_columns": [*config.feature_columns],
         "multipliers": [*config.multipliers],
@@ -206,10 +218,12 @@ def _create_tensors(
     context_count: int,
     layer_sizes: Sequence[int],
     lattice_factor: int,
-    multipliers: Multipliers,
+    config: ForecasterConfig,
 ) -> list[TensorSpec]:
     tensors = []
     for layer, shell, shape in _list_kernel_shapes(channel_count, layer_sizes):
+        is_narrow = shell == 0 and config.forecaster_format >= _NARROW_SCALES_FORMAT
+        scales = Scales(*NARROW_SCALES) if is_narrow else Scales()
         output_count, fan_in = shape[0], shape[1] * shape[2]
         shapes: dict[str, tuple[int, ...]] = {get_kernel_name(layer, shell): shape}
         if layer == 0:
@@ -217,16 +231,16 @@ def _create_tensors(
                 shapes[get_context_name(shell)] = output_count, context_count
             fan_in += context_count
             scale = (
-                INPUT_GAIN
+                scales.first_layer
                 / math.sqrt(fan_in)
-                / compute_kernel_gain(layer, output_count, multipliers)
+                / compute_kernel_gain(layer, output_count, config.multipliers)
             )
-            step = INPUT_STEP * scale
+            step = scales.first_layer_step * scale
         else:
-            scale = HIDDEN_GAIN / math.sqrt(fan_in)
+            scale = scales.hidden / math.sqrt(fan_in)
             # Many weights of a wide layer move together, so each must move less.
-            step = HIDDEN_STEP * scale * math.sqrt(128 / max(fan_in, 128))
-        head_step = HEAD_STEP / math.sqrt(output_count)
+            step = scales.hidden_step * scale * math.sqrt(128 / max(fan_in, 128))
+        head_step = scales.head_step / math.sqrt(output_count)
         tensors += [
             *(
                 TensorSpec(
@@ -242,6 +256,7 @@ def _create_tensors(
                 get_head_name(layer, shell),
                 (output_count,),
                 first_shell=shell,
+                initial_scale=scales.head / math.sqrt(output_count),
                 lattice_step=head_step / lattice_factor,
             ),
         ]

@@ -21,7 +21,7 @@ CONTEXT_NOISE = 0.2
 """Slowly changing inputs identify a device and a day. Noise keeps the network from memorizing."""
 SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
-LATER_LAYER_GAIN = 3.0
+LATER_LAYER_GAIN = 5.0
 """The factor on the change after the first layer. Without it, top-k selects little else."""
 CHANGE_NORM_LIMIT = 0.13
 """Far below the norm bound. Traffic that no other device has would else look like a fault."""

@@ -12,7 +12,9 @@ from typing import NamedTuple
 from sparsefed.audit.collector import HistoryRecorder, collect_cluster_state, collect_verdicts
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.plan import Plan
+from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import get_mode
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.device.transport import StatusError, create_ssl_context
@@ -225,6 +227,7 @@ class Shard:
 
 def _describe_run(assignment: ShardAssignment) -> RunDescription:
     setup = assignment.setup
+    fast_plan = create_plan(setup.manifest, setup.settings, {}, pace=Pace.FAST)
     return RunDescription(
         setup.manifest.shell_bounds,
         setup.daily_bytes if get_mode(setup.settings.preset).has_budget else None,
@@ -232,4 +235,5 @@ def _describe_run(assignment: ShardAssignment) -> RunDescription:
         assignment.shard_index,
         assignment.shard_count,
         tuple(shell.upload_bytes for shell in assignment.plan.shells),
+        tuple(shell.upload_bytes for shell in fast_plan.shells),
     )
