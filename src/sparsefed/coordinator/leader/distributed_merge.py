@@ -16,6 +16,7 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest
 from sparsefed.coordinator.state.segments import Segments, count_bytes
 from sparsefed.storage.blobs import BlobData, BlobUnavailableError
+from sparsefed.storage.hedging import discard_outcome
 
 # The usual size of a partial sum. Fewer bytes of segments are cheaper to fetch as they are.
 _PARTIAL_SUM_BYTES_PER_PARAMETER = 3
@@ -59,6 +60,7 @@ class DistributedMerge:
             if is_idle or self._merge.is_batch_full(count_bytes(own_share)):
                 addition = self._merge.add_segments(self._context.blobs, own_share)
                 self._addition = asyncio.create_task(addition)
+                self._addition.add_done_callback(discard_outcome)
 
     async def compute_sum(self, segments: Segments) -> Merge:
         """Return the sum of exactly `segments`. It is valid until the next call of a method."""
