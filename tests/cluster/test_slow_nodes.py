@@ -5,11 +5,13 @@ import threading
 from contextlib import closing, suppress
 from http import HTTPStatus
 from http.client import HTTPSConnection
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from sparsefed.cluster.health.comparison import Sample, SampleWindow, needs_slow_disk
+from sparsefed.cluster.health.comparison import Anomaly, Sample, SampleWindow, needs_slow_disk
+from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -82,6 +84,13 @@ def test_node_is_not_slow_without_a_majority_that_is_much_faster(samples, peers)
 def test_quorum_of_the_reachable_voters_needs_a_slow_disk(samples, expected):
     reports = [create_window([sample] * 8).create_report(True) for sample in samples]
     assert needs_slow_disk(reports, quorum=2) == expected
+
+
+@pytest.mark.parametrize("is_quorum_slow", [False, True])
+def test_slowest_node_keeps_serving_while_the_quorum_is_slow(tmp_path, is_quorum_slow):
+    node = Mock(data_directory=tmp_path, is_slow=bool, is_quorum_slow=lambda: is_quorum_slow)
+    HealthMonitor(node, Mock())._update_state(Anomaly("a slow disk"), quorum=2)
+    assert node.life_cycle.apply_event.called != is_quorum_slow
 
 
 def is_port_open(node):

@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.state.head_transitions import seal_round
 from sparsefed.coordinator.state.segments import count_updates, read_segments
@@ -121,3 +122,13 @@ async def test_leader_keeps_its_model_only_if_that_was_published(harness, monkey
 
     assert (await harness.read_view()).head.version == 1
     assert harness.publisher.is_prepared(1) == (outcome != "other plan")
+
+
+@pytest.mark.parametrize(("late_seconds", "is_awaited"), [(0, True), (2, False)])
+async def test_check_in_does_not_wait_for_an_overdue_version(harness, late_seconds, is_awaited):
+    view = await seal_late(harness)
+    time = view.head.deadline - ROUND_SECONDS + late_seconds
+    view = dataclasses.replace(view, clock=replace(view.clock, window=None), time=time)
+    await harness.advance_time(0)
+
+    assert await PublicationWait(harness.context).wait_for_new_head(view) == is_awaited
