@@ -125,7 +125,11 @@ class _Metric:
         stop = 0
         for part, left, right in self._parts:
             start, stop = stop, int(indices.searchsorted(part.stop))
-            if start < stop:
+            if stop - start > len(left):  # The dense product is then faster.
+                matrix = np.zeros((len(left), len(right)), np.float32)
+                matrix.put(indices[start:stop] - part.start, values[start:stop])
+                target[part] += (left @ matrix @ right).ravel()
+            elif start < stop:
                 rows, columns = np.divmod(indices[start:stop] - part.start, len(right))
                 target[part] += (left[:, rows] * values[start:stop] @ right[columns]).ravel()
         target[indices[stop:]] += values[stop:]

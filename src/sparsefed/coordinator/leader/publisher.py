@@ -31,6 +31,9 @@ from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
+# A large cohort checks in during the first half of a round, which a checkpoint would slow down.
+_CHECKPOINT_DELAY_SECONDS_PER_UPDATE = 0.002
+
 _logger = structlog.get_logger()
 
 
@@ -141,24 +144,24 @@ class Publisher:
 
     def _start_checkpoint(self, model: MasterModel, view: ClusterView) -> None:
         is_saving = self._checkpoint_task is not None and not self._checkpoint_task.done()
-        manifest, oldest_version = self._context.manifest, view.head.oldest_version
-        is_due = retention.is_checkpoint_due(model, manifest, view.control.plan.round_seconds)
-        if is_due and not is_saving:
+        manifest, round_seconds = self._context.manifest, view.control.plan.round_seconds
+        if retention.is_checkpoint_due(model, manifest, round_seconds) and not is_saving:
             self._checkpoint_task = asyncio.create_task(
-                self._save_checkpoint(
-                    model, model.version, model.encode_checkpoint(), oldest_version
-                )
+                self._save_checkpoint(model, model.encode_checkpoint(), view)
             )
 
     async def _save_checkpoint(
-        self, model: MasterModel, version: int, data: memoryview, oldest_version: int
+        self, model: MasterModel, data: memoryview, sealed_view: ClusterView
     ) -> None:
-        replay_bytes = model.replay_bytes
+        replay_bytes, version = model.replay_bytes, sealed_view.head.version + 1
+        if sealed_view.clock.window is None:
+            seconds = _CHECKPOINT_DELAY_SECONDS_PER_UPDATE * count_updates(self.segments)
+            await asyncio.sleep(min(seconds, sealed_view.control.plan.round_seconds / 2))
         try:
             if await retention.save_checkpoint(self._context, version, data):
                 model.checkpoint_version = version
                 model.replay_bytes -= replay_bytes
-                await archive_versions(self._context, oldest_version)
+                await archive_versions(self._context, sealed_view.head.oldest_version)
         except (BlobUnavailableError, MetadataUnavailableError) as error:
             _logger.warning("checkpoint_failed", version=version, error=str(error))
 
