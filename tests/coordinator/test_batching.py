@@ -74,7 +74,7 @@ def test_independent_arrivals_share_few_batches_within_the_maximum_delay(clock, 
             if not pacer.choose_delay(len(waiting_times), age_seconds):
                 delays.append(age_seconds)
                 waiting_times, busy_end_time = [], clock.now + 0.015
-    assert len(delays) < 1.3 * 100 / pacing.MAXIMUM_DELAY_SECONDS
+    assert len(delays) < 1.3 * 100 / min(pacing.MAXIMUM_DELAY_SECONDS, 64 / request_rate)
     assert max(delays) < pacing.MAXIMUM_DELAY_SECONDS + 0.002
 
 
@@ -92,32 +92,13 @@ def test_clients_that_wait_for_each_response_are_hardly_delayed(clock, client_co
     assert total_delay <= delay_share * 100
 
 
-@pytest.mark.parametrize(("call_count", "is_saturated"), [(100, False), (200, True)])
-def test_delay_is_short_only_while_the_gateway_is_saturated(clock, call_count, is_saturated):
-    pacer = pacing.Pacer()
-    pacer.call_count = call_count
-    pacer.record_arrival(is_overlapping=True)
-    assert (pacer.choose_delay(50, 0.2) == 0) == is_saturated
-
-    clock.now += 10
-    pacer.call_count = 50
-    pacer.record_arrival(is_overlapping=True)
-    assert pacer.choose_delay(50, 0.2) > 0
-
-
-async def test_delay_shrinks_while_requests_are_late_and_then_recovers(clock):
+def test_delay_is_short_only_while_requests_arrive_quickly(clock):
     pacer = pacing.Pacer()
 
-    async def advance_clock(seconds):
-        clock.now += seconds
-
-    async def is_delayed_after_calls(call_count, seconds):
-        for _ in range(call_count):
-            await pacer.track_call(advance_clock(seconds))
-        pacer.limit_delay(round_seconds=180)
-        pacer.record_arrival(is_overlapping=True)
+    def is_delayed_at_rate(request_rate):
+        for _ in range(200):
+            clock.now += 1 / request_rate
+            pacer.record_arrival(is_overlapping=True)
         return pacer.choose_delay(50, age_seconds=0.2) > 0
 
-    assert await is_delayed_after_calls(200, 0.5)
-    assert not await is_delayed_after_calls(200, 0.9)
-    assert await is_delayed_after_calls(5000, 0.3)
+    assert list(map(is_delayed_at_rate, (100, 1000, 100))) == [True, False, True]

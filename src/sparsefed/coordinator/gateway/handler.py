@@ -77,9 +77,6 @@ class Gateway:
         """Return how many requests are waiting for the stores, as opposed to their devices."""
         return self._admission.pacer.call_count
 
-    def is_saturated(self) -> bool:
-        return self._admission.pacer.is_saturated()
-
     async def handle_request(
         self, connection: HttpConnection, on_authenticated: Callable[[int], None]
     ) -> bool:

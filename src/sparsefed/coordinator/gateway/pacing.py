@@ -14,11 +14,8 @@ ResultT = TypeVar("ResultT")
 MAXIMUM_DELAY_SECONDS = 0.45
 
 _MAXIMUM_ROUND_SHARE = 0.05
-# Where the stores are slow, the delay shrinks until only this share of the requests is late.
-_LATE_SECONDS = 0.6
-_LATE_SHARE = 0.02
-_ADAPTATION_STEP_SECONDS = 0.003
-_MINIMUM_ADAPTED_SECONDS = 0.1
+# A larger batch saves little, so the delay is at most this many mean gaps between arrivals.
+_TARGET_BATCH_SIZE = 64
 # Arrivals have stopped after this many mean gaps without one, within the two limits.
 _IDLE_GAP_COUNT = 16
 _MINIMUM_IDLE_SECONDS = 0.04
@@ -27,11 +24,6 @@ _GAP_SMOOTHING = 1 / 32
 _SMALL_BATCH_SIZE = 16
 _FIRST_BACKOFF_SECONDS = 0.1
 _MAXIMUM_BACKOFF_SECONDS = 4.0
-# With this many waiting requests, batches are large without a long delay, which would only leave
-# the process idle. The state outlasts the burst, so that its last requests hardly wait.
-_SATURATED_CALL_COUNT = 160
-_SATURATION_SECONDS = 2.0
-_SATURATED_DELAY_SECONDS = 0.1
 
 
 class Pacer:
@@ -40,34 +32,24 @@ class Pacer:
     def __init__(self) -> None:
         self.call_count = 0
         self._delay_seconds = MAXIMUM_DELAY_SECONDS
-        self._adapted_seconds = MAXIMUM_DELAY_SECONDS
         self._is_delaying = False
         self._arrival_time = 0.0
         self._mean_gap_seconds = 0.0
         self._backoff_seconds = _FIRST_BACKOFF_SECONDS
         self._backoff_end_time = 0.0
-        self._saturation_end_time = 0.0
-
-    def is_saturated(self) -> bool:
-        """Return whether more requests than a batch holds have recently waited at once."""
-        return time.monotonic() < self._saturation_end_time
 
     def limit_delay(self, round_seconds: float) -> None:
         """Keep the delay from using up a short round."""
-        self._delay_seconds = min(self._adapted_seconds, _MAXIMUM_ROUND_SHARE * round_seconds)
+        self._delay_seconds = min(MAXIMUM_DELAY_SECONDS, _MAXIMUM_ROUND_SHARE * round_seconds)
 
     async def track_call(self, call: Awaitable[ResultT]) -> ResultT:
         """Return the result of a request that has just arrived, and count it meanwhile."""
         self.record_arrival(is_overlapping=self.call_count > 0)
         self.call_count += 1
-        late_time = time.monotonic() + _LATE_SECONDS
         try:
             return await call
         finally:
             self.call_count -= 1
-            step = _ADAPTATION_STEP_SECONDS * (_LATE_SHARE - (time.monotonic() > late_time))
-            seconds = max(self._adapted_seconds + step, _MINIMUM_ADAPTED_SECONDS)
-            self._adapted_seconds = min(seconds, MAXIMUM_DELAY_SECONDS)
 
     def record_arrival(self, is_overlapping: bool) -> None:
         now = time.monotonic()
@@ -75,24 +57,20 @@ class Pacer:
         self._mean_gap_seconds += _GAP_SMOOTHING * (gap_seconds - self._mean_gap_seconds)
         self._arrival_time = now
         self._is_delaying |= is_overlapping and now >= self._backoff_end_time
-        if self.call_count >= _SATURATED_CALL_COUNT:
-            self._saturation_end_time = now + _SATURATION_SECONDS
 
     def choose_delay(self, request_count: int, age_seconds: float) -> float:
         """A `batching.DelayFunction`."""
         if not self._is_delaying:
             return 0
-        if age_seconds >= self._delay_seconds:
+        delay_seconds = min(self._delay_seconds, _TARGET_BATCH_SIZE * self._mean_gap_seconds)
+        if age_seconds >= delay_seconds:
             self._backoff_seconds = _FIRST_BACKOFF_SECONDS
             return 0
-        if self.is_saturated():
-            seconds = _SATURATED_DELAY_SECONDS * min(self.call_count / _SATURATED_CALL_COUNT, 1)
-            return max(min(seconds, self._delay_seconds) - age_seconds, 0)
         now = time.monotonic()
         idle_seconds = max(_IDLE_GAP_COUNT * self._mean_gap_seconds, _MINIMUM_IDLE_SECONDS)
         idle_time = self._arrival_time + min(idle_seconds, _MAXIMUM_IDLE_SECONDS)
         if now < idle_time:
-            return min(idle_time - now, self._delay_seconds - age_seconds)
+            return min(idle_time - now, delay_seconds - age_seconds)
         if request_count < _SMALL_BATCH_SIZE:
             self._is_delaying, self._backoff_end_time = False, now + self._backoff_seconds
             self._backoff_seconds = min(2 * self._backoff_seconds, _MAXIMUM_BACKOFF_SECONDS)
