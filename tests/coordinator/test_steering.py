@@ -24,3 +24,5 @@ def test_gateways_join_in_order_and_leave_after_the_burst(monkeypatch):
     second.mark_busy()
     assert list_accepting(second) == [0, 1, 2]
     assert list_accepting(first, second, seconds=100) == [0]
+    assert list_accepting() == [0]
+    assert list_accepting() == [0, 1, 2]

@@ -10,7 +10,7 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-_BUSY_CORE_SHARE = 0.7
+_BUSY_CORE_SHARE = 0.5
 _SAMPLE_SECONDS = 0.5
 _BUSY_SECONDS = 2.0
 
@@ -19,20 +19,23 @@ class Steering:
     def __init__(self, claim_times: NDArray[np.float64]) -> None:
         """`claim_times` is shared memory: that of the earlier gateways, and last this one's."""
         self._claim_times = claim_times
-        self._seen_claim_time = 0.0
+        self._seen_claim_times = (0.0, 0.0)
         self._sample_time = self._sample_cpu_seconds = self._busy_end_time = 0.0
 
     def is_claimed(self) -> bool:
-        """Return whether an earlier gateway has shown spare capacity since the last call."""
-        previous_time = self._seen_claim_time
-        self._seen_claim_time = max(self._claim_times[:-1].tolist(), default=0.0)
-        return self._seen_claim_time != previous_time
+        """Return whether to leave the waiting connections to earlier gateways for a while."""
+        claim_time = max(self._claim_times[:-1].tolist(), default=0.0)
+        # The first repeat may be for a new connection. The second shows that nobody has taken it.
+        is_outdated = self._seen_claim_times == (claim_time, claim_time)
+        self._seen_claim_times = self._seen_claim_times[1], claim_time
+        return bool(claim_time) and not is_outdated
 
     def is_busy(self) -> bool:
         return time.monotonic() < self._busy_end_time
 
     def mark_busy(self) -> None:
         self._busy_end_time = time.monotonic() + _BUSY_SECONDS
+        self._claim_times[-1] = 0
 
     def claim_connections(self) -> None:
         """Keep the later gateways from accepting, unless this one is busy."""
