@@ -30,7 +30,7 @@ CANCELLED_REQUEST_WARNING = b"failed to write status"
 
 # With one thread, a large fleet's compactions and garbage collections delay every request. Further
 # threads would mostly be woken and put back to sleep.
-GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "2", "GOGC": "60"}
+GO_RUNTIME_OPTIONS = {"GOMAXPROCS": "2", "GOGC": "40"}
 
 # After each wakeup, Go's runtime polls with sleeps of 20 microseconds, which this lengthens.
 TIMER_SLACK_NANOSECONDS = 1_000_000
