@@ -50,16 +50,19 @@ def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
     earlier rows of a similar load and a similar age, which is the time since the load doubled.
     """
     loads = np.abs(fill_forward(series.telemetry.values[:, 0])).clip(min=1e-37)
-    horizon_steps, indices = series.horizon_steps, np.arange(len(loads))
-    starts = np.maximum.accumulate(indices * (loads / 2 > np.roll(loads, 1)))
-    points = np.log([loads, indices - starts + 1], dtype=np.float32) * _DISTANCE_WEIGHTS
-    has_ended = loads[horizon_steps:] < loads[:-horizon_steps] / 3
     scaling = series.scaling
     rare_load = max(
         _RARE_LEVEL * scaling.default_target_scale, _RELEVANT_LEVEL * float(scaling.units[0, 0])
     )
     shares = np.ones(len(origin_rows), np.float32)
-    for index in np.flatnonzero(loads[origin_rows].astype(np.float64) > rare_load):
+    is_rare = loads[origin_rows].astype(np.float64) > rare_load
+    if not is_rare.any():
+        return shares
+    horizon_steps, indices = series.horizon_steps, np.arange(len(loads))
+    starts = np.maximum.accumulate(indices * (loads / 2 > np.roll(loads, 1)))
+    points = np.log([loads, indices - starts + 1], dtype=np.float32) * _DISTANCE_WEIGHTS
+    has_ended = loads[horizon_steps:] < loads[:-horizon_steps] / 3
+    for index in np.flatnonzero(is_rare):
         row = origin_rows[index]
         known = slice(max(row + 1 - horizon_steps, 0))
         weights = np.exp(-np.abs(points[:, known] - points[:, [row]]).sum(axis=0))
