@@ -1,7 +1,8 @@
 """Runs one shard of a scenario, in this process, against a running cluster."""
 
-from dataclasses import replace
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.coordinator.state.records import Window
