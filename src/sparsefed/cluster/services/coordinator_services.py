@@ -52,6 +52,7 @@ from sparsefed.process.threads import set_thread_count
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _RETRY_SECONDS = 0.05
+_OPTIMIZER_THREAD_COUNT = 4  # With more, contention for the GIL makes a step slower.
 
 
 async def run_gateway(server_socket: socket.socket, steering: Steering, node: Node) -> None:
@@ -91,7 +92,7 @@ async def _forward_isolation(node: Node, gateway: Gateway) -> None:
 
 async def run_controller(node: Node) -> None:
     """Serve the operator API and compete for the leadership."""
-    set_thread_count(len(os.sched_getaffinity(0)))  # The gateways wait for the optimizer.
+    set_thread_count(min(len(os.sched_getaffinity(0)), _OPTIMIZER_THREAD_COUNT))
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
         clock, clock_routes = _create_clock_driver(node, stores, context)
