@@ -77,7 +77,18 @@ Gains over the reference regression of each scoring scale (0.1, 1, 10, 100), on 
 
 A guard for each scale gained nothing. Refitting only the regression kept most of the gain, but also most of the cost.
 The large scale's weight of 1.5 was chosen with the totals of `wifi`'s test period in view, but not its gains. A forecast takes
-about twice the time, and no more memory.
+about twice the time. Peak RSS is unchanged with two columns, and about 0.3 MB higher with ten.
+
+`sparsefed simulate` on `wifi`'s test period, one day, seeds 51 to 53, scored in Mbit/s:
+
+| Unit | Gains | Mean | Totals |
+|---|---|---|---|
+| bit/s | 9.0, 8.7, 8.4 | 8.7 | 0.949 to 0.963 |
+| kbit/s | 8.7, 8.9, 8.7 | 8.8 | 0.951 to 0.957 |
+| Mbit/s | 9.0, 8.6, 8.3 | 8.6 | 0.952 to 0.964 |
+| Gbit/s | 8.8, 8.6, 8.4 | 8.6 | 0.946 to 0.963 |
+
+The differences are noise: a unit that is a power of two gives identical weights and forecasts.
 
 The factor 0.24 now matters only for training, and was checked on inner splits. With 0.12, 0.24 and 0.5, `wifi` gains 8.3,
 8.0 and 7.2 (means of two splits), `cesnet` -1.2, -1.0 and -1.3, and the generator 10.9, 10.2 and 11.1. It stays.
