@@ -7,8 +7,8 @@ from sparsefed.protocol.tiers import TIERS
 
 _M_MMAP_THRESHOLD = -3  # From glibc's malloc.h.
 _MMAP_THRESHOLD_BYTES = 128 << 10
-_SMALLEST_TIER_CELL_COUNT = 48_384
-_TARGET_COST_COLUMN_COUNT = 4  # The target's own inputs take as much memory as this many columns.
+_SMALLEST_TIER_CELL_COUNT = 40_320
+_TARGET_COST_COLUMN_COUNT = 3  # The target's own inputs take as much memory as this many columns.
 _C_LIBRARY = ctypes.CDLL(None)
 
 
@@ -25,7 +25,7 @@ def compute_row_limit(tier: int, column_count: int) -> int:
     """Return how many rows a fit may use. In the smallest tier, 8,064 with two columns."""
     if tier != TIERS[0]:
         return HISTORY_ROW_COUNT
-    return _SMALLEST_TIER_CELL_COUNT // (column_count + _TARGET_COST_COLUMN_COUNT)
+    return _SMALLEST_TIER_CELL_COUNT // (max(column_count, 2) + _TARGET_COST_COLUMN_COUNT)
 
 
 def trim_heap() -> None:
