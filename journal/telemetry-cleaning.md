@@ -1,6 +1,6 @@
 # Cleaning telemetry, and forecasts that outlive faults
 
-`bounded-influence.md` describes what replaced these detectors, and why.
+`bounded-influence.md` and `fault-evidence.md` describe what replaced these detectors, and why.
 
 ## Problem
 

@@ -1,0 +1,60 @@
+# What counts as evidence of a telemetry fault
+
+## Problem
+
+The detectors that `bounded-influence.md` kept still judged a shape alone. A steady ramp of 40 rows was a
+`counter`, 80 rows at the line rate or with an equal client count were `stuck`, a closure was `zeros`, a new
+camera on an idle link was a `unit_change`, and one download was a `spike`. The first two stopped training.
+The three real sets have few such cases, so their fault counts had not shown it.
+
+## Decision
+
+A rule names a fault only with evidence that traffic does not produce. The estimators handle the rest.
+
+| Name | Evidence | No longer evidence |
+|---|---|---|
+| `counter` | It ends 3,000,000 times above the peak, or rises unevenly for 18 hours | 20 rises |
+| `stuck` | A whole row repeats, with a count that otherwise changes in nine rows of ten | Constant rates |
+| `zeros` | Every correlated column shows a load | A first run of zeros |
+| `unit_change` | The spread and the relative changes are preserved too | A jump of all quantiles |
+| `spike` | An integer's limit, a negative value, or a factor of 3,000,000 | One row at 300 times the peak |
+
+## A constant run that has no name
+
+Without removal, a constant day did harm. On `abilene`, its rows probably filled the upper tail of the logits, from
+which a device takes its threshold. The table has the error and the flag count relative to a clean file's,
+for the two days from one day after the run, without a version (12 to 24 devices):
+
+| Treatment | Generator, 42 Mbit/s | `abilene`, zeros | `abilene`, 42 Mbit/s |
+|---|---|---|---|
+| None | 1.141, 0.84 | 1.016, 0.71 | 1.027, 0.52 |
+| **Only its first 3 rows are fitted, or set the scale** | 1.006, 0.96 | 0.999, 1.08 | 1.006, 0.52 |
+| Also missing in the inputs | 1.006, 1.08 | 1.000, 1.02 | 1.002, 0.70 |
+
+The chosen one (`mask_plateaus`) changes no value. Its first form applied to any run of a rare value, which
+was 30% of `wifi`'s files: that set has real plateaus, and a first night is a rare run of zeros. A run must
+now exceed all other repetitions together, which leaves 3 to 8%.
+
+## Changes of unit
+
+We listed every candidate span in the clean files, every 6 hours, and after injected changes. The thresholds
+were chosen on these same files. The figures are the devices that have a match one day after a lasting fall by 1,000:
+
+| Rule | Clean files with a match: `wifi`, `cesnet`, `abilene` | `wifi` | `cesnet` | `abilene` |
+|---|---|---|---|---|
+| Three quantiles, each with its own threshold | 3, 1, 1 | 31 | 54 | 101 |
+| Also equal volatility, within 2 | 1, 1, 0 | 27 | 51 | 98 |
+| Also equal spread, within 5 | 1, 1, 0 | 21 | 40 | 95 |
+| Five quantiles with one threshold; the spread only on busy links | 0, 1, 0 | 36 | 60 | 100 |
+
+The final rule is close to the last. Its 99% quantile, and the 1% quantile on busy links, had to go: a second
+faulty span in the file decides them. The mean of the shifts passed a real rise by 100 on weekdays, so a busy link
+uses its 10% quantile. Half of `wifi` stays unconverted, because its real daily medians vary by 1,000.
+
+A holiday whose traffic has the usual shape at a thousandth of the level is still a change of unit.
+
+## A fault in the measurement
+
+Both tools polled after several rows. If a bounded crowd ended inside such a batch, its last rows got no
+forecast. `telemetry_faults` omitted their errors, and `cleaning_cost` compared all later forecasts with the
+wrong rows. It showed as an error of 2.5 times the clean one with batches of 18. Such batches are now polled row by row.
