@@ -58,3 +58,33 @@ A holiday whose traffic has the usual shape at a thousandth of the level is stil
 Both tools polled after several rows. If a bounded crowd ended inside such a batch, its last rows got no
 forecast. `telemetry_faults` omitted their errors, and `cleaning_cost` compared all later forecasts with the
 wrong rows. It showed as an error of 2.5 times the clean one with batches of 18. Such batches are now polled row by row.
+
+## Results
+
+All runs are without a version, with each device's own threshold and `--batch-row-count` 24 to 60. Except for
+`cleaning_cost` on `wifi`, they skipped the calibration of `upper_forecast`, which these figures do not use.
+
+`python -m tools.cleaning_cost`, without and with the cleaning and `mask_plateaus`:
+
+| Traffic (devices) | Log RMSE | Recall, % | All files with a fault at any of 60 times |
+|---|---|---|---|
+| `wifi` (100) | 0.11338, 0.11338 | 13.4, 13.4 | 1 of 100 |
+| `cesnet` (24) | 0.49377, 0.49377 | 7.0, 7.0 | 1 of 100 |
+| `abilene` (6) | 0.26486, 0.26486 | 25.8, 25.8 | 0 of 111 |
+| Backups, lectures (3) | Identical | 100, 100 | 0 |
+| Crowds (3) | 0.26785, 0.26748 | 0, 0 | 0 |
+| A closure (3) | Identical | 0, 0 | 0 |
+
+`python -m tools.telemetry_faults`, with 9 kinds of fault:
+
+| Set (devices) | Pooled error / clean | / persistence's | Worst device | Flag counts that are over 25% off |
+|---|---|---|---|---|
+| `wifi` (60) | 1.000 to 1.056 | At most 0.94 | 1.92 | Counter 1.28, dates 1.29 |
+| `cesnet` (24) | 1.000 to 1.030 | At most 0.76 | 6.4 | A rise by 8: 1.62, zeros 1.25 |
+| `abilene` (18) | 0.995 to 1.034 | At most 0.82 | 1.58 | A rise by 8: 1.26, one constant value 0.63 |
+
+Each worst device follows a lasting fall by 1,000. After a rise by 8, the onset margin is still the mean of
+the old level, so more rows are onsets; a real rise does the same.
+
+A removed day earns alarm budget and spends none. With later changes to the threshold, the counter on `wifi` gave
+1.19 in a replay with batches of 48. Half the budget for missing rows gave 1.15, which was not worth a rule.
