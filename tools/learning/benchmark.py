@@ -43,15 +43,16 @@ class Run(NamedTuple):
     days: float = 0.2
     full_history: bool = True
     interval_hours: float = 0.04
+    target_scale: float = 1  # 0: each device's own.
 
     def get_name(self) -> str:
         return "-".join(map(str, self))
 
     def get_reference_run(self) -> "Run":
-        return Run(self.source, self.device_count, self.seed)
+        return Run(self.source, self.device_count, self.seed, target_scale=self.target_scale)
 
     def get_reference_name(self) -> str:
-        return f"reference-{self.source}-{self.device_count}-{self.seed}"
+        return f"reference-{self.source}-{self.device_count}-{self.seed}-{self.target_scale}"
 
 
 def create_scenario(run: Run, data_directory: Path) -> dict:
@@ -63,6 +64,9 @@ def create_scenario(run: Run, data_directory: Path) -> dict:
         directory = (data_directory / name).resolve()
         telemetry = tomllib.loads((directory / "scenario.toml").read_text())["telemetry"]
         telemetry["directory"] = str(directory / telemetry["directory"])
+    telemetry["target_scale"] = run.target_scale
+    if not run.target_scale:
+        del telemetry["target_scale"]
     return {
         "seed": run.seed,
         "days": run.days,
@@ -97,6 +101,7 @@ def list_jobs(run: Run, options: argparse.Namespace) -> list[tuple]:
             "summary.txt",
             *("sparsefed", "simulate", f"--output-directory={directory}"),
             f"--process-count={options.process_count}",
+            *([] if run.full_history else ["--write-forecasts"]),  # For `score_surges`.
         ),
         "reference": (
             options.output_directory / run.get_reference_name(),
