@@ -116,3 +116,17 @@ statistics that the device holds at that moment.
 In the default scenario, evaluation is a third of the shards' time. Three quarters of that are matrix
 products: 256 devices, 28 times, on 2,200 rows. Only a smaller `evaluation.row_count` would cut much of it,
 and that changes the reported figures.
+
+## Keeping the fits of a constant history
+
+A run of 4,000 devices on 10 MB cost about 75 CPU ms an update. Over half of it cleaned and refitted a history that
+had grown by one row, and rebuilt its inputs. The SGD steps took 4%.
+
+| Option | Result |
+|---|---|
+| Refit only every few hours | Not built: the results would no longer be the agent's |
+| A cache of the most recent devices | Not built: devices take turns, so each entry is evicted before its next use |
+| **`cache_fits`: with `full_history`, keep every device's arrays** | 200 instead of 85 updates a second on 8 cores, one run each. The weights are identical. It needs 4 MB a device, so it is off by default |
+
+The remaining profile is flat: TLS, the codec and the network take about a tenth each. An evaluation of 256 devices
+takes 9 CPU seconds, so `interval_share` spaces them geometrically.
