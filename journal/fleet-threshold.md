@@ -69,17 +69,46 @@ probability of 13 to 34%: 1 of 18 onsets was flagged, against 18 with the device
 | **20 times** | 18.5 | 39.1 | 51.5 | 12, 12 |
 | 30 times | 18.7 | 38.9 | 51.8 | 8, 12 |
 
-The product also requires the device's own flag, which bounds the added false alarms.
+The product also requires the device's own flag, which bounds the added false alarms. The limit is now 30
+times: the schedule flags regular jobs, and with the later inputs 20 gave one of four quiet offices 3 false
+alarms in a day. The schedule's flags were onsets in 318 of 383 rows on abilene, in all 1,140 on the generator,
+and in 1 of 3 on wifi.
 
 ## Wrong reports
 
 A report's limit grew with its own rate, so one with a rate of 1,000 raised the threshold of 1,000 devices
 to 92%. Any wrong report did that to 30 devices. Reports now weigh alike, and without a threshold that
-holds the rate, devices use their own. A link that flaps at random still lowers the recall of 20 others
-from 15.1 to 11.2, because its onsets are real ones. It takes about half of their false alarms, so a limit
-of half of the fleet's rate would not help.
+holds the rate, devices use their own.
+
+## A flapping link
+
+A link that flaps at random has real onsets. With a limit of 32 times its rate, it took half of a pilot's
+false alarms. Limiting only its count would raise the fleet's rate, so the gateway also gives it the
+threshold at which its own counts meet the limit. The table has the other devices' recall (the fleet's
+false alarms), replayed on tuning splits with seed 101, with synthetic scores for the link.
+
+| Share of each other device's rate, limit | abilene | 20 of it | With a link | cesnet | With 5 links | 20 of it | With a link |
+|---|---|---|---|---|---|---|---|
+| Any, 32 | 37.6 (1.80) | 36.2 (1.97) | 23.7 (2.16) | 11.0 | 5.0 | 11.0 | 4.9 |
+| 0.2, 32 | 37.6 (1.82) | 36.6 (2.37) | 35.4 (2.24) | 11.0 | 5.0 | 10.9 | 9.1 |
+| 0.05, 32 | 38.6 (2.00) | 33.8 (3.15) | 34.0 (3.00) | 10.8 | 8.3 | 11.2 | 10.8 |
+| 0.1, 8 | 38.9 (1.90) | 35.8 (2.70) | 35.4 (2.50) | 11.1 | 7.2 | 11.3 | 10.4 |
+| The same, with feedback on the device's own counts | 38.7 (1.83) | 34.4 (2.45) | 33.8 (2.34) | 11.1 | 7.3 | 11.1 | 10.2 |
+| **The same, with a limit on the excess, not the count** | 38.4 (1.81) | 34.0 (2.31) | 33.6 (2.22) | 11.1 | 7.3 | 10.8 | 10.2 |
+
+With 20 devices a link now costs 1.3 points on wifi and 0.8 on sessions2, instead of 5.3 and 7.0. Nothing
+in the counts tells such a link from a busy device, so 20 or 5 devices of abilene lose 2.2 and 4.4 points.
+Five links in 100 devices still cost 3 to 4. A limit of 5 halves that, and costs all of abilene 2.
 
 ## The gain
 
 With the interquartile mean, a wifi fleet that gained 8.3% showed an error ratio of 0.92, and 3.4% over
 the devices' own regressions, which are better than the reference. A median would move in steps of 5%.
+
+A new cluster showed -10% for 6 hours: version 1 forecasts the mean of persistence and the regression, and
+its report stood that long. Reports now repeat as the count of held versions grows by half.
+
+A recount of three agents' output then gave -1.6% where `status` showed -5%. The reports described other
+rows and an unguarded model, in steps of 5%. The gain now comes with the daily counts: -2.0, -1.5 and -2.0%
+for the fleet and two sites, against a recount of -2.1, -1.5 and -2.2% (a model of a few versions).
+

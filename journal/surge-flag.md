@@ -77,6 +77,37 @@ one day, with the first form of the feedback:
   trade-off. The rate is the operator's setting, so we kept the feedback, at the lowest gain that
   brought wifi to about 25% above it.
 
+### The limit on the feedback
+
+A floor of 0.35 had been chosen so that one test passed. Own thresholds without a model, on tuning splits:
+
+| Floor, ceiling | wifi | cesnet | abilene | sessions2 | precursors2 |
+|---|---|---|---|---|---|
+| 0, 4 | 9.5 (2.12) | 6.5 (1.63) | 26.4 (1.31) | 15.2 (2.17) | 20.5 (2.25) |
+| 1/4, 4 | 9.6 (2.19) | 6.5 (1.64) | 26.4 (1.32) | 15.3 (2.18) | 20.6 (2.28) |
+| **1/3, 3** | 9.9 (2.29) | 6.7 (1.65) | 26.4 (1.34) | 15.4 (2.20) | 20.8 (2.35) |
+| 1/2, 2 | 11.0 (2.66) | 6.9 (1.67) | 26.7 (1.38) | 15.5 (2.27) | 21.6 (2.44) |
+| 1, 4 | 14.1 (3.95) | 8.6 (2.24) | 28.1 (1.85) | 17.5 (2.98) | 26.1 (3.27) |
+
+One factor of 3 is the tightest whole one with which no set is 25% over the rate. Of 100 generated devices, it
+leaves 1 without a flag for 40 hours, against 3 without a limit. It does not explain the test, which compares
+about 6 flags after a lost day: 27 to 29 of those devices miss its bound with any limit. Pooled, they
+had 17% more flags after the gap, which earned a budget without spending it. A gap now earns none.
+
+### A short history
+
+False alarms a day for a setting of 2, without a model, in up to 6 hours after a history at a random time:
+
+| Hours of history | wifi: 6 | 12 | 19 | 36 | cesnet: 12 | 19 | generator: 12 | 19 |
+|---|---|---|---|---|---|---|---|---|
+| Past logits sorted every 24 rows | 2.97 | 5.03 | 3.13 | 2.71 | 4.52 | 3.63 | 2.94 | 3.27 |
+| 48 times in the replay | 1.54 | 3.25 | 2.27 | 2.33 | 3.10 | 2.70 | 2.05 | 2.59 |
+| **The same, and tail shares times 1.8 to 1 over 2 days** | 0.71 | 2.11 | 1.92 | 2.10 | 1.69 | 2.08 | 1.49 | 2.16 |
+
+Until a sort, every row of a new level was a record. A tail scale in proportion to the logits' spread
+failed: 8 to 11 false alarms at 6 hours. Recall stays near 5% on wifi. A fixed prior of five inputs, fitted
+on the same rows, would have only 6.6%, so it was not built.
+
 ## The upper forecast
 
 A constant offset, frozen at the split, covered 84.1% and 86.8% on wifi, and up to 92.2% on cesnet.

@@ -33,6 +33,7 @@ _ANOMALY_WINDOW_LAGS = np.array([*range(9), 10, 14])
 _ANOMALY_BASELINE_ROW_COUNT = 16
 _ANOMALY_SCALE_ROW_COUNT = 2016
 _ANOMALY_GAIN = 2.0  # Top-k then prefers their weights, and weight decay shrinks them less.
+_NEGATIVE_ANOMALY_GAIN = 0.4  # Most of them only follow a burst that has raised the baseline.
 _DISTANCE_GAIN = 0.4  # At their full scale, the distances overfit a small fleet.
 _LOAD_LIMIT = 1e4
 _DAY_COUNT = 14
@@ -112,6 +113,10 @@ def _generate_anomalies(loads: Floats, series: Series) -> Iterator[Floats]:
             limited = np.sign(limited) * np.sqrt(np.abs(limited))
         anomalies = limited - compute_rolling_means(limited, _ANOMALY_BASELINE_ROW_COUNT)
         scales = np.sqrt(2 * compute_rolling_means(np.square(anomalies), _ANOMALY_SCALE_ROW_COUNT))
+        # Idle rows lower that scale, and the network would memorize a sparse device's bursts.
+        magnitudes = 2 * compute_rolling_means(np.abs(anomalies), _ANOMALY_SCALE_ROW_COUNT)
+        scales *= np.square(np.maximum(scales / (magnitudes + 1e-6), 1))
+        anomalies[anomalies < 0] *= _NEGATIVE_ANOMALY_GAIN
         yield (anomalies / (scales + 1e-4)).clip(-INPUT_LIMIT, INPUT_LIMIT)
 
 

@@ -35,9 +35,9 @@ _TAIL_SCALE = 0.6
 """The rise of the threshold that divides the false alarms by about e."""
 _MINIMUM_LOGIT = -7.0
 _MINIMUM_LOGIT_WITHOUT_ONSETS = -1.0
-_EXCEPTIONAL_LIFT = 20.0
+_EXCEPTIONAL_LIFT = 30.0
 """Above this multiple of its onset rate, a device keeps its own flag. The ridge penalty holds the
-probability of a weekly job far below a busy fleet's threshold. See journal/fleet-threshold.md."""
+probability of an irregular job below a busy fleet's threshold. See journal/fleet-threshold.md."""
 
 
 @dataclass(frozen=True)
@@ -108,8 +108,8 @@ def _replay_flags(
     tail_shares[logits[start:] < minimum_logit] = np.inf
     flags, log_factor = np.zeros(len(logits), np.bool_), 0.0
     for index, tail_share in enumerate(tail_shares.tolist(), start):
-        is_false_alarm = index >= horizon and flags[index - horizon] and is_quiet[index - horizon]
-        excess = bool(is_false_alarm) - row_budget  # The budget is per day, also during a gap.
+        is_counted = index >= horizon and is_quiet[index - horizon]  # A gap earns no budget.
+        excess = bool(flags[index - horizon]) - row_budget if is_counted else 0.0
         log_factor = min(max(decay * log_factor - gain * excess, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
         flags[index] = tail_share < row_budget * math.exp(log_factor)
     return flags
