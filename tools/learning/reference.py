@@ -8,10 +8,12 @@ They are evaluated on the same devices and test rows as `sparsefed simulate` use
 import argparse
 import json
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
 from sparsefed.budget.regularization import compute_input_noise
+from sparsefed.forecasting import architecture
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.fitted_history import fit_history
 from sparsefed.forecasting.forecaster import Forecaster
@@ -47,7 +49,10 @@ class Anchors:
         row_count = sum(len(data.rows) for data in training_sets)
         step_count = min(EPOCH_COUNT * row_count // central.BATCH_SIZE, MAXIMUM_STEP_COUNT)
         noise = compute_input_noise(len(training_sets))
-        self._network = central.train_centrally(setup.manifest, training_sets, step_count, noise), 1
+        # The fleet's initialization costs central training 0.1 points, and would lower the target.
+        with patch.object(architecture, "NARROW_SCALES", architecture.Scales()):
+            manifest = architecture.create_manifest(self._config, setup.scenario.seed)
+        self._network = central.train_centrally(manifest, training_sets, step_count, noise), 1
         self._trees = TreeModel(training_sets)
 
     def measure_quality(self) -> dict:
