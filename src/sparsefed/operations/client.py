@@ -41,7 +41,7 @@ ResponseT = TypeVar("ResponseT")
 # How long one node may be silent before the client tries the next one.
 _TIMEOUT_SECONDS = 5.0
 _LONG_TIMEOUT_SECONDS = 25.0
-_FULL_RETRY_RATE_SHARD_COUNT = 50
+_SHARD_CONNECTIONS_PER_SECOND = 200
 
 
 class OperatorClient:
@@ -212,12 +212,12 @@ class OperatorClient:
         body = msgspec.json.encode(
             WindowRequest(shard_index, shard_count, finished_window_index, options)
         )
-        # During a failover, every retry of every shard costs each node a TLS handshake.
-        delay_factor = max(shard_count / _FULL_RETRY_RATE_SHARD_COUNT, 1)
+        # The simultaneous TLS handshakes of 1,000 shards would cost a new leader its lease.
+        jitter_seconds = (shard_count - 1) / _SHARD_CONNECTIONS_PER_SECOND
         path = "/v1/simulation/finish-window"
         # Only the leader answers, and it may have joined after this client got its addresses.
         response = self._connection.send(
-            "POST", path, body, _TIMEOUT_SECONDS, self._list_addresses, delay_factor
+            "POST", path, body, _TIMEOUT_SECONDS, self._list_addresses, jitter_seconds
         )
         return msgspec.json.decode(response, type=Window)
 

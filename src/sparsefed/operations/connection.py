@@ -1,6 +1,7 @@
 """Blocking requests to the operator API, with failover between nodes."""
 
 import http.client
+import random
 import ssl
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -55,17 +56,20 @@ class FailoverConnection:
         body: bytes | None,
         timeout_seconds: float,
         list_addresses: Callable[[], Iterable[str]] = tuple,
-        delay_factor: float = 1.0,
+        jitter_seconds: float = 0.0,
     ) -> bytes:
         """Return the body of the first successful response.
 
         `timeout_seconds` bounds one node's silence. Raises InputError if a node rejects the
         request, and ClusterUnavailableError if no node answers within `retry_seconds`.
         While the known nodes keep failing, `list_addresses` is asked for further ones.
-        `delay_factor` multiplies the intervals between retries and between those calls.
+        After each failure, the next attempt waits for a random time of up to `jitter_seconds`.
         """
         deadline = time.monotonic() + self._retry_seconds
-        discovery_time = time.monotonic() + delay_factor * _DISCOVERY_INTERVAL_SECONDS
+        discovery_seconds = _DISCOVERY_INTERVAL_SECONDS * max(
+            jitter_seconds / _RETRY_DELAY_SECONDS, 1
+        )
+        discovery_time = time.monotonic() + discovery_seconds
         while True:
             failures = []
             for _ in range(len(self._connections)):
@@ -77,14 +81,15 @@ class FailoverConnection:
                     reason = getattr(error, "strerror", None) or error
                     failures.append(f"{connection.host}:{connection.port}: {reason}")
                     self._connections.append(self._connections.pop(0))
+                    time.sleep(random.uniform(0, jitter_seconds))
             if time.monotonic() >= deadline:
                 raise ClusterUnavailableError(
                     f"no node answered; check that the cluster is running ({'; '.join(failures)})"
                 )
             if time.monotonic() >= discovery_time:
                 self._add_addresses(list_addresses())
-                discovery_time = time.monotonic() + delay_factor * _DISCOVERY_INTERVAL_SECONDS
-            time.sleep(delay_factor * _RETRY_DELAY_SECONDS)
+                discovery_time = time.monotonic() + discovery_seconds
+            time.sleep(_RETRY_DELAY_SECONDS)
 
     def close(self) -> None:
         for connection in self._connections:
