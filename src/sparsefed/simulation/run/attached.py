@@ -12,6 +12,7 @@ from sparsefed.simulation.run.local_run import RunOptions
 from sparsefed.simulation.run.progress import ProgressDisplay
 from sparsefed.simulation.run.shard import Shard, ShardAssignment
 from sparsefed.simulation.run.shard_layout import ShardLayout
+from sparsefed.simulation.run.shard_pool import retain_freed_memory
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.setup import RunSetup, create_setup
 
@@ -53,6 +54,7 @@ def run_attached_shard(
         window = clock.join_run()
         (assignment,) = layout.enroll_shards(config, [shard_index])
         _check_devices_are_new(assignment)
+        retain_freed_memory()
         shard = Shard(assignment)
         _run_windows(setup, shard, clock, window, display)
         # A shard that fell behind may have uploaded after the others recorded the cluster's state.

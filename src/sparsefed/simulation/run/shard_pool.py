@@ -15,7 +15,7 @@ from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
 _M_TRIM_THRESHOLD, _M_MMAP_MAX = -1, -4  # From glibc's malloc.h.
 
 
-def _retain_freed_memory() -> None:
+def retain_freed_memory() -> None:
     """Keep glibc from unmapping arrays, whose pages the next contact would fault in again."""
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_MMAP_MAX, 0)
@@ -32,7 +32,7 @@ class _ShardServer:
 
     def __call__(self, request: "ShardAssignment | methodcaller") -> Any:
         if isinstance(request, ShardAssignment):
-            _retain_freed_memory()
+            retain_freed_memory()
             set_thread_count(self._choose_thread_count(request))
             self._shard = Shard(request)
             return None
