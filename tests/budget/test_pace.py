@@ -6,7 +6,8 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.progress import Progress, advance_progress
 from sparsefed.budget.recipe import Recipe
-from sparsefed.budget.settings import Settings
+from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.compression.change import round_change
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
@@ -65,6 +66,35 @@ def test_pace_of_the_operator_is_constant_and_always_at_full_width(settings, pac
     plan = create_plan(LARGE_MANIFEST, settings, FLEET, pace=pace)
     assert plan == create_plan(LARGE_MANIFEST, settings, FLEET)
     assert {plan.count_trained_shells(version) for version in range(20)} == {3}
+
+
+@pytest.mark.parametrize("pace", [Pace.FAST, Pace.REDUCED])
+@pytest.mark.parametrize(
+    ("changes", "expected_count"),
+    [
+        ({}, 1_625),
+        ({"daily_bytes": 10_000_000}, 1_625),
+        ({"daily_bytes": 30_000}, 500),
+        ({"recipe": {"uplink_density": 0.01}}, 0),
+    ],
+)
+def test_every_tier_sends_one_percent_of_the_model_on_the_first_day(pace, changes, expected_count):
+    settings = apply_changes(Settings(), changes)
+    first, normal = (
+        create_plan(SMALL_MANIFEST, settings, FLEET, pace=p) for p in (pace, Pace.NORMAL)
+    )
+    expected = [max(shell.nonzero_count, expected_count) for shell in normal.shells]
+    assert [shell.nonzero_count for shell in first.shells] == expected
+
+
+@pytest.mark.parametrize("parameter_count", [300_000, 1_625_000, 5_000_000, 16_250_000])
+def test_first_day_does_not_enlarge_the_change_that_a_device_stores(parameter_count):
+    manifest, stored_changes = create_manifest(ForecasterConfig(parameter_count)), []
+    change = np.random.default_rng(0).integers(-999, 999, manifest.shell_bounds[1], np.int32)
+    for pace in (Pace.FAST, Pace.NORMAL):
+        count = create_plan(manifest, Settings(), FLEET, pace=pace).shells[0].nonzero_count
+        stored_changes.append(round_change(change.copy(), count, parameter_count).multiples)
+    assert stored_changes[0] == stored_changes[1]
 
 
 @pytest.mark.parametrize("period", [1, 2, 3, 4, 5, 8, 12, 15])
