@@ -66,12 +66,12 @@ def test_rms_step_does_not_depend_on_the_scale_of_the_updates():
     np.testing.assert_allclose(states[0].master, states[1].master, rtol=1e-4)
 
 
-def test_default_step_does_not_depend_on_the_scale_of_the_updates():
+def test_default_step_does_not_depend_on_the_scale_of_healthy_updates():
     manifest, plan = create_setup()
     states = [create_state(manifest), create_state(manifest)]
-    for state, factor in zip(states, [1, 10**6], strict=True):
+    for state, factor in zip(states, [1, 1_000], strict=True):
         for version in range(3):
-            sums = factor * draw_sums(manifest, version)
+            sums = factor * (draw_sums(manifest, version) // 10**5)
             apply_sums(state, manifest, plan.recipe, version, sums, [99] * 3)
     assert states[0].master.std() > 0.1
     np.testing.assert_allclose(states[0].master, states[1].master, atol=1e-4)
@@ -82,10 +82,34 @@ def test_default_step_is_shorter_only_for_a_small_cohort(update_count, expected_
     manifest, plan = create_setup()
     states = [create_state(manifest), create_state(manifest)]
     for state, count in zip(states, [update_count, 100], strict=True):
-        apply_sums(state, manifest, plan.recipe, 0, count * draw_sums(manifest), [count] * 3)
+        apply_sums(
+            state, manifest, plan.recipe, 0, count * (draw_sums(manifest) // 10**4), [count] * 3
+        )
     # A shorter step also loses less to the decay of the gap.
     expected = expected_share * states[1].master
     np.testing.assert_allclose(expected, states[0].master, rtol=GAP_DECAY, atol=1e-4)
+
+
+@pytest.mark.parametrize("update_count", [14, 5_000])
+def test_version_that_faulty_devices_dominate_hardly_moves_the_weights(update_count):
+    manifest, plan = create_setup()
+    direction, step_norms = draw_sums(manifest), []
+    direction = direction / np.linalg.norm(direction[: manifest.shell_bounds[1]])
+    for mean_norm in (0.02, 0.35 * plan.recipe.norm_bound):
+        state, sums = create_state(manifest), to_fixed_point(mean_norm * direction)
+        apply_sums(state, manifest, plan.recipe, 0, update_count * sums, [update_count] * 3)
+        step_norms.append(np.linalg.norm(state.master))
+    assert 0 < step_norms[1] < step_norms[0] / 10
+
+
+def test_default_step_of_a_constant_update_stays_bounded():
+    manifest, plan = create_setup()
+    state, step_norms = create_state(manifest), []
+    for _ in range(120):
+        state.master.fill(0)
+        apply_sums(state, manifest, plan.recipe, 0, draw_sums(manifest) // 100, [99, 0, 0])
+        step_norms.append(np.linalg.norm(state.master))
+    assert step_norms[-1] < min(16 * step_norms[0], 1.02 * step_norms[-20])
 
 
 def test_zero_sums_leave_the_master_weights_at_zero():

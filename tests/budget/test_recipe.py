@@ -50,3 +50,16 @@ def test_pilot_gets_more_weight_decay_per_device_and_more_input_noise():
         factors = augment_batch(batch, 1, plan.input_noise, np.random.default_rng(0))
         deviations.append([batch.context.std(), np.log(factors).std()])
     assert np.divide(*deviations) == pytest.approx([2, 2**0.5], rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "device_count", "expected_count"),
+    [(162_500, 100, 12), (1_625_000, 4_000, 24), (16_250_000, 4_000, 12)],
+)
+def test_only_a_large_fleet_with_a_small_model_takes_more_steps(
+    parameter_count, device_count, expected_count
+):
+    manifest = create_manifest(ForecasterConfig(parameter_count))
+    assert (
+        create_plan(manifest, Settings(), {128: device_count}).recipe.step_count == expected_count
+    )

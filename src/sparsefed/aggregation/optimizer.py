@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 from sparsefed.aggregation.curvature import Block, count_factor_elements, update_factors
 from sparsefed.budget.recipe import Recipe, ServerOptimizer
+from sparsefed.budget.regularization import is_tuned_forecaster
+from sparsefed.compression.change import CHANGE_NORM_LIMIT
 from sparsefed.model.fixed_point import FRACTION_BITS
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.threads import process_parts
@@ -33,6 +35,8 @@ The decay fades faster than the rate, or small but consistent steps would never 
 """
 GROUP_DAMPING_POWER = 0.25
 """A block or tensor with larger updates than the rest of the shell is damped more."""
+_COMMON_SHARE = 0.3  # Of a healthy update's norm, the part that does not average out.
+_MINIMUM_VERSION_WEIGHT = 0.04
 _LARGE_COHORT_SIZE = 200
 _LARGE_COHORT_RATE_FLOOR = 0.35
 
@@ -89,12 +93,15 @@ def apply_sums(
 ) -> None:
     """Apply the sum of the updates to `version`. A shell without updates does not change."""
     state.blocks.clear()
+    weight = 1.0
+    if recipe.server_optimizer == ServerOptimizer.KRONECKER and is_tuned_forecaster(manifest):
+        weight = _compute_version_weight(sums[: manifest.shell_bounds[1]], update_counts[0])
 
     def apply_shell(shell: int) -> None:
         if (update_count := update_counts[shell]) == 0:
             return
-        rate = compute_rate(recipe, version, update_count)
-        mean_factor = 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
+        rate = weight * compute_rate(recipe, version, update_count)
+        mean_factor = weight * 2.0**-FRACTION_BITS / max(update_count, _MINIMUM_DIVISOR)
         if recipe.server_optimizer == ServerOptimizer.KRONECKER and shell == 0:
             means = sums[: manifest.shell_bounds[1]].astype(np.float32) * mean_factor
             _apply_kronecker_step(state, manifest, recipe, means, rate)
@@ -121,6 +128,17 @@ def compute_rate(recipe: Recipe, version: int, update_count: int) -> float:
         # weight would take a full step at once and overshoot.
         rate *= min(max(_LARGE_COHORT_SIZE / update_count, _LARGE_COHORT_RATE_FLOOR), 1)
     return rate
+
+
+def _compute_version_weight(sums: NDArray[np.signedinteger[Any]], update_count: int) -> float:
+    """Return less than 1 if `sums` is longer than healthy devices of the forecaster can make it.
+
+    Faulty devices then dominate it, and the fast pace publishes dozens of versions before they are
+    quarantined.
+    """
+    healthy_norm = CHANGE_NORM_LIMIT * math.hypot(_COMMON_SHARE * update_count, update_count**0.5)
+    norm = float(np.linalg.norm(sums.astype(np.float32) * 2.0**-FRACTION_BITS))
+    return max((healthy_norm / norm) ** 2, _MINIMUM_VERSION_WEIGHT) if norm > healthy_norm else 1.0
 
 
 def _iterate_chunks(manifest: Manifest, shell: int) -> Iterator[tuple[slice, float]]:

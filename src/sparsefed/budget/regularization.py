@@ -20,6 +20,9 @@ _LEARNING_RATE_EXPONENT = -0.67
 _OWN_MODEL_SERVER_RATE = 1.5
 _TUNED_FORECASTER_FORMATS = (2, 3)
 _FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
+# Twice the steps suit a fleet that does not overfit, and a model that trains in a short time.
+_LARGE_FLEET_SIZE = 500
+_SMALL_PARAMETER_COUNT = 2_000_000
 _DAILY_BYTES_PER_NONZERO = 60  # On a smaller budget, more contacts gain more than larger updates.
 
 
@@ -27,9 +30,11 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
     """Return `recipe` with the values that suit the fleet and the model in place of defaults."""
     noise = compute_input_noise(fleet_size)
     changes = {"weight_decay": _FLEET_WEIGHT_DECAY * max(noise, 1) ** 2 / max(fleet_size, 10)}
-    if _is_tuned(manifest):
+    if is_tuned_forecaster(manifest):
         rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
+        if fleet_size >= _LARGE_FLEET_SIZE and manifest.parameter_count <= _SMALL_PARAMETER_COUNT:
+            changes["step_count"] = 2 * recipe.step_count
     elif "forecaster" not in manifest.attributes:
         changes["server_rate"] = _OWN_MODEL_SERVER_RATE
     names = [name for name in changes if not recipe.is_set(name)]
@@ -41,7 +46,7 @@ def count_first_day_nonzeros(recipe: Recipe, manifest: Manifest, daily_bytes: in
 
     `uplink_density` then counts on the whole model in every tier, as far as flash and budget allow.
     """
-    if recipe.is_set("uplink_density") or not _is_tuned(manifest):
+    if recipe.is_set("uplink_density") or not is_tuned_forecaster(manifest):
         return 0
     return min(
         math.ceil(recipe.uplink_density * manifest.parameter_count),
@@ -50,7 +55,7 @@ def count_first_day_nonzeros(recipe: Recipe, manifest: Manifest, daily_bytes: in
     )
 
 
-def _is_tuned(manifest: Manifest) -> bool:
+def is_tuned_forecaster(manifest: Manifest) -> bool:
     return manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
 
 

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from sparsefed.compression.codec import encode_sparse
 
+CHANGE_NORM_LIMIT = 0.13
+"""Of the forecaster's change. Near the norm bound, unusual traffic would look like a fault."""
 MAXIMUM_STEP = 1 << 20
 NONZERO_FACTOR = 3
 """The nonzero values that a change keeps, as a multiple of those in an update."""

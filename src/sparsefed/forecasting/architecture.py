@@ -43,7 +43,7 @@ class Scales(NamedTuple):
     head_step: float = 0.55
 
 
-NARROW_SCALES = Scales(first_layer=0.17, head=2.2, first_layer_step=3.9, head_step=0.33)
+NARROW_SCALES = Scales(first_layer=0.17, head=2.2, first_layer_step=3.2, head_step=0.33)
 """Of shell 0 from format 3 on. With random heads, the kernels learn from the first version on."""
 _NARROW_SCALES_FORMAT = 3
 

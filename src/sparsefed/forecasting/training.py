@@ -7,6 +7,7 @@ from itertools import chain, islice
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.compression.change import CHANGE_NORM_LIMIT
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.network import Batch, Network, gather_windows
 from sparsefed.forecasting.series import Series, TrainingSet
@@ -23,8 +24,6 @@ SCALE_NOISE = 0.7
 """A history's volatility includes its outcomes, so an exact scale would reveal the rare jumps."""
 LATER_LAYER_GAIN = 5.0
 """The factor on the change after the first layer. Without it, top-k selects little else."""
-CHANGE_NORM_LIMIT = 0.13
-"""Far below the norm bound. Traffic that no other device has would else look like a fault."""
 
 _PREFETCHED_STEP_COUNT = 32
 
