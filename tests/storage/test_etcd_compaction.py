@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack, aclosing
+from unittest.mock import Mock
 
 from aetcd.rpc import rpc_pb2
 
@@ -30,11 +31,17 @@ async def test_old_revisions_are_deleted_and_the_current_value_stays(tmp_path, m
                 await write_value(client, "test", value)
             revision = (await fetch_hash()).header.revision
 
+            is_quorum_slow = Mock(return_value=True)
             node = Node(cluster.config, "node0", tmp_path / "unused")
             for endpoint in client.list_endpoints():
                 local_client = node.create_etcd_client([endpoint.address])
                 await stack.enter_async_context(aclosing(local_client))
-                stack.callback(asyncio.create_task(compaction.compact_history(local_client)).cancel)
+                job = compaction.compact_history(local_client, is_quorum_slow)
+                stack.callback(asyncio.create_task(job).cancel)
+            while is_quorum_slow.call_count < 12:
+                await asyncio.sleep(0.1)
+            assert (await fetch_hash()).compact_revision < revision
+            is_quorum_slow.return_value = False
 
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 while (await fetch_hash()).compact_revision < revision:

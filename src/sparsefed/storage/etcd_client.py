@@ -21,6 +21,7 @@ WRITE_TIMEOUT_SECONDS = 10.0
 SLOW_QUORUM_EXTRA_SECONDS = 12.0
 ATTEMPTS_PER_MEMBER = 3
 LATE_RESPONSE_SECONDS = 0.05
+SLOW_LATE_RESPONSE_SECONDS = 3.0
 PROBE_REQUEST = rpc_pb2.RangeRequest(key=b"\0")
 
 CHANNEL_OPTIONS = (
@@ -220,7 +221,10 @@ class EtcdClient:
         while True:
             await asyncio.sleep(HEDGE_SECONDS)
             if await self._join_probe() is not endpoint or self._raft_term != raft_term:
-                await asyncio.sleep(LATE_RESPONSE_SECONDS)
+                is_slow = self._is_quorum_slow()
+                await asyncio.sleep(
+                    SLOW_LATE_RESPONSE_SECONDS if is_slow else LATE_RESPONSE_SECONDS
+                )
                 return
 
 

@@ -72,7 +72,7 @@ class MemberMonitor:
                 jobs = (
                     self._scrub_each_database(tasks),
                     scrub_log(self._node),
-                    compact_history(self._local_client),
+                    compact_history(self._local_client, self._node.is_quorum_slow),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]
                 cause = await self._poll_member()
