@@ -33,8 +33,6 @@ from tools.slow_nodes.faults import FAULTS, get_duration_seconds, inject_faults,
 from tools.slow_nodes.recording import FaultTimes, MixedFleet, OverlappingLoad, Recording
 from tools.slow_nodes.report import Report
 
-# The replayed devices have a fixed timeout, and their latencies are not reported.
-_REPLAY_TIMEOUT_SECONDS = 1.5
 _LONGEST_ROUND_SECONDS = 20
 
 
@@ -54,6 +52,12 @@ def parse_arguments() -> argparse.Namespace:
             "--contacts-per-second", type=int, default=280, help="0: the planner's fast pace"
         )
         command.add_argument("--duration-seconds", type=float, default=60)
+        command.add_argument(
+            "--replay-timeout-seconds",
+            type=float,
+            default=1.5,
+            help="unlike an agent's, it is fixed; use 20 if requests can take over 4 s",
+        )
     local.add_argument("--parameter-count", type=int, default=1_625_000)
     conditions = local.add_mutually_exclusive_group()
     conditions.add_argument("--fault", action="append", default=[], choices=FAULTS)
@@ -79,7 +83,7 @@ def record_run(
     start_agents = write_plan if getattr(arguments, "remote_agents", False) else run_agents
     rate = arguments.contacts_per_second or None
     options = FleetOptions(arguments.device_count, arguments.duration_seconds, rate)
-    with OverlappingLoad(LoadOptions(4, timeout_seconds=_REPLAY_TIMEOUT_SECONDS)) as load:
+    with OverlappingLoad(LoadOptions(4, timeout_seconds=arguments.replay_timeout_seconds)) as load:
         fleet = MixedFleet(ReplayFleet(cluster.config), load, options, ResourceMonitor(cluster))
         recording = fleet.record_rounds(arguments.agent_count, start_agents, start_faults)
     arguments.path.write_bytes(msgspec.json.encode(recording))
