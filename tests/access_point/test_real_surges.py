@@ -166,6 +166,15 @@ def test_new_clients_distinguish_a_crowd_from_a_download():
     assert 1.5 * download.forecast < crowd.forecast < 0.999 * mbps < download.upper_forecast
 
 
+def test_short_downloads_are_no_precedent_for_a_crowd():
+    telemetry = generate_office(1, 10)
+    for row in (700, 1_330, 2_140):
+        telemetry.values[row : row + 2] = 200, telemetry.values[row - 1, 1]
+    telemetry.values[2_700:2_724] = np.random.default_rng(0).normal([200, 55], 2, (24, 2))
+    forecasts, _ = replay_rows(MANIFEST, telemetry, range(2_700, 2_705))
+    assert [forecast.forecast for forecast in forecasts] == pytest.approx([200] * 5, rel=0.1)
+
+
 def test_burst_is_forecast_to_end_if_the_earlier_ones_did():
     telemetry = generate_office(1, 10)
     telemetry.values[[700, 1_330, 2_100, 2_700], 0] = [190, 210, 205, 200]

@@ -62,13 +62,15 @@ def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
     starts = np.maximum.accumulate(indices * (loads / 2 > np.roll(loads, 1)))
     points = np.log([loads, indices - starts + 1], dtype=np.float32) * _DISTANCE_WEIGHTS
     has_ended = loads[horizon_steps:] < loads[:-horizon_steps] / 3
+    is_download = _find_downloads(series.telemetry.values[:, 1:], starts)
     for index in np.flatnonzero(is_rare):
         row = origin_rows[index]
         known = slice(max(row + 1 - horizon_steps, 0))
         weights = np.exp(-np.abs(points[:, known] - points[:, [row]]).sum(axis=0))
+        weights *= is_download[row] | ~is_download[known]  # No precedent for a crowd.
         end_rate = weights @ has_ended[known] / (weights.sum() + 1)
         usual_load = max(rare_load, _compute_usual_peak(loads[: max(starts[row], 1)], series))
-        if _is_download(series.telemetry.values[max(starts[row] - 1, 0) : row + 1, 1:]):
+        if is_download[row]:
             usual_load *= _DOWNLOAD_FACTOR
         evidence = max((end_rate / _SUFFICIENT_END_RATE) ** 2, usual_load / float(loads[row]))
         shares[index] = min(evidence, 1) ** 2
@@ -81,10 +83,12 @@ def _compute_usual_peak(loads: Floats, series: Series) -> float:
     return _USUAL_PEAK_FACTOR * float(peaks[3 * (len(peaks) - 1) // 4])
 
 
-def _is_download(features: Floats) -> bool:
-    """Return whether a load is new and no feature rose with it. Row 0 is before its start."""
-    is_new = len(features) - 1 <= _DOWNLOAD_ROW_COUNT
-    return is_new and features.size > 0 and bool((features[-1] <= 1.5 * features[0]).all())
+def _find_downloads(features: Floats, starts: Rows) -> NDArray[np.bool_]:
+    """Return the rows whose load is new, and rose at `starts` without any of `features`."""
+    is_download = np.arange(len(starts)) - starts < _DOWNLOAD_ROW_COUNT
+    for column in features.T:
+        is_download &= column / 1.5 <= column[np.maximum(starts - 1, 0)]
+    return np.asarray(is_download & (features.size > 0))
 
 
 def limit_forecasts(
