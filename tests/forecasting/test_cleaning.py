@@ -66,6 +66,31 @@ def test_frozen_rows_with_a_usual_client_count_are_named_and_removed():
     assert [fault.kind for fault in cleaned.faults] == [DeviceFault.STUCK] * 2
 
 
+@pytest.mark.parametrize("unit", [1e-3, 1, 1e6])
+@pytest.mark.parametrize("column_count", [1, 2])
+@pytest.mark.parametrize("idle_mbps", [0, 1])
+def test_gauge_that_holds_its_last_reading_is_named_and_removed(idle_mbps, column_count, unit):
+    telemetry = generate_office(1, 8, unit * idle_mbps, unit * 20)
+    telemetry = telemetry.select_columns(telemetry.columns[:column_count])
+    expected = telemetry.values.copy()
+    telemetry.values[1_000:1_040, 0], expected[1_000:1_040, 0] = expected[1_000, 0], np.nan
+    cleaned = clean_telemetry(telemetry)
+    np.testing.assert_array_equal(cleaned.telemetry.values, expected)
+    assert [fault.kind for fault in cleaned.faults] == [DeviceFault.STUCK]
+
+
+@pytest.mark.parametrize("day_count", [1, 4, 10])
+def test_history_keeps_its_unit_once_a_thousandfold_fall_has_ended(day_count):
+    telemetry, stop = generate_office(1, 10 + day_count, 2, 20), (9 + day_count) * ROWS_PER_DAY
+    telemetry.values[9 * ROWS_PER_DAY : stop, 0] /= 1_000
+    for row_count in range(stop + 18, telemetry.row_count, 5):
+        values = clean_telemetry(
+            replace(telemetry, values=telemetry.values[:row_count])
+        ).telemetry.values
+        rows = np.r_[: 9 * ROWS_PER_DAY, stop:row_count]
+        np.testing.assert_array_equal(values[rows], telemetry.values[rows])
+
+
 @pytest.mark.parametrize("factor", [1e-6, 1e-3, 8e3, 1e6])
 @pytest.mark.parametrize("day_count", [1, 3, 8, 13])
 def test_lasting_change_of_unit_converts_the_earlier_rows(factor, day_count):

@@ -23,7 +23,8 @@ SHAPES = {
     "uneven_ramp": (1, 20, 10 * draw_noise(0.5, 40).cumsum(), 20 + 3 * np.arange(40)),
     "slow_growth": (1, 20, np.geomspace(20, 900, HOLIDAY_ROW_COUNT), None),
     "line_rate": (1, 20, np.full(80, 300), None),
-    "line_rate_for_days": (1, 20, np.full(HOLIDAY_ROW_COUNT, 300), None),
+    "line_rate_for_days": (1, 20, 300 * draw_noise(1e-4), None),
+    "uneven_line_rate": (1, 20, np.full(200, 287.3), None),
     "line_rate_and_client_limit": (1, 20, np.full(80, 300), 64),
     "shaper_below_the_peak": (1, 20, np.full(80, 10), None),
     "only_a_camera": (1, 20, np.full(HOLIDAY_ROW_COUNT, 4), 1),
@@ -77,6 +78,12 @@ def test_shaper_in_both_directions_is_unchanged():
     telemetry = generate_office(1, 16, 1, 20)
     telemetry.values[:, 1] = 0.1 * telemetry.values[:, 0] * draw_noise(0.2, telemetry.row_count)
     telemetry.values[START_ROW : START_ROW + 80] = 4, 1
+    assert_unchanged(telemetry)
+
+
+def test_nightly_job_behind_a_shaper_is_unchanged():
+    telemetry = generate_office(1, 16, 1, 20)
+    telemetry.values[np.arange(telemetry.row_count) % ROWS_PER_DAY < 48, 0] = 9.41
     assert_unchanged(telemetry)
 
 

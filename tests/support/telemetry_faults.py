@@ -29,6 +29,7 @@ FAULTS = {
         lambda span: np.concatenate([*map(accumulate_bytes, np.array_split(span, 8))]),
     ),
     "zeros": (DeviceFault.ZEROS, np.zeros_like),
+    "stuck": (DeviceFault.STUCK, lambda span: np.full_like(span, 42)),
     "gap": (DeviceFault.GAP, lambda span: span * np.nan),
 }
 

@@ -17,7 +17,7 @@ class DeviceFault(IntFlag):
     ZEROS = 1 << 3
     """A column was zero for hours while the others showed a load."""
     STUCK = 1 << 4
-    """One whole row was repeated for hours."""
+    """A column repeated one nonzero value for hours, and no rate limit explains it."""
     GAP = 1 << 5
     """Hours of rows are missing."""
     WRONG_DATES = 1 << 6

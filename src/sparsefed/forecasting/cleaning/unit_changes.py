@@ -25,6 +25,7 @@ _MAXIMUM_VOLATILITY_RATIO = 2.5
 """A unit preserves relative changes. A new stream or a saturated link does not."""
 _MINIMUM_VALUE_COUNT = 18
 _EXTREME_MARGIN = math.log(100)
+_LEVEL_MARGIN = math.log(3)
 _RETURN_PENALTIES = (1, 4)
 """On a span's usual values. The higher one separates two spans that follow each other closely."""
 
@@ -57,6 +58,10 @@ def find_unit_change(
             continue
         parts = span_logs, np.delete(logs, slice(start, stop))
         inside, outside = (select_quantiles(part, _QUANTILES) for part in parts)
+        [newest] = select_quantiles(logs[-_MINIMUM_VALUE_COUNT:], [0.5])
+        has_span_level = inside[1] - _LEVEL_MARGIN < newest < inside[-1] + _LEVEL_MARGIN
+        if is_dense and has_span_level and start == 0:
+            continue  # The first unit has returned, so the rows in between are the span.
         shifts = sign * (inside - outside)
         shift = float(shifts[1] if is_dense else shifts.mean())
         spread_losses = shifts[-2:] - shifts[1]
