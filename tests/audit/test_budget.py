@@ -11,6 +11,7 @@ from tests.support.histories import (
     PART_BYTES,
     UPLOAD_BYTES,
     UPLOAD_LIMITS,
+    ScriptedRun,
     assert_only_violation,
 )
 
@@ -111,6 +112,18 @@ def test_narrow_upload_that_is_charged_twice_after_a_lost_reply_is_reported(run,
     else:
         run.receive_assignment(0, shell_count=1)
     assert_only_violation(run.run_audit(), "P2", "more than its distinct transfers")
+
+
+@pytest.mark.parametrize(("charged_bytes", "violation_count"), [(20, 0), (33, 0), (34, 1)])
+def test_lost_assignment_may_have_the_limit_of_either_pace(
+    tmp_path, charged_bytes, violation_count
+):
+    run = ScriptedRun(tmp_path / "shard-0", first_day_upload_limits=(33, 50, UPLOAD_BYTES))
+    run.send_check_in(0)
+    run.devices[0].charged_bytes += charged_bytes
+    run.send_check_in(0)
+    run.receive_reply(0, reason=Reason.ROUND_CLOSING)
+    assert len(run.run_audit().violations) == violation_count
 
 
 def test_lost_repeat_of_a_known_transfer_explains_no_charge(run):

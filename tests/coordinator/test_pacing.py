@@ -113,6 +113,16 @@ async def test_fast_pace_ends_on_time_although_rounds_abort(harness):
     assert plan.pace == Pace.REDUCED
 
 
+async def test_first_day_does_not_end_while_devices_train(harness):
+    _, plan = await run_round(harness, 80, 0)
+    _, plan = await run_round(harness, 80, plan.fast_seconds)
+    await run_round(harness, 80, 4 * plan.round_seconds)
+    await harness.advance_time(plan.round_seconds * (SECONDS_PER_DAY // plan.round_seconds + 0.5))
+    view = await harness.read_view()
+    assert not await update_pace(harness.context, FleetScanner(harness.context), view, view.time)
+    assert (await run_round(harness, 80, 0))[1].pace == Pace.NORMAL
+
+
 async def test_device_without_data_does_not_spend_its_budget_at_the_fast_pace(harness):
     end_time, contact_count = (await harness.read_view()).time + SECONDS_PER_DAY, 0
     while (reply := await harness.devices[0].check_in(can_train=False)).next_check_in < end_time:

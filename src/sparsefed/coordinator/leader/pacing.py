@@ -85,6 +85,8 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         return replace(sampled, pace=next_pace) if is_over else None
     if progress.pace == Pace.REDUCED:
         is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds
+        # The next plan would refuse the larger updates of devices that are training.
+        is_over &= now < view.schedule.get_check_in_time(view.schedule.get_slot(now), rank=0)
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None
