@@ -102,10 +102,11 @@ False alarms a day for a setting of 2, without a model, in up to 6 hours after a
 |---|---|---|---|---|---|---|---|---|
 | Past logits sorted every 24 rows | 2.97 | 5.03 | 3.13 | 2.71 | 4.52 | 3.63 | 2.94 | 3.27 |
 | 48 times in the replay | 1.54 | 3.25 | 2.27 | 2.33 | 3.10 | 2.70 | 2.05 | 2.59 |
-| **The same, and tail shares times 1.8 to 1 over 2 days** | 0.71 | 2.11 | 1.92 | 2.10 | 1.69 | 2.08 | 1.49 | 2.16 |
+| **The same, and tail shares times 1.8 to 1 over 2 days** | 0.67 | 1.91 | 1.85 | 2.16 | 1.57 | 2.04 | 1.39 | 1.91 |
 
 Until a sort, every row of a new level was a record. A tail scale in proportion to the logits' spread
-failed: 8 to 11 false alarms at 6 hours. Recall stays near 5% on wifi. A fixed prior of five inputs, fitted
+failed: 8 to 11 false alarms at 6 hours. abilene has 0.5 at 19 hours, as before.
+Recall stays near 5% on wifi. A fixed prior of five inputs, fitted
 on the same rows, would have only 6.6%, so it was not built.
 
 ## The upper forecast

@@ -57,6 +57,32 @@ In `simulate` (seeds 1 to 3), precursors2 then has 38.7, 37.8 and 39.0, against 
 At 0.5 false alarms a day it stays below: 17.0 against 18.5. A rate factor of 1, more lags, another
 baseline window or gain, and less noise each changed precursors2 by under 1 point.
 
+## What release 0.1.0 had
+
+It was not a longer window, raw levels or capacity. Trained centrally on precursors2, our inputs reached 44.6
+(format 1's federated forecast: 39.4), with raw levels 43.8, with 32 rows 45.6 and with 64 units 44.4. The
+federated network had 40.3, and the local regression lowered that to 37.9. Seed 101, one day:
+
+| Change | precursors2 | wifi | Reason |
+|---|---|---|---|
+| A penalty on the shared logit's slope, and fits averaged by Akaike weights | 38.0 to 39.4 | 19.6 to 19.8 | Noise in a slope moves the highest logits most. abilene: 40.0 to 41.3 |
+| Square roots of the other columns (2 seeds) | 38.5 to 41.9 | 17.6 to 17.3 | A count then has the same noise at any level |
+| A larger scale for a sparse column (3 seeds) | 42.6 to 42.2 | 17.2 to 19.3 | The network memorized the few huge inputs of idle devices |
+| Negative anomalies times 0.4 (3 seeds) | 42.2 to 42.9 | 19.3 to 20.1 | A factor of 0 was as good, but would hide a falling precursor |
+
+On an earlier split of wifi, the last two gave 14.5, 16.9 and 16.6. **That gain did not show in wifi's test
+period.** Test periods, seeds 51 to 53, with `tools.learning.federated` (real training, no sockets), 4 days on
+real sets and 1 on generated ones. Format 1's forecast stands for 0.1.0, with the recipe before the faster first day.
+
+| | At 2 false alarms a day | Format 1 | At 0.5 | Format 1 |
+|---|---|---|---|---|
+| precursors2 | 46.6, 47.5, 42.6 | 43.1, 45.5, 39.4 | 20.2, 19.6, 19.6 | 17.2, 19.9, 16.5 |
+| precursors10 | 50.9, 52.0, 47.8 | 47.5, 52.0, 45.7 | 21.4, 23.6, 20.9 | 21.3, 23.0, 19.7 |
+| sessions2, sessions10 (seed 51) | 17.9, 17.9 | 17.0, 17.6 | 10.2, 11.1 | 7.8, 8.7 |
+| wifi (target 21) | 20.6, 19.8, 19.3 | | | |
+| cesnet (11) | 12.1, 12.2, 12.7 | | | |
+| abilene (42) | 42.2, 43.0, 43.1 | | | |
+
 ## What failed
 
 | Change | Result |
@@ -64,6 +90,10 @@ baseline window or gain, and less noise each changed precursors2 by under 1 poin
 | The network's forecast as an input of the local regression | -0.7 to +1.4, for 4,032 more passes per fit |
 | 24 or 8 units; input noise of 0.15 or 0.5 | Within 1.5 points, in both directions |
 | Whitening the gradient on the device; 4 times the samples | -1.0 to +1.3 |
+| Clipping the anomalies, or multiplicative noise on them | -3 to -8 on precursors2, for at most 1.5 on wifi |
+| Six more groups of inputs, such as rolling maxima and the time since a burst | -0.8 to +0.2 on wifi |
+| Training without a history's first day | About 0 on precursors2, and lower on wifi |
+| A lattice step of 0.03 | +0.0 on wifi after 4 days |
 | 3 times the local rate, or twice the lattice step | -1.7 to +1.6 |
 
 So nothing in its structure keeps the classifier above the forecast: that is only measured.
