@@ -53,13 +53,18 @@ def test_pilot_gets_more_weight_decay_per_device_and_more_input_noise():
 
 
 @pytest.mark.parametrize(
-    ("parameter_count", "device_count", "expected_count"),
-    [(162_500, 100, 12), (1_625_000, 4_000, 24), (16_250_000, 4_000, 12)],
+    ("config", "device_count", "expected_count"),
+    [
+        (ForecasterConfig(), 100, 12),
+        (ForecasterConfig(1_625_000), 4_000, 24),
+        (ForecasterConfig(16_250_000), 4_000, 12),
+        (ForecasterConfig(forecaster_format=2), 4_000, 12),
+    ],
 )
 def test_only_a_large_fleet_with_a_small_model_takes_more_steps(
-    parameter_count, device_count, expected_count
+    config, device_count, expected_count
 ):
-    manifest = create_manifest(ForecasterConfig(parameter_count))
+    manifest = create_manifest(config)
     assert (
         create_plan(manifest, Settings(), {128: device_count}).recipe.step_count == expected_count
     )

@@ -20,9 +20,8 @@ _LEARNING_RATE_EXPONENT = -0.67
 _OWN_MODEL_SERVER_RATE = 1.5
 _TUNED_FORECASTER_FORMATS = (2, 3)
 _FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
-# Twice the steps suit a fleet that does not overfit, and a model that trains in a short time.
 _LARGE_FLEET_SIZE = 500
-_SMALL_PARAMETER_COUNT = 2_000_000
+_SMALL_PARAMETER_COUNT = 2_000_000  # Twice its steps are a quarter of the work at full size.
 _DAILY_BYTES_PER_NONZERO = 60  # On a smaller budget, more contacts gain more than larger updates.
 
 
@@ -33,7 +32,7 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
     if is_tuned_forecaster(manifest):
         rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
-        if fleet_size >= _LARGE_FLEET_SIZE and manifest.parameter_count <= _SMALL_PARAMETER_COUNT:
+        if _has_room_for_more_steps(manifest, fleet_size):
             changes["step_count"] = 2 * recipe.step_count
     elif "forecaster" not in manifest.attributes:
         changes["server_rate"] = _OWN_MODEL_SERVER_RATE
@@ -57,6 +56,15 @@ def count_first_day_nonzeros(recipe: Recipe, manifest: Manifest, daily_bytes: in
 
 def is_tuned_forecaster(manifest: Manifest) -> bool:
     return manifest.attributes.get("forecaster_format") in _TUNED_FORECASTER_FORMATS
+
+
+def _has_room_for_more_steps(manifest: Manifest, fleet_size: int) -> bool:
+    return (
+        fleet_size >= _LARGE_FLEET_SIZE
+        and manifest.parameter_count <= _SMALL_PARAMETER_COUNT
+        # Agents of release 0.2.0 can train format 2, and do not limit their change.
+        and manifest.attributes["forecaster_format"] != 2
+    )
 
 
 def compute_input_noise(fleet_size: int) -> float:
