@@ -44,7 +44,9 @@ for the two days from one day after the run, without a version (12 to 24 devices
 
 The chosen one (`mask_plateaus`) changes no value. Its first form applied to any run of a rare value, which
 was 30% of `wifi`'s files: that set has real plateaus, and a first night is a rare run of zeros. A run must
-now exceed all other repetitions together, which leaves 3 to 8%.
+now exceed all other repetitions together, which left 3 to 8%. It must also have 72 rows. With 36, one real stream
+of 40 rows doubled the scale of a `wifi` device that had 96 nonzero rows. Its later loads were then not rare, which cost the
+fleet 0.57 points on one inner split.
 
 ## Changes of unit
 

@@ -17,7 +17,7 @@ INPUT_LIMIT = 6.0  # In standard deviations.
 DAILY_LAG_COUNT = 7
 WEEKLY_LAG_COUNT = 4
 _BUSY_QUANTILE, _BUSY_LOAD_SHARE = 0.9, 0.24
-_PLATEAU_ROW_COUNT, _PLATEAU_ONSET_ROW_COUNT = 36, 3
+_PLATEAU_ROW_COUNT, _PLATEAU_ONSET_ROW_COUNT = 72, 3
 LOG_LIMIT = 200.0  # Above the ratio of any two float32 values, and far below a float64 overflow.
 
 
