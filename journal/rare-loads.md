@@ -58,5 +58,12 @@ A hard threshold failed on `cesnet`: a record burst has no precedent, although h
 The generator's last 0.2 points were four rows, downloads of 3 to 7 times the peak without a new client. Without `target_scale`,
 the estimator gains 0.7 and 1.2 points on two inner splits of `wifi`.
 
-Not solved: a job that moves by an hour is missed twice, and a weekly job needs 2 weeks within 12,096 rows,
+Not solved: a weekly job needs 2 weeks within 12,096 rows,
 which rules out rows of one minute.
+
+## Daylight saving time
+
+A nightly job that moved by an hour was missed on three nights, and by `upper_forecast` on two. The earlier runs now
+also count an hour earlier or later, if the last run started at the new time instead of the old one. Only the first night
+is missed. In the last 30% of the real sets, this changes no row of `wifi`, one of `cesnet`, and 37 of 268,287 of `abilene`.
+The schedule takes 2.5 to 3 times as long.

@@ -180,3 +180,11 @@ def test_burst_is_forecast_to_end_if_the_earlier_ones_did():
     telemetry.values[[700, 1_330, 2_100, 2_700], 0] = [190, 210, 205, 200]
     [forecast], _ = replay_rows(MANIFEST, telemetry, range(2_700, 2_701))
     assert forecast.forecast < 20 < 200 <= forecast.upper_forecast
+
+
+def test_load_that_outlasts_all_earlier_bursts_is_followed_without_features():
+    config = ForecasterConfig(15_000, feature_columns=())
+    telemetry = generate_office(1, 10).select_columns(config.columns)
+    telemetry.values[[700, 1_330, 2_100, *range(2_700, 2_712)], 0] = np.linspace(198, 202, 15)
+    forecasts, _ = replay_rows(create_manifest(config), telemetry, range(2_702, 2_708))
+    assert [forecast.forecast for forecast in forecasts] == pytest.approx([200] * 6, rel=0.1)

@@ -61,6 +61,27 @@ def test_long_job_is_forecast_from_its_start_to_its_end(mbps, forecaster_format)
     assert max(before.upper_forecast, after.forecast) < mbps / 5
 
 
+@pytest.mark.parametrize("offset", [-12, 12])
+@pytest.mark.parametrize("row_count", [2, 24])
+@pytest.mark.parametrize(
+    ("days", "change_day"), [(range(21), 20), (range(21), 19), ([0, 7, 14], 10)]
+)
+def test_job_is_forecast_from_its_second_run_after_a_daylight_saving_change(
+    days, change_day, row_count, offset
+):
+    telemetry = create_telemetry(days, row_count)
+    later_rows = telemetry.values[change_day * ROWS_PER_DAY :]
+    later_rows[:] = np.roll(later_rows, offset, axis=0)
+    assert_job_is_forecast(predict_start(telemetry, 21, offset))
+
+
+@pytest.mark.parametrize("offset", [-12, 12])
+def test_single_burst_an_hour_from_a_job_is_not_forecast(offset):
+    telemetry = create_telemetry(range(22))
+    telemetry.values[20 * ROWS_PER_DAY + START_ROW + offset, 0] = 400
+    assert predict_start(telemetry, 21, offset).forecast < 20
+
+
 def test_missing_rows_are_no_evidence_against_a_job():
     telemetry = create_telemetry([0, 7, 14])
     telemetry.values[14 * ROWS_PER_DAY : 15 * ROWS_PER_DAY] = np.nan

@@ -62,7 +62,8 @@ def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
     starts = np.maximum.accumulate(indices * (loads / 2 > np.roll(loads, 1)))
     points = np.log([loads, indices - starts + 1], dtype=np.float32) * _DISTANCE_WEIGHTS
     has_ended = loads[horizon_steps:] < loads[:-horizon_steps] / 3
-    is_download = _find_downloads(series.telemetry.values[:, 1:], starts)
+    features = series.telemetry.values[:, 1:]
+    is_download = _find_downloads(features, starts)
     for index in np.flatnonzero(is_rare):
         row = origin_rows[index]
         known = slice(max(row + 1 - horizon_steps, 0))
@@ -70,7 +71,7 @@ def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
         weights *= is_download[row] | ~is_download[known]  # No precedent for a crowd.
         end_rate = weights @ has_ended[known] / (weights.sum() + 1)
         usual_load = max(rare_load, _compute_usual_peak(loads[: max(starts[row], 1)], series))
-        if is_download[row]:
+        if is_download[row] and features.size:
             usual_load *= _DOWNLOAD_FACTOR
         evidence = max((end_rate / _SUFFICIENT_END_RATE) ** 2, usual_load / float(loads[row]))
         shares[index] = min(evidence, 1) ** 2
@@ -88,7 +89,7 @@ def _find_downloads(features: Floats, starts: Rows) -> NDArray[np.bool_]:
     is_download = np.arange(len(starts)) - starts < _DOWNLOAD_ROW_COUNT
     for column in features.T:
         is_download &= column / 1.5 <= column[np.maximum(starts - 1, 0)]
-    return np.asarray(is_download & (features.size > 0))
+    return np.asarray(is_download)
 
 
 def limit_forecasts(

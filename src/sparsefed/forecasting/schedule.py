@@ -4,11 +4,14 @@ The regression and the network limit the influence of each row, so they cannot l
 far larger than the usual changes. See journal/rare-loads.md.
 """
 
+from itertools import product
+
 import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.rolling import compute_rolling_minima
 from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.units import HOURS_PER_DAY
 
 FORECAST_PROBABILITY = 0.8
 UPPER_FORECAST_PROBABILITY = 0.4
@@ -33,6 +36,8 @@ class Schedule:
     ) -> None:
         self._target, self._horizon_steps, self._first_index = target, horizon_steps, first_index
         self._lags = np.rint(_DAY_LAGS * rows_per_day).astype(np.intp).clip(min=1)
+        rows_per_hour = round(rows_per_day / HOURS_PER_DAY)
+        self._shifts = {0, rows_per_hour, -rows_per_hour}  # Daylight saving time moves every job.
 
     def raise_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
         """Return `forecasts`, raised to the load of each job that is due and reliable."""
@@ -63,15 +68,11 @@ class Schedule:
         The prior is how often the device's rises to this load recurred, at any time.
         """
         rows = origin_rows + self._first_index
-        past_rows = rows[:, None] - self._lags
-        is_known = (past_rows >= 0) & (self._lags >= lead)
-        origins, outcomes = (
-            np.where(is_known, target.take(past_rows + offset, mode="clip"), np.nan)
-            for offset in (0, lead)
-        )
         means = np.nancumsum(np.abs(target), dtype=np.float64)[rows] / (rows + 1)
         due_runs = np.full((len(rows), 2), np.nan)
-        for period, weights in _LAG_WEIGHTS.items():
+        for (period, weights), shift in product(_LAG_WEIGHTS.items(), self._shifts):
+            lags = self._lags + shift * (period < _DAY_LAGS)
+            origins, outcomes = _gather_steps(target, rows, lags, lead)
             recent = np.nan_to_num(outcomes[:, period - 1 :: period][:, :recent_count])
             recent.sort()
             loads = recent[:, -2]
@@ -82,28 +83,40 @@ class Schedule:
             runs = trials * (outcomes >= thresholds)
             is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
             is_job |= loads > RARE_FACTOR * means
+            if shift:  # The last run must have started at this time instead of the earlier one.
+                starts, ends = _gather_steps(target, rows, lags[period - 1] + np.r_[0, shift], lead)
+                is_rise = (starts < thresholds) & (ends >= thresholds)
+                is_job &= is_rise[:, 0] & ~is_rise[:, 1] & is_comparable[:, period - 1]
             for index in np.flatnonzero(is_job & (np.count_nonzero(runs, axis=1) > 1)):
                 first_run = np.flatnonzero(runs[index])[-1]
-                prior = _measure_recurrence(
-                    target[: rows[index] + 1], thresholds[index, 0], self._lags[period - 1], lead
-                )
+                history, threshold = target[: rows[index] + 1], thresholds[index, 0]
+                prior = _measure_recurrence(history, threshold, lags[period - 1], lead, shift)
                 run_count = runs[index, :first_run].sum() + _PRIOR_TRIAL_COUNT * prior
                 trial_count = trials[index, :first_run].sum() + _PRIOR_TRIAL_COUNT
                 if run_count >= minimum_probability * trial_count:
-                    due_runs[index] = np.fmax(
-                        due_runs[index], recent[index][recent[index] >= thresholds[index]][[0, -1]]
-                    )
+                    run_loads = recent[index][recent[index] >= threshold]
+                    due_runs[index] = np.fmax(due_runs[index], run_loads[[0, -1]])
         return due_runs
 
 
-def _measure_recurrence(target: Values, threshold: float, lag: int, lead: int) -> float:
+def _gather_steps(target: Floats, rows: Rows, lags: Rows, lead: int) -> list[Values]:
+    """Return the values `lags` before each of `rows`, and those `lead` rows later, or NaN."""
+    past_rows = rows[:, None] - lags
+    is_known = (past_rows >= 0) & (lags >= lead)
+    return [
+        np.where(is_known, target.take(past_rows + offset, mode="clip"), np.nan)
+        for offset in (0, lead)
+    ]
+
+
+def _measure_recurrence(target: Values, threshold: float, lag: int, lead: int, shift: int) -> float:
     """Return the share of the rises through `threshold` that recurred `lag` rows later.
 
-    The share of the newest rises applies if it is lower, as in a closure.
+    `shift` more rows count too. The newest rises' share applies if it is lower, as in a closure.
     """
     is_trial = (target[:-lead] < threshold) & ~np.isnan(target[lead:])
     is_rise = is_trial & (target[lead:] >= threshold)
-    has_recurred = is_rise[lag:][is_rise[:-lag] & is_trial[lag:]]
+    has_recurred = (is_rise | np.roll(is_rise, -shift))[lag:][is_rise[:-lag] & is_trial[lag:]]
     if len(has_recurred) == 0:
         return 0.0
     return float(min(has_recurred.mean(), has_recurred[-_RECENT_RUN_COUNT * lead :].mean()))
