@@ -56,7 +56,7 @@ class Multipliers(NamedTuple):
 
 
 DEFAULT_MULTIPLIERS = Multipliers()
-SGD_MULTIPLIERS = Multipliers(4.0, 3.5)
+SGD_MULTIPLIERS = Multipliers(6.5, 1.8)
 """A server optimizer that does not normalize each weight's step learns faster with these."""
 
 
