@@ -1,12 +1,14 @@
 """The checks that a large store gets instead of calls that visit every key."""
 
 import asyncio
+import gc
 import re
 import shutil
 from bisect import bisect_left
 from itertools import pairwise
 
 import pytest
+from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.cluster.etcd import database_file, monitor
@@ -98,6 +100,9 @@ async def test_flip_in_an_old_revision_of_a_large_store_is_found(cluster):
         wait_until(lambda: old_value in path.read_bytes())
         revision = await retry_until_available(lambda: store.transact({}, {"test": b"new"}))
         assert not await is_history_outvoted(endpoints, revision, LARGE_KEY_COUNT)
+        retained = gc.get_referents(*gc.get_objects())
+        responses = [item for item in retained if type(item) is rpc_pb2.WatchResponse]
+        assert not any(old_value in response.SerializeToString() for response in responses)
 
         with pause_process(node, "member"):
             async with asyncio.timeout(TIMEOUT_SECONDS):

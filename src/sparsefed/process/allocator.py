@@ -11,3 +11,9 @@ def configure_allocator() -> None:
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         for option, value in _OPTIONS.items():
             set_option(option, value)
+
+
+def release_free_memory() -> None:
+    """Return the heap's free pages to the system. By itself, glibc returns only the last ones."""
+    if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim_heap(0)

@@ -9,6 +9,7 @@ from contextlib import suppress
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
+from sparsefed.process.allocator import release_free_memory
 from sparsefed.storage.etcd_client import EtcdEndpoint
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -50,6 +51,7 @@ async def _compare_events(endpoints: Sequence[EtcdEndpoint], revision: int) -> b
     for count in _WATCHED_REVISION_COUNTS:
         revisions = range(max(revision - count, 1) + 1, revision + 1)
         histories = [await _read_events(endpoint, revisions) for endpoint in endpoints]
+        release_free_memory()  # A response can have 50 MB.
         if _is_outvoted(*histories):
             return True
         if len(histories[0]) >= _SUFFICIENT_EVENT_COUNT:
@@ -65,7 +67,8 @@ async def _read_events(endpoint: EtcdEndpoint, revisions: range) -> list[int]:
     )
     hashes = []
     try:
-        async for response in stream:
+        # An unfinished iterator of the stream would keep its last response in memory.
+        while response := await stream.read():
             events = [event for event in response.events if event.kv.mod_revision in revisions]
             hashes += [hash(event.SerializeToString()) for event in events]
             last_revision = response.events[-1].kv.mod_revision if response.events else 0
