@@ -14,14 +14,14 @@ A rule names a fault only with evidence that traffic does not produce. The estim
 | Name | Evidence | No longer evidence |
 |---|---|---|
 | `counter` | It ends 3,000,000 times above the peak, or rises unevenly for 18 hours | 20 rises |
-| `stuck` | [A column](#one-frozen-column) that rarely repeats holds an arbitrary value | A constant rate that could be a limit |
+| `stuck` | A whole row repeats, with a count that otherwise changes in nine rows of ten; or [one column](#one-frozen-column) does | A constant rate that could be a limit |
 | `zeros` | Every correlated column shows a load | A first run of zeros |
 | `unit_change` | The spread and the relative changes are preserved too | A jump of all quantiles |
 | `spike` | An integer's limit, a negative value, or a factor of 3,000,000 | One row at 300 times the peak |
 
 ## One frozen column
 
-At first only whole rows with a usual count were `stuck`. That named no gauge that holds its last reading beside live columns, and
+At first only whole rows were `stuck`. That named no gauge that holds its last reading beside live columns, and
 nothing in a file with one column. The value itself is evidence: a configured limit has at most two significant
 digits, recurs, or is the peak. Such a value is named only after 18 hours beside a changing column, because a
 measured rate of a saturated link is not exactly equal for that long.
@@ -30,7 +30,8 @@ With the target frozen for 6 hours at a day's 80% quantile, 111 of 111 `abilene`
 devices name it. None of `wifi` does: its targets have real plateaus. No clean file of the three sets is `stuck` at
 any of 25 times. Counting repetitions only among values of a similar size named 73 on `cesnet` and 2 on `wifi`.
 
-The rule for whole rows then named no further frozen row on those 311 devices or 100 generated ones, and was removed.
+The rule for whole rows names no further frozen row on those 311 devices or 100 generated ones. Removing it was wrong
+all the same: only that rule names a frozen row of small integers.
 
 ## A constant run that has no name
 

@@ -56,17 +56,24 @@ def test_fault_that_has_ended_is_named_and_removed(name, column):
     assert np.count_nonzero((cleaned.telemetry.values != expected)[~is_faulty]) < ROWS_PER_DAY / 4
 
 
+def test_frozen_rows_with_a_usual_client_count_are_named_and_removed():
+    telemetry = generate_office(1, 8, 1, 20)
+    telemetry.values[:, 1] = np.random.default_rng(0).poisson(40, telemetry.row_count)
+    expected = telemetry.values.copy()
+    telemetry.values[1_000:1_080], expected[1_000:1_080] = (4.2, 41), np.nan
+    cleaned = clean_telemetry(telemetry)
+    np.testing.assert_array_equal(cleaned.telemetry.values, expected)
+    assert [fault.kind for fault in cleaned.faults] == [DeviceFault.STUCK] * 2
+
+
 @pytest.mark.parametrize("unit", [1e-3, 1, 1e6])
-@pytest.mark.parametrize(("column_count", "frozen_count"), [(1, 1), (2, 1), (2, 2)])
+@pytest.mark.parametrize("column_count", [1, 2])
 @pytest.mark.parametrize("idle_mbps", [0, 1])
-def test_gauge_that_holds_its_last_reading_is_named_and_removed(
-    idle_mbps, column_count, frozen_count, unit
-):
+def test_gauge_that_holds_its_last_reading_is_named_and_removed(idle_mbps, column_count, unit):
     telemetry = generate_office(1, 8, unit * idle_mbps, unit * 20)
     telemetry = telemetry.select_columns(telemetry.columns[:column_count])
-    telemetry.values[1_000:1_040, :frozen_count] = telemetry.values[1_000, :frozen_count]
     expected = telemetry.values.copy()
-    expected[1_000:1_040, 0] = np.nan
+    telemetry.values[1_000:1_040, 0], expected[1_000:1_040, 0] = expected[1_000, 0], np.nan
     cleaned = clean_telemetry(telemetry)
     np.testing.assert_array_equal(cleaned.telemetry.values, expected)
     assert [fault.kind for fault in cleaned.faults] == [DeviceFault.STUCK]

@@ -14,7 +14,8 @@ from sparsefed.forecasting.cleaning.runs import (
     Span,
     find_counter_runs,
     find_false_zeros,
-    find_frozen_runs,
+    find_frozen_rows,
+    find_frozen_values,
     get_minimum_run_length,
     list_runs,
 )
@@ -61,10 +62,12 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
     interval = telemetry.interval_seconds
     rows_per_day = max(round(SECONDS_PER_DAY / interval), _MINIMUM_ROWS_PER_DAY)
     values, faults = telemetry.values, []
+    frozen_rows = find_frozen_rows(values, rows_per_day)
     for index, name in enumerate(telemetry.columns):
         column = values[:, index].copy()
+        frozen_values = find_frozen_values(telemetry.values, index, rows_per_day)
         constant_runs = {
-            DeviceFault.STUCK: find_frozen_runs(telemetry.values, index, rows_per_day),
+            DeviceFault.STUCK: sorted({*frozen_rows, *frozen_values}),
             DeviceFault.ZEROS: find_false_zeros(telemetry.values, index, rows_per_day),
         }
         for kind, rows in _clean_column(column, constant_runs, rows_per_day):

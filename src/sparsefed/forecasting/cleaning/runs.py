@@ -22,9 +22,9 @@ _MINIMUM_RUN_LENGTH = 12
 _MINIMUM_REFERENCE_DAY_COUNT = 2
 _MAXIMUM_ZERO_SHARE = 0.002
 _MINIMUM_ACTIVE_SHARE = 0.2
-_MINIMUM_RISE_SHARE = 0.1
-_MAXIMUM_REPEAT_SHARE = 0.05
-_IDLE_QUANTILE = 0.02
+_MAXIMUM_REPEAT_SHARE = 0.1
+_MAXIMUM_GAUGE_REPEAT_SHARE = 0.05
+_EXTREME_SHARE = 0.02
 _ROUND_DIGIT_COUNT = 2
 _MINIMUM_RISE_COUNT = 20
 _MINIMUM_INCREASE_VOLATILITY = 0.05
@@ -75,7 +75,7 @@ def find_false_zeros(values: Floats, index: int, rows_per_day: int) -> list[Span
     ]
 
 
-def find_frozen_runs(values: Floats, index: int, rows_per_day: int) -> list[Span]:
+def find_frozen_values(values: Floats, index: int, rows_per_day: int) -> list[Span]:
     """Return the long runs of one value in column `index`, whose values otherwise rarely repeat.
 
     A rate limit is round, recurs or is the column's peak. A run of such a value must also include
@@ -88,10 +88,10 @@ def find_frozen_runs(values: Floats, index: int, rows_per_day: int) -> list[Span
     if (
         not runs
         or is_other.sum() < rows_per_day
-        or is_repeat[is_other].mean() > _MAXIMUM_REPEAT_SHARE
+        or is_repeat[is_other].mean() > _MAXIMUM_GAUGE_REPEAT_SHARE
     ):
         return []
-    idle_level, peak = select_quantiles(column[1:][is_other], [_IDLE_QUANTILE, 1])
+    idle_level, peak = select_quantiles(column[1:][is_other], [_EXTREME_SHARE, 1])
     run_values = [float(column[start]) for start, _ in runs]
 
     def is_frozen(start: int, stop: int) -> bool:
@@ -99,12 +99,35 @@ def find_frozen_runs(values: Floats, index: int, rows_per_day: int) -> list[Span
         is_round = math.isclose(value, float(f"{value:.{_ROUND_DIGIT_COUNT}g}"), rel_tol=1e-6)
         is_limit = is_round or value >= peak or run_values.count(value) > 1
         rise_shares = (values[start + 1 : stop] > values[start : stop - 1]).mean(axis=0)
-        is_alone_overnight = rise_shares.max() > _MINIMUM_RISE_SHARE and includes_night(
+        is_alone_overnight = rise_shares.max() > _MAXIMUM_REPEAT_SHARE and includes_night(
             np.arange(start, stop), rows_per_day
         )
         return bool(value > idle_level and (not is_limit or is_alone_overnight))
 
     return [(start, stop + 1) for start, stop in runs if is_frozen(start, stop + 1)]
+
+
+def find_frozen_rows(values: Floats, rows_per_day: int) -> list[Span]:
+    """Return the long runs of one whole row, with several values that otherwise hardly repeat.
+
+    A shaper or a constant bit rate holds only rates, and a full or empty cell is at its extremes.
+    So one of those values must be a usual count.
+    """
+    is_repeat = values[1:] == values[:-1]
+    runs = list_runs(np.logical_and.reduce([*is_repeat.T]), get_minimum_run_length(rows_per_day))
+    is_other = ~_mark_spans(runs, len(is_repeat))
+    if not runs or is_other.sum() < _MINIMUM_REFERENCE_DAY_COUNT * rows_per_day:
+        return []
+    is_volatile = is_repeat[is_other].mean(axis=0) <= _MAXIMUM_REPEAT_SHARE
+    others = values[1:][is_other]
+    is_count = is_volatile & ~(others % 1 > 0).any(axis=0)
+
+    def is_frozen(row: Floats) -> bool:
+        ranks = (others < row).mean(axis=0)[is_count]
+        has_usual_count = (np.minimum(ranks, 1 - ranks) > _EXTREME_SHARE).any()
+        return bool(has_usual_count and np.count_nonzero(row[is_volatile]) > 1)
+
+    return [(start, stop + 1) for start, stop in runs if is_frozen(values[start])]
 
 
 def find_counter_runs(values: Floats, rows: Rows, rows_per_day: int) -> list[Span]:
