@@ -63,6 +63,9 @@ class DifferenceStore:
             self._load_difference, _DIFFERENCE_CACHE_BYTES, _measure_difference
         )
 
+    def add_record(self, record: VersionRecord) -> None:
+        self._records[record.version] = record
+
     async def read_difference(self, key: DifferenceKey) -> Difference:
         """Return a difference between two retained versions."""
         return await self._differences.get(key)

@@ -219,17 +219,17 @@ class Admission:
         cache = self._epoch_cache
         # Batches overlap, so `cache.newest` can advance during the read.
         expected = cache.newest if cache else VersionEntry()
-        version_key = get_version_key(expected.version)
-        keys = [SECRETS_KEY, EPOCH_KEY, version_key, *map(get_device_key, numbers)]
+        version_keys = get_version_key(expected.version), get_version_key(expected.version + 1)
+        keys = [SECRETS_KEY, EPOCH_KEY, *version_keys, *map(get_device_key, numbers)]
         start_time = time.monotonic()
         view, all_entries = await read_view_with(self._context, keys)
-        secrets_entry, epoch_entry, version_entry, *entries = all_entries
+        secrets_entry, epoch_entry, version_entry, next_version_entry, *entries = all_entries
         if self._secrets is not None:
             self._secrets.record_read(decode_secrets(secrets_entry), start_time)
         epoch = decode_epoch(epoch_entry)
         if cache is None or epoch != cache.epoch or version_entry != expected.entry:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
-        await cache.record_head(view.head)
+        await cache.record_head(view.head, next_version_entry)
         self._update_upload_limit(view)
         self.pacer.limit_delay(view.control.plan.round_seconds)
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds

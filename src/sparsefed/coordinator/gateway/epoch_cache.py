@@ -8,7 +8,13 @@ import structlog
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Epoch, Head, get_version_key
+from sparsefed.coordinator.state.records import (
+    Epoch,
+    Head,
+    VersionRecord,
+    decode_value,
+    get_version_key,
+)
 from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
 from sparsefed.storage.metadata import Entry
 
@@ -34,12 +40,18 @@ class EpochCache:
         self._metadata = context.metadata
         self.newest = VersionEntry()
 
-    async def record_head(self, head: Head) -> None:
-        """Advance `newest` to `head`, before any of its versions is cached."""
+    async def record_head(self, head: Head, entry: Entry | None) -> None:
+        """Advance `newest` to `head`, before any of its versions is cached.
+
+        `entry` was read with `head`. It saves a round trip if it is the record of that version.
+        """
         if head.version > self.newest.version:
-            (entry,) = await self._metadata.read([get_version_key(head.version)])
+            if entry is None or entry.key != get_version_key(head.version):
+                (entry,) = await self._metadata.read([get_version_key(head.version)])
             if head.version > self.newest.version:  # A concurrent call may have advanced it.
                 self.newest = VersionEntry(head.version, entry)
+                if entry is not None:
+                    self.differences.add_record(decode_value(VersionRecord, entry.value))
 
     async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
         """Return the coordinator's identity if `message` has the fingerprint of another.
