@@ -6,12 +6,15 @@ import time
 from collections.abc import Sequence
 
 from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.local_cluster.faults import FaultInjector, Nodes
 from sparsefed.local_cluster.launcher import LocalCluster
 from tools.slow_nodes.recording import FaultTimes
 from tools.slow_nodes.report import WARM_UP_ROUND_COUNT
 
 FAULTS = [
-    f"{kind}:{role}" for kind in ("kill", "pause", "delay") for role in ("leader", "follower")
+    f"{kind}:{role}"
+    for kind in ("kill", "pause", "partition", "delay")
+    for role in ("leader", "follower")
 ]
 
 _FAULT_SECONDS = 15.0
@@ -20,6 +23,17 @@ _DELAY_SECONDS = 0.3
 _SITE_ROUND_TRIP_SECONDS = (0.04, 0.06, 0.08)
 # Both check-ins and uploads are in progress in this part of a round.
 _ROUND_SHARES = (0.1, 0.45)
+
+
+class _TimedInjector(FaultInjector):
+    def _hold(self) -> None:
+        time.sleep(_FAULT_SECONDS)
+
+    def _delay(self, victims: Nodes) -> None:
+        pairs = [(victims[0].name, other.name) for other in self._list_others(victims)]
+        self._cluster.set_delays(dict.fromkeys(pairs, _DELAY_SECONDS))
+        self._hold()
+        self._cluster.set_delays({})
 
 
 def get_duration_seconds(fault_count: int, round_seconds: float) -> float:
@@ -47,17 +61,7 @@ def inject_faults(cluster: LocalCluster, faults: Sequence[str], schedule: Schedu
         name = cluster.find_etcd_leader()
         if role == "follower":
             name = random.choice([other for other in cluster.nodes if other != name])
-        node = cluster.nodes[name]
         times.setdefault(fault, []).append(time.time())
-        if kind == "delay":
-            cluster.set_delays(
-                {(name, other): _DELAY_SECONDS for other in cluster.nodes if other != name}
-            )
-            time.sleep(_FAULT_SECONDS)
-            cluster.set_delays({})
-        else:
-            (node.kill if kind == "kill" else node.pause)()
-            time.sleep(_FAULT_SECONDS)
-            node.resume()
-            node.start()
+        _TimedInjector(cluster, seed=0).inject_fault(kind, [cluster.nodes[name]])
+        cluster.start()
     return times
