@@ -41,6 +41,13 @@ def test_mixed_releases_keep_a_set_value_that_equals_a_new_default():
     assert upgrade_recipe(recipe) == Settings().get_recipe()
 
 
+def test_stored_recipes_gain_no_field_that_release_0_2_refuses():
+    settings = Settings(recipe=downgrade_recipe(Settings().get_recipe()))
+    for record in (settings, plan_fleet(settings)):
+        stored = msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
+        assert b"fixed_names" not in msgspec.json.encode(stored)
+
+
 def test_pilot_gets_more_weight_decay_per_device_and_more_input_noise():
     pilot, fleet = plan_fleet(Settings(), 20), plan_fleet(Settings(), 100)
     assert 20 * pilot.recipe.weight_decay == pytest.approx(4 * 100 * fleet.recipe.weight_decay)

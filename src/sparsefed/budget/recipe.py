@@ -74,10 +74,10 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     minimum_cohort_size: Positive = 8.0
     """Rounds get longer until the cohort has this size, or is a quarter of the fleet."""
 
-    fixed_names: tuple[str, ...] | msgspec.UnsetType = ()
+    fixed_names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """The fields that were set to their default value, which the planner would else replace.
 
-    It is unset, and so not encoded, wherever release 0.2.0 reads the recipe.
+    Without any, it is unset and so not encoded, because the commands of release 0.2.0 refuse it.
     """
 
     def is_set(self, name: str) -> bool:
@@ -103,10 +103,11 @@ _DEFAULTS_0_2 = Recipe(
 def change_recipe(recipe: Recipe, values: Mapping[str, Any], strict: bool = True) -> Recipe:
     """Return `recipe` with a user's `values`. Raises `msgspec.ValidationError`."""
     changed = msgspec.convert(msgspec.to_builtins(recipe) | values, Recipe, strict=strict)
-    if "fixed_names" in values:  # A copy of a whole recipe.
+    omitted_values = {value for name, value in asdict(Recipe()).items() if name not in values}
+    if "fixed_names" in values or omitted_values <= {None, msgspec.UNSET}:  # A whole recipe.
         return changed
     names = [name for name in values if values[name] is not None and not changed.is_set(name)]
-    return replace(changed, fixed_names=(*(changed.fixed_names or ()), *names))
+    return replace(changed, fixed_names=(*(changed.fixed_names or ()), *names) or msgspec.UNSET)
 
 
 def upgrade_recipe(recipe: Recipe) -> Recipe:
@@ -114,7 +115,7 @@ def upgrade_recipe(recipe: Recipe) -> Recipe:
     is_rms = recipe.server_optimizer == _DEFAULTS_0_2.server_optimizer
     names = [n for n, value in asdict(recipe).items() if value == getattr(_DEFAULTS_0_2, n)]
     values = {name: getattr(Recipe(), name) for name in names if is_rms}
-    return replace(recipe, **values | {"fixed_names": ()})
+    return replace(recipe, **values | {"fixed_names": msgspec.UNSET})
 
 
 def downgrade_recipe(recipe: Recipe) -> Recipe:
