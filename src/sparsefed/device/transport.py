@@ -27,8 +27,8 @@ _VERIFY_NO_CHECK_TIME = 0x200000
 _TLS_RECORD_BYTES = 16_384
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
-# Deferring a payload costs about 250 wire bytes, which is under 1% from this size on.
-_MINIMUM_DEFERRED_BYTES = 32_768
+# Deferring a payload costs about 250 wire bytes, which a small model's budget cannot spare.
+_MINIMUM_DEFERRED_BYTES = 8_192
 _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
