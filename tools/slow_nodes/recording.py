@@ -124,7 +124,8 @@ class MixedFleet(FleetBenchmark):
         assert isinstance(self._load, OverlappingLoad)
         counts = [0] * round_count
         for acknowledgement_time in self._load.acknowledgement_times:
-            counts[min(schedule.get_slot(acknowledgement_time), round_count - 1)] += 1
+            if (slot := schedule.get_slot(acknowledgement_time)) >= 0:
+                counts[min(slot, round_count - 1)] += 1
         return Recording(
             schedule.origin,
             round_seconds,
