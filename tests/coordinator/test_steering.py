@@ -19,8 +19,10 @@ def test_gateways_join_in_order_and_leave_after_the_burst(monkeypatch):
         return [index for index, gateway in enumerate(gateways) if not gateway.is_claimed()]
 
     assert list_accepting(first) == [0]
+    assert first.is_load_light()
     assert list_accepting(first, core_share=0.95) == [0, 1, 2]
     assert list_accepting(first, second) == [0, 1]
+    assert not second.is_load_light()
     second.mark_busy()
     assert list_accepting(second) == [0, 1, 2]
     assert list_accepting(first, second, seconds=100) == [0]

@@ -125,7 +125,8 @@ class Listener:
         """Return the seconds for which no connection is accepted, now that none waits."""
         self._steering.claim_connections()
         has_load = self._gateway.count_waiting_requests() >= _BUSY_REQUEST_COUNT
-        return _ACCEPT_PAUSE_SECONDS if has_load and not self._steering.is_busy() else 0
+        # During a pause, a busy gateway would take this one's share of the connections.
+        return _ACCEPT_PAUSE_SECONDS if has_load and self._steering.is_load_light() else 0
 
     def choose_delay(self, server_socket: socket.socket) -> float:
         """Return the seconds for which the waiting connections are left to other gateways."""

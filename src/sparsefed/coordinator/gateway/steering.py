@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 _BUSY_CORE_SHARE = 0.5
 _SAMPLE_SECONDS = 0.5
-_BUSY_SECONDS = 2.0
+# Sharing the load lowers each gateway's share, which must not end the sharing within a burst.
+_BUSY_SECONDS = 10.0
 
 
 class Steering:
@@ -30,8 +31,9 @@ class Steering:
         self._seen_claim_times = self._seen_claim_times[1], claim_time
         return bool(claim_time) and not is_outdated
 
-    def is_busy(self) -> bool:
-        return time.monotonic() < self._busy_end_time
+    def is_load_light(self) -> bool:
+        """Return whether neither this gateway nor an earlier one is busy."""
+        return bool(self._claim_times.all())
 
     def mark_busy(self) -> None:
         self._busy_end_time = time.monotonic() + _BUSY_SECONDS
@@ -44,7 +46,7 @@ class Steering:
             self._sample_time, self._sample_cpu_seconds = now, time.thread_time()
             if self._sample_cpu_seconds - start_cpu_seconds > _BUSY_CORE_SHARE * seconds:
                 self.mark_busy()
-        if not self.is_busy():
+        if now >= self._busy_end_time:
             self._claim_times[-1] = now
 
 
