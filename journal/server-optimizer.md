@@ -3,7 +3,7 @@
 Gains are in percent. Unless stated, they are from a fast copy of `tools.learning.sweep` that trains only
 shell 0, with real training, on tuning seed 101 and the inner splits of the real sets. Pairs are the
 built-in generator and `sessions2`. Most are one or two runs, which differ by about 0.2. Tuning took
-about 1,700 trials, 900 of them in three evolution strategies.
+about 1,700 trials, 900 of them in three evolution strategies. [The first day](first-day.md) has the later changes.
 
 ## Problem
 

@@ -1,0 +1,109 @@
+# Turning a model's first day of bytes into learning
+
+Gains are in percent. Unless stated, they are from `tools.learning.sweep` with `cache`: real training of shell 0,
+the simulator's offline periods, tuning seeds from 101, and inner splits. Triples are `sessions2`, the built-in
+generator and `precursors10`, whose central networks gain 6.2, 15.0 and 13.9. Most are single runs. Seeds differ by
+up to 0.2, 0.5 and 1.7. Tuning took about 720 trials, 216 of them in one evolution strategy.
+
+## Problem
+
+After [the Kronecker step](server-optimizer.md), 4,000 devices needed 0.52 days on `sessions2` with 10 MB, and 0.35 on the
+built-in generator with 100 kB. With 10 MB, they had then used at most 139 kB. With 100 kB, a contact of the 128 MB tier
+paid 2,400 bytes of overhead to send 240.
+
+## Each change alone
+
+Each row removes one change from the final recipe: 1,200 devices, 100 kB, gain after 0.04 days, means of two seeds.
+
+| | `sessions2` | Built-in | `precursors10` |
+|---|---|---|---|
+| **The final recipe** | 4.83 | 13.00 | 10.41 |
+| 1% of the slice, instead of 1% of the whole model | 4.11 | 12.04 | 7.67 |
+| 45% of the day's bytes for the fast pace, instead of 75% | 4.45 | 12.53 | 9.24 |
+| Heads that start at zero, with the earlier first layer and lattice | 4.55 | 12.64 | 8.27 |
+| 12 local steps instead of 24 | 4.60 | 12.87 | 10.56 |
+| The earlier momentum, gap decay, metric and gain on later layers | 4.75 | 12.99 | 10.06 |
+| Second moments that are not centered | 4.79 | 12.96 | 10.35 |
+| Full weight for a version with a long sum (see below) | 4.85 | 13.08 | 10.82 |
+| All but the last together | 3.30 | 10.76 | 5.87 |
+
+The second row overstates its gain: in these trials every tier sends as the narrowest does, and the wider tiers already sent more.
+Through `sparsefed simulate` (4,000 devices, seed 101, before the 24 steps), every tier reached the target after 0.024 days on
+10 MB and 0.034 on 100 kB, and after 0.064 on `sessions2` with `target_scale = 1`.
+
+- **The uplink.** On 10 MB, 25% of shell 0 instead of 8.4% gained only +0.05, -0.06, +0.6. At 1,625,000 parameters, 1% of the
+  model would make the device rewrite its exact residual, so the count stops at a third of the stored change's values.
+  Real size is at that limit already. After the first day the count returns to 1% of the slice. The gain then fell by at most 0.04.
+- **Random heads.** With heads at zero, the kernels have no gradient until the heads have moved. A small first layer keeps the
+  random output small. The search raised the heads from 1.3 to 2.3, and found little else.
+- **24 steps.** The simulator charges `training_seconds` for any number of steps, which is why they were rejected before. They
+  now apply only up to 2,000,000 parameters, where they are at most a quarter of the work at real size, and `stc` gets them too.
+  Emulated agents of 0.2.0, which do not limit their change, lost 0.3 with them, so format 2 keeps 12.
+- **Centering** gained +0.0, +0.2, +0.3 on 10 MB, which is within the noise. It stays because it costs one subtraction.
+- **The pace's cost.** On 100 kB, a device has about five contacts in the rest of the first day.
+
+The real sets did not change within the noise (100 devices, 100 kB, day 4, two seeds): `wifi` 8.6 to 8.7, `cesnet` 0.86 to 0.82,
+`abilene` 2.70 to 2.63. A finer first lattice then gave `abilene` +0.15, and half of that step was kept.
+
+## Wrong guesses and failures
+
+On 10 MB, after 0.03 days. `experiments/server_optimizers.py` runs those named in parentheses.
+
+| Tried | Difference |
+|---|---|
+| An exact downlink at the same rate; at half of it | -0.5, -0.9; -0.2, -0.5. After a day, +0.1 |
+| Exact magnitudes in the update | 0.0, +0.1 |
+| No residual, to measure the delay of error feedback (`no_residual`) | 0.0, -0.4 |
+| Each device whitens its first layer's change | -0.05, -0.2, -0.3 |
+| Shorter steps in the directions of the largest eigenvalues | -0.45, -0.5, -0.9 |
+| Heavy-ball instead of Nesterov momentum | -0.3, -0.2, -0.3 |
+| Moves chosen without the metric, on 100 kB | -0.1, -0.4, -0.3 |
+| 48 passes for the moves, with a metric power of 0.35 | 0.0, -0.1, +0.1 |
+| A downlink share of 0.35; of 0.12, on 100 kB | +0.15, +0.1; -0.3, -0.25 |
+
+The master weights' mean output oscillates from one version to the next, which looked like the bottleneck. But every way of
+damping that direction lost. The published weights oscillate far less, so the lattice and the dead zone already filter it.
+
+A finer lattice for ample budgets is the best option left: the exact downlink gains 0.1 to 0.4 late in a run. It needs moves
+of several steps for small budgets, because the lattice is fixed when a cluster is created. It was not built.
+
+## A cheaper step at real size
+
+`eigh` takes two thirds of the step. Decomposing each block only in every fourth version (`stale_spectra`) was rejected. With
+768 devices and 16,250,000 parameters, it lost 0.2 and 0.6 after 0.015 days, and 0.1 after 0.03. And with every second version,
+the loss of the test's regression rose 21-fold. Probably an update outside the old basis gets only the damping as its divisor.
+
+## Why `stc` won on `wifi`
+
+Mean gain over 1.5 days, two seeds, with `stc`'s preset of that time:
+
+| | Split 0.5 | Split 0.75 | Test period |
+|---|---|---|---|
+| `stc` | 6.85 | 7.21 | 8.88 |
+| The earlier recipe | 8.58 | 8.32 | 8.34 |
+| The new recipe | 8.58 | 8.56 | 8.83 |
+| The same, with an exact downlink | 8.71 | 8.69 | 8.97 |
+
+It wins only on the test period, so neither the lattice nor the move limit explains it. No constant was chosen from this table.
+
+## Faulty devices in the fast pace
+
+A faulty device sends about four updates at the norm bound before its quarantine, and the fast pace on 100 kB has only 15
+contacts. Healthy devices limit their change to 0.13, so the norm of a sum shows such versions: it was 2 to 7 times
+what they can produce. Gain after a day, with 35 of 100 emulated devices faulty; 12.05 without faults:
+
+| | Constant | Sign flip |
+|---|---|---|
+| No rule | 5.9 | 7.3 |
+| Each version's mean has the same norm (`version_normalization`) | 6.1 | |
+| And healthy changes are 4 times as large, up to their limit | 6.6 | |
+| **Rate and mean are divided by the square of the excess** | 11.0 | 11.1 |
+| The same, with the threshold at 0.6 of it | 10.7 | 10.5 |
+
+Through `simulate` (60 devices, one seed), constant faults end the day at 9.4 instead of 8.3, and 0.2.0 at 10.4.
+Sign flips end at 8.2, and 0.2.0 at 7.4.
+
+## A fleet without history
+
+It has no fast pace, and so no larger updates. After a day, 60 devices gain 0.6, 5.0, 1.2 and -0.5 with seeds 101 to 104
+through `simulate`, against 0.5, 3.1, 0.1 and 0.5 with 0.2.0. Seed 101 had -1.2 before these changes.
