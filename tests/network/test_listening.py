@@ -1,8 +1,14 @@
 import asyncio
 import errno
+import select
 import socket
 
-from sparsefed.network.listening import accept_connections, create_server_socket
+from sparsefed.network.listening import (
+    accept_connections,
+    bind_socket,
+    create_server_socket,
+    stop_listening,
+)
 
 
 async def test_accepting_pauses_while_no_descriptor_is_free():
@@ -39,3 +45,14 @@ async def test_connection_that_arrives_during_a_pause_is_accepted_after_it():
                 await accepted.get() as connection,
             ):
                 assert connection.getpeername() == client.getsockname()
+
+
+def test_connection_works_after_several_processes_have_stopped_listening():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = probe.getsockname()
+    with bind_socket(*address) as server_socket:
+        stop_listening(server_socket)
+        server_socket.listen()
+        server_socket.setblocking(True)
+        with socket.create_connection(address), server_socket.accept()[0] as connection:
+            assert select.select([connection], [], [], 0)[0] == []

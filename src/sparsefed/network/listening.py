@@ -12,10 +12,21 @@ _RETRY_SECONDS = 0.1
 
 
 def bind_socket(host: str, port: int) -> socket.socket:
-    """Return a socket that refuses connections until `listen`, and again after `shutdown`."""
+    """Return a socket that refuses connections until `listen`, and after `stop_listening`."""
     server_socket = create_server_socket(host, port)
-    server_socket.shutdown(socket.SHUT_RD)
+    stop_listening(server_socket)
     return server_socket
+
+
+def stop_listening(server_socket: socket.socket) -> None:
+    """Refuse connections until `listen`. Each process that shares the socket may call this."""
+    while True:
+        try:
+            return server_socket.shutdown(socket.SHUT_RD)
+        except OSError:
+            # Linux has still marked the socket as shut down, and connections accepted later would
+            # inherit that and read an end of file. Only a successful call clears the mark.
+            server_socket.listen()
 
 
 def create_server_socket(host: str, port: int) -> socket.socket:

@@ -44,6 +44,7 @@ from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
+from sparsefed.network.listening import stop_listening
 from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
@@ -77,8 +78,7 @@ async def run_gateway(server_socket: socket.socket, steering: Steering, node: No
                     await node.life_cycle.wait_for_phase(Phase.SLOW)
                 finally:
                     if node.life_cycle.phase is not Phase.SERVING:
-                        with suppress(OSError):  # Another gateway has done it.
-                            server_socket.shutdown(socket.SHUT_RD)
+                        stop_listening(server_socket)
                 listener.reset_connections()
 
 
