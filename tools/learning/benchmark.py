@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import tomli_w
 
+from tools.learning.reference import TARGET_SHARE
 from tools.learning.summarize import describe_run
 from tools.learning.sweep import expand_grid
 
@@ -119,7 +120,22 @@ def describe_result(run: Run, output_directory: Path) -> str:
         report, reference = (json.loads((output_directory / path).read_text()) for path in paths)
     except (FileNotFoundError, json.JSONDecodeError) as error:
         return f"no result: {error}"
-    return describe_run(report, reference)
+    return "\n  ".join([describe_run(report, reference), *describe_final_state(report, reference)])
+
+
+def describe_final_state(report: dict, reference: dict) -> list[str]:
+    final, surges = report["quality"][-1], report["surges"]
+    central_share = TARGET_SHARE * final["gain"] / reference["target"]["gain"]
+    tier_gains = " / ".join(f"{tier['gain']:.2%}" for tier in final["tiers"].values())
+    return [
+        f"{central_share:.1%} of the central gain; by tier {tier_gains}; "
+        f"without a version {report['baselines']['alone']['gain']:.2%}",
+        f"recall {surges['onset_recall']:.1%} at {surges['false_alarms_per_day']:.2f} false alarms "
+        f"a day; coverage {surges['upper_forecast_coverage']:.1%}; "
+        f"{final['worse_device_count']} worse devices, "
+        f"{report['devices']['quarantined_healthy_count']} quarantined; "
+        f"{len(report['violations'])} violations",
+    ]
 
 
 def main() -> None:

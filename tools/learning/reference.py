@@ -28,10 +28,10 @@ from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
 from tools.learning import central
-from tools.learning.summarize import CENTRAL_MODELS
 from tools.learning.trees import TreeModel
 
 TARGET_SHARE = 0.8
+CENTRAL_MODELS = ("central_lightgbm", "central_network")
 TRAINING_DEVICE_COUNT = 512
 EPOCH_COUNT = 5  # With 20, the network overfits 100 devices.
 MAXIMUM_STEP_COUNT = 60_000

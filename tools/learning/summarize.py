@@ -16,8 +16,6 @@ import matplotlib
 import numpy as np
 from matplotlib.figure import Figure
 
-CENTRAL_MODELS = ("central_lightgbm", "central_network")
-
 
 def compute_margins(report: dict, reference: dict) -> dict[str, list[float]]:
     """Return the gain minus the target at each evaluation: pooled, by tier, and the lowest."""
@@ -63,25 +61,12 @@ def describe_usage(report: dict, day: float) -> str:
     return f", after {wire_bytes / 1000:.1f} kB and {update_count:.1f} contacts with an update"
 
 
-def describe_final_state(report: dict, reference: dict) -> list[str]:
-    final, surges, target = report["quality"][-1], report["surges"], reference["target"]["gain"]
-    central_gain = max(reference["anchors"][name]["gain"] for name in CENTRAL_MODELS)
-    tier_gains = " / ".join(f"{tier['gain']:.2%}" for tier in final["tiers"].values())
-    return [
-        f"seed {report['seed']}: gain {final['gain']:.2%} on day {final['day']:g} ({tier_gains}), "
-        f"{final['gain'] / central_gain:.0%} of central; target {target:.2%} (seed "
-        f"{reference['seed']}); without a version {report['baselines']['alone']['gain']:.2%}",
-        f"recall {surges['onset_recall']:.1%} at {surges['false_alarms_per_day']:.2f} false alarms "
-        f"a day; coverage {surges['upper_forecast_coverage']:.1%}; "
-        f"{final['worse_device_count']} worse devices, "
-        f"{report['devices']['quarantined_healthy_count']} quarantined; "
-        f"{len(report['violations'])} violations",
-    ]
-
-
 def describe_run(report: dict, reference: dict) -> str:
     days = [point["day"] for point in report["quality"]]
-    lines = describe_final_state(report, reference)
+    lines = [
+        f"seed {report['seed']}: gain {report['quality'][-1]['gain']:.2%} on day {days[-1]:g}; "
+        f"target {reference['target']['gain']:.2%} (seed {reference['seed']})"
+    ]
     for name, margins in compute_margins(report, reference).items():
         day = interpolate_crossing_day(days, margins)
         first_day = interpolate_first_day(days, margins)
