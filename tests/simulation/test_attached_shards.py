@@ -1,5 +1,6 @@
 import contextlib
 import json
+import shutil
 import signal
 
 import pytest
@@ -70,6 +71,10 @@ def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, 
     (output_directory / "report.json").unlink()
     assert main(["report", str(output_directory), f"--audit-directory={output_directory}"]) == 0
     assert json.loads((output_directory / "report.json").read_text()) == report
+    assert "shards have no shard.json" in report["audit_gaps"][-1]
+    shutil.copy(next(output_directory.rglob("shard.json")), output_directory)
+    assert main(["report", str(output_directory), f"--audit-directory={output_directory}"]) == 1
+    assert "2 files shard.json are of shard" in capsys.readouterr().err
 
     assert main(list_arguments(tmp_path, 0)) == 1
     assert "shard 0 has already run" in capsys.readouterr().err

@@ -91,6 +91,9 @@ class ShardResult(msgspec.Struct, frozen=True, kw_only=True):
     """The node faults of a local cluster, in the first shard's result."""
     usage: dict[float, tuple[int, int]] = {}
     """The devices' wire bytes and acknowledged updates until each evaluation day."""
+    shard_index: int = 0
+    shard_count: int = 0
+    """0 before release 0.3.0."""
 
 
 def write_result(directory: Path, result: ShardResult) -> None:

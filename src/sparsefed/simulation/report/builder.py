@@ -1,7 +1,8 @@
 """Merges and audits the output of shards, and writes `report.json` and `report.html`."""
 
 import json
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,9 @@ def write_report(
     shards = [results.read_result(directory) for directory in finished]
     if len({(shard.seed, shard.days, shard.preset) for shard in shards}) > 1:
         raise InputError("the shards differ in seed, days or preset: they are not of one run")
+    for index, count in Counter(s.shard_index for s in shards if s.shard_count).items():
+        if count > 1:
+            raise InputError(f"{count} files {results.RESULT_FILE_NAME} are of shard {index}")
     report = _create_report(shards, audit or audit_histories(shard_directories))
     output_directory.mkdir(parents=True, exist_ok=True)
     text = json.dumps(report, indent=2, allow_nan=False) + "\n"
@@ -106,12 +110,21 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             {"promise": violation.promise, "evidence": violation.message}
             for violation in audit.violations
         ],
-        "audit_gaps": audit.gaps,
+        "audit_gaps": [*audit.gaps, *_list_result_gaps(shards)],
         "participation": summarize_participation(devices),
         "usage": summarize_usage(shards, len(devices)),
         "version_lag": summarize_version_lag(shards, versions),
         **summarize_quality([shard.quality for shard in shards]),
     }
+
+
+def _list_result_gaps(shards: Sequence[ShardResult]) -> Iterator[str]:
+    shard_count = shards[0].shard_count
+    if missing := set(range(shard_count)) - {shard.shard_index for shard in shards}:
+        yield (
+            f"{len(missing)} of {shard_count} shards have no {results.RESULT_FILE_NAME}, first "
+            f"shard {min(missing)}, so the forecast errors and device totals omit them"
+        )
 
 
 def _merge_forecasts(

@@ -221,6 +221,8 @@ class Shard:
             held_models=self._held_models,
             quality=self._quality.sums,
             cluster=cluster,
+            shard_index=self._assignment.shard_index,
+            shard_count=self._assignment.shard_count,
             usage=self._usage,
         )
 
