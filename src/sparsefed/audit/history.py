@@ -159,7 +159,7 @@ class HistoryWriter:
         remainder[: len(residual)] -= residual
         if pending:
             add_payload(remainder, pending_payload, sign=-1)
-        payload_range = append_payload(self._payload_file, encode_dense(remainder))
+        payload_range = self._append_payload(encode_dense(remainder))
         name = _get_update_name(pending) if pending else None
         self._append(events.MassMeasured(device_number, len(remainder), payload_range, name))
 
@@ -179,12 +179,13 @@ class HistoryWriter:
     def _record_upload(self, device_number: int, name: UpdateName, payload: bytes) -> None:
         upload = self._unanswered.get(device_number)
         if upload is None or upload.update != name:
-            upload = events.UploadSent(
-                device_number, name, append_payload(self._payload_file, payload)
-            )
+            upload = events.UploadSent(device_number, name, self._append_payload(payload))
             self._unanswered[device_number] = upload
         self._append(upload)
         self._event_file.flush()
+
+    def _append_payload(self, payload: bytes) -> PayloadRange:
+        return append_payload(self._payload_file, payload)
 
     def _append(self, record: events.Event | RunDescription) -> None:
         frame = self._encoder.encode(record)
