@@ -16,6 +16,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
+from sparsefed.budget.pace import Pace
+from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.device.meter import write_first_meter
@@ -24,6 +26,7 @@ from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Verdict
+from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.devices.device_coordinator import ThreadedCoordinator
@@ -98,16 +101,22 @@ def main():
     parser.add_argument("--days", type=int, default=3)
     parser.add_argument("--daily-contacts", type=int, default=48)
     parser.add_argument("--noise", action="store_true", help="make every local change dense noise")
+    parser.add_argument("--first-day", action="store_true", help="send the first day's updates")
     arguments = parser.parse_args()
+    manifest = create_manifest(ForecasterConfig(arguments.parameter_count))
+    # A fixed round length turns the automatic pace off, so its update size is set as a density.
+    pace = Pace.FAST if arguments.first_day else Pace.NORMAL
+    plan = create_plan(manifest, Settings(daily_bytes=10_000_000), {}, pace=pace)
+    shell_count = get_shell_count(arguments.tier, manifest)
+    density = plan.shells[shell_count - 1].nonzero_count / manifest.shell_bounds[shell_count]
     # Twice the budget pays for the contacts, and half the shares keep the default downloads.
     shares = tuple(share / 2 for share in Recipe().downlink_shares)
     settings = Settings(
         daily_bytes=20_000_000,
         quorum=1,
         round_seconds=SECONDS_PER_DAY // arguments.daily_contacts,
-        recipe=Recipe(server_rate=64.0, downlink_shares=shares),
+        recipe=Recipe(server_rate=64.0, downlink_shares=shares, uplink_density=density),
     )
-    manifest = create_manifest(ForecasterConfig(arguments.parameter_count))
     with (
         tempfile.TemporaryDirectory() as name,
         mount_image(Path(name, "flash")) as directory,

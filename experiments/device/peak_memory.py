@@ -1,0 +1,77 @@
+"""Measures the peak RSS of a real `sparsefed device` that has its longest history.
+
+    python -m experiments.device.peak_memory --column-count 10 --python /usr/bin/python3
+
+Rows arrive during and between contacts. Each interpreter continues with the previous one's state.
+"""
+
+import argparse
+import sys
+import tempfile
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.settings import Settings
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from tests.support.devices.device_processes import enroll_device, read_line_until, start_process
+from tests.support.telemetry_files import write_telemetry_file
+
+SETTINGS = Settings(daily_bytes=4 * 10**9, round_seconds=6, quorum=1, recipe=Recipe(server_rate=16))
+FUTURE_ROW_COUNT = 300  # Their dates stay within 15 hours of the clock.
+
+
+def create_telemetry(column_count):
+    parts = [generate_telemetry(0, index, 0, 30) for index in range(column_count)]
+    values = np.hstack([part.values[:, :2] for part in parts])[:, :column_count]
+    start_time = 300 * (time.time() // 300 - len(values) + FUTURE_ROW_COUNT // 2)
+    columns = tuple(f"column_{index}" for index in range(column_count))
+    return replace(parts[0], start_time=start_time, columns=columns, values=values)
+
+
+def measure_agent(command, telemetry_path, rows, version_count):
+    """Return the agent's memory in MB after `version_count` versions."""
+    with start_process(*command, "--telemetry", telemetry_path) as agent:
+        last_version = read_line_until(agent)["model_version"] + version_count
+        for row in rows:
+            time.sleep(0.4)
+            with telemetry_path.open("a") as file:
+                file.write(row)
+            if read_line_until(agent)["model_version"] >= last_version:
+                lines = Path(f"/proc/{agent.pid}/status").read_text().splitlines()
+                fields = [line.split() for line in lines if line.startswith(("VmHWM", "RssFile"))]
+                return " ".join(f"{name} {int(size) * 1024 / 1e6:.1f}" for name, size, _ in fields)
+    raise SystemExit(f"the rows ended before version {last_version}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tier", type=int, default=128)
+    parser.add_argument("--parameter-count", type=int, default=16_250_000)
+    parser.add_argument("--column-count", type=int, default=2)
+    parser.add_argument("--version-count", type=int, default=3)
+    parser.add_argument("--python", nargs="+", default=[sys.executable])
+    arguments = parser.parse_args()
+    telemetry = create_telemetry(arguments.column_count)
+    config = ForecasterConfig(arguments.parameter_count, telemetry.columns[0], telemetry.columns)
+    with (
+        tempfile.TemporaryDirectory() as name,
+        LocalCluster.create(Path(name, "cluster"), 1, create_manifest(config), SETTINGS) as cluster,
+    ):
+        directory = enroll_device(cluster, Path(name, "device"), arguments.tier)
+        path = write_telemetry_file(Path(name, "telemetry.csv"), telemetry)
+        lines = path.read_text().splitlines(keepends=True)
+        path.write_text("".join(lines[:-FUTURE_ROW_COUNT]))
+        rows = iter(lines[-FUTURE_ROW_COUNT:])
+        for python in arguments.python:
+            command = python, "-m", "sparsefed", "device", directory
+            print(python, measure_agent(command, path, rows, arguments.version_count), flush=True)
+
+
+if __name__ == "__main__":
+    main()
