@@ -47,6 +47,9 @@ def check_each_step_of_the_tree_walk(node, directory):
         with pytest.raises(database_file.CorruptDatabaseError, match="out of order"):
             database_file.check_database_file(directory)
         flip_bits(path, span.offsets.start + 3)
+    path.write_bytes(b"")
+    with pytest.raises(database_file.CorruptDatabaseError, match="empty"):
+        database_file.check_database_file(directory)
 
 
 async def test_database_from_the_leader_is_scrubbed_at_once(tmp_path, monkeypatch):

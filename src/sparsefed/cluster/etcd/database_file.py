@@ -73,7 +73,8 @@ def check_database_file(data_directory: Path) -> None:
     start_key: bytes | None = b""
     with get_database_path(data_directory).open("rb", buffering=0) as file:
         while start_key is not None:
-            meta_pages = os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0)
+            if not (meta_pages := os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0)):
+                raise CorruptDatabaseError("the file is empty")
             with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
                 try:
                     next_key = _check_records(data, start_key)
