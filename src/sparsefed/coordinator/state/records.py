@@ -420,9 +420,10 @@ class DeviceNumber(Record, frozen=True):
 
 
 class LookupPage(Record, frozen=True):
-    """Replaces the `DeviceNumber`s of one enrollment, since 0.3.0. It never changes."""
+    """Replaces the `DeviceNumber`s of one enrollment or conversion step, since 0.3.0."""
 
     earlier_device_count: int
+    """In the first page, this becomes 0 once no `DeviceNumber` is left. Nothing else changes."""
     items: bytes
     """Little-endian uint64: the XXH32 of an index key in the high half, and a device number."""
 
