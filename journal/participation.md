@@ -47,3 +47,14 @@ and are applied with those of the returning fleet. Nothing else had to change fo
 A shrink and an outage look the same, except that revoking devices says so. The peak therefore halves
 every 7 days. A fixed timeout would hand the model to one device after a long holiday. With the decay,
 20 of 60 devices train again after at most 4 days, 10 after 11 days, and one after 34.
+
+## An outage is not a smaller fleet
+
+One aborted round caused a count. In a new fleet of 1,000,000, whose replayed devices first check in at their slots,
+it found 3%, and rounds became 606 s long. A long outage does the same to any fleet: its devices are then overdue.
+
+| Option | Result |
+|---|---|
+| Count silent devices as absent only after two aborts | Not built. A rollout to 30% commits every other round, and would keep the large plan for ever |
+| Count only devices whose first slot has passed | Not built. A cluster can wait days for its devices, and then every slot has passed |
+| **Silent devices count while one of the last four versions had 75% of a cohort per round** | Chosen. It ends at the second abort of a version, so a real loss is followed two rounds later |
