@@ -1,3 +1,5 @@
+import math
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +11,7 @@ from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -93,12 +96,14 @@ async def test_plan_follows_a_rollout(fleet):
 
 @pytest.mark.parametrize("settings", [AUTOMATIC_PACE])
 async def test_plan_follows_a_rollout_across_changes_of_pace(fleet, settings):
-    paces = set()
-    while Pace.NORMAL not in paces:
+    plans = {}
+    while Pace.NORMAL not in plans:
         plan, _ = await fleet.run_rounds(4, 1)
-        paces.add(plan.pace)
-    assert paces == {Pace.FAST, Pace.REDUCED, Pace.NORMAL}
-    await fleet.run_rounds(4, 8)  # The devices still have check-in times of the reduced pace.
+        plans[plan.pace] = plan
+    assert plans.keys() == {Pace.FAST, Pace.REDUCED, Pace.NORMAL}
+    # For one period, the devices still have check-in times of the reduced pace.
+    period_seconds = Schedule(plans[Pace.REDUCED], 0).get_period_seconds(128)
+    await fleet.run_rounds(4, math.ceil(period_seconds / plan.round_seconds))
     assert (plan.quorum, (await fleet.run_rounds(4, 8))[1]) == (1, 8)
     plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
     assert plan == create_plan(fleet.harness.manifest, settings, {128: DEVICE_COUNT})
