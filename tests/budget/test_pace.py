@@ -97,6 +97,12 @@ def test_first_day_does_not_enlarge_the_change_that_a_device_stores(parameter_co
     assert stored_changes[0] == stored_changes[1]
 
 
+@pytest.mark.parametrize("daily_bytes", [40_000, 60_000, 100_000])
+def test_rest_of_the_first_day_keeps_five_contacts(daily_bytes):
+    settings = Settings(daily_bytes=daily_bytes)
+    assert compute_daily_rates(SMALL_MANIFEST, settings, Pace.REDUCED, 128)[0] >= 5
+
+
 @pytest.mark.parametrize("period", [1, 2, 3, 4, 5, 8, 12, 15])
 def test_device_with_any_period_trains_outer_shells_in_a_quarter_of_its_rounds(period):
     plan = create_plan(LARGE_MANIFEST, Settings(), FLEET)

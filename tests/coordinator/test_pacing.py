@@ -113,6 +113,26 @@ async def test_fast_pace_ends_on_time_although_rounds_abort(harness):
     assert plan.pace == Pace.REDUCED
 
 
+@pytest.mark.parametrize(
+    ("daily_bytes", "expected_pace"), [(100_000, Pace.NORMAL), (10_000_000, Pace.REDUCED)]
+)
+async def test_small_budget_stops_repaying_at_midnight(harness, daily_bytes, expected_pace):
+    await change_settings(harness.context, lambda s: replace(s, daily_bytes=daily_bytes))
+
+    async def run_round_at(hour):
+        view = await harness.read_view()
+        slot = view.schedule.get_slot(view.time + (3_600 * hour - view.time) % SECONDS_PER_DAY)
+        return (await run_round(harness, 80, view.schedule.get_slot_start(slot) - view.time))[
+            1
+        ].pace
+
+    assert [await run_round_at(hour) for hour in (8, 12, 4)] == [
+        Pace.FAST,
+        Pace.REDUCED,
+        expected_pace,
+    ]
+
+
 async def test_first_day_does_not_end_while_devices_train(harness):
     _, plan = await run_round(harness, 80, 0)
     _, plan = await run_round(harness, 80, plan.fast_seconds)

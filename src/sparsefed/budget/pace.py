@@ -14,6 +14,9 @@ FAST_ROUND_FACTOR = 1 / 3
 """On the shortest round. More versions gain more than the local steps that slow devices omit."""
 FAST_BUDGET_SHARE = 0.75
 """The share of a day's bytes that the fast pace may spend."""
+_SMALLEST_FAST_BUDGET_SHARE = 0.45
+_REDUCED_PACE_BYTES = 25_000
+"""Five contacts, for devices that are too slow for the fast rounds, and to find faulty ones."""
 _FAST_SECONDS_RANGE = 0.05 * SECONDS_PER_DAY, 0.1 * SECONDS_PER_DAY
 SLOW_PACE_FACTOR = 4.0
 """Rounds are this many times as long, with the same cohort and move limits."""
@@ -35,21 +38,29 @@ def is_pace_automatic(settings: Settings) -> bool:
     return settings.round_seconds is None and settings.get_recipe().maximum_daily_contacts is None
 
 
-def choose_fast_seconds(affordable_count: float) -> float:
+def _choose_budget_share(daily_bytes: int) -> float:
+    share = 1 - _REDUCED_PACE_BYTES / daily_bytes
+    return min(max(share, _SMALLEST_FAST_BUDGET_SHARE), FAST_BUDGET_SHARE)
+
+
+def choose_fast_seconds(daily_bytes: int, affordable_count: float) -> float:
     """Return the duration of the fast pace, if every tier can afford so many contacts a day."""
-    seconds = FAST_BUDGET_SHARE * affordable_count / FAST_DAILY_CONTACTS * SECONDS_PER_DAY
+    fast_count = _choose_budget_share(daily_bytes) * affordable_count
+    seconds = fast_count / FAST_DAILY_CONTACTS * SECONDS_PER_DAY
     return min(max(seconds, _FAST_SECONDS_RANGE[0]), _FAST_SECONDS_RANGE[1])
 
 
 def limit_daily_contacts(
-    settings: Settings, pace: Pace, fast_seconds: float, affordable_count: float
+    settings: Settings, pace: Pace, fast_seconds: float, daily_bytes: int, affordable_count: float
 ) -> float:
     """Return the rate of contacts of a device whose budget pays for `affordable_count` a day."""
     if settings.round_seconds is not None:
         return affordable_count
     limit = settings.get_recipe().maximum_daily_contacts or NORMAL_DAILY_CONTACTS
     fast_share = fast_seconds / SECONDS_PER_DAY
-    fast_count = min(FAST_BUDGET_SHARE * affordable_count, fast_share * FAST_DAILY_CONTACTS)
+    fast_count = min(
+        _choose_budget_share(daily_bytes) * affordable_count, fast_share * FAST_DAILY_CONTACTS
+    )
     if pace == Pace.FAST:
         return fast_count / fast_share
     if pace == Pace.REDUCED:
@@ -57,11 +68,12 @@ def limit_daily_contacts(
     return min(affordable_count, limit)
 
 
-def compute_downlink_factor(pace: Pace, fast_seconds: float) -> float:
+def compute_downlink_factor(pace: Pace, fast_seconds: float, daily_bytes: int) -> float:
     """Return the rate at which `pace` spends the downlink's bytes, relative to the normal one."""
     fast_share = fast_seconds / SECONDS_PER_DAY
+    budget_share = _choose_budget_share(daily_bytes)
     factors = {
-        Pace.FAST: FAST_BUDGET_SHARE / fast_share,
-        Pace.REDUCED: (1 - FAST_BUDGET_SHARE) / (1 - fast_share),
+        Pace.FAST: budget_share / fast_share,
+        Pace.REDUCED: (1 - budget_share) / (1 - fast_share),
     }
     return factors.get(pace, 1.0)

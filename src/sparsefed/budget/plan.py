@@ -80,7 +80,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if shell >= self.count_trained_shells(version):
             return 0
         move_limit = self.shells[shell].move_limit / (self.wide_round_share if shell else 1)
-        downlink_factor = compute_downlink_factor(self.pace, self.fast_seconds)
+        downlink_factor = compute_downlink_factor(self.pace, self.fast_seconds, self.daily_bytes)
         boost = self.recipe.initial_move_boost / max(downlink_factor, 1)
         boost_versions = BOOST_SECONDS / self.round_seconds
 

@@ -167,7 +167,8 @@ class _Planner:
         self._fleet_size = sum(self.device_counts.values())
         self._pace = pace
         self.fast_seconds = choose_fast_seconds(
-            min(self._count_affordable_contacts(tier, Pace.FAST) for tier in TIERS)
+            self.daily_bytes,
+            min(self._count_affordable_contacts(tier, Pace.FAST) for tier in TIERS),
         )
         self.limit_contacts(Pace.NORMAL)  # Rejects a budget that is too small at any pace.
         self._contact_limits = self.limit_contacts(pace)
@@ -177,7 +178,11 @@ class _Planner:
     def limit_contacts(self, pace: Pace) -> dict[int, float]:
         return {
             tier: limit_daily_contacts(
-                self._settings, pace, self.fast_seconds, self._count_affordable_contacts(tier, pace)
+                self._settings,
+                pace,
+                self.fast_seconds,
+                self.daily_bytes,
+                self._count_affordable_contacts(tier, pace),
             )
             for tier in TIERS
         }
@@ -221,7 +226,7 @@ class _Planner:
             )
 
         byte_limit = self._get_downlink_bytes(shell) / PAYLOAD_EXPANSION / round_count
-        byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds)
+        byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds, self.daily_bytes)
         move_limit = _MOVE_RESOLUTION * bisect.bisect(
             range(1, round(size / _MOVE_RESOLUTION) + 1),
             byte_limit,

@@ -83,8 +83,12 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         is_over |= abs(now - progress.sample_time) >= plan.fast_seconds
         next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL
         return replace(sampled, pace=next_pace) if is_over else None
+    contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     if progress.pace == Pace.REDUCED:
         is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds
+        if contact_count < NORMAL_DAILY_CONTACTS / 2:  # A small budget is whole again at midnight.
+            start_day = view.convert_to_utc(progress.sample_time) // SECONDS_PER_DAY
+            is_over |= view.convert_to_utc(now) // SECONDS_PER_DAY > start_day
         # The next plan would refuse the larger updates of devices that are training.
         is_over &= now < view.schedule.get_check_in_time(view.schedule.get_slot(now), rank=0)
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
@@ -96,6 +100,5 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
     if scan is None:
         return None
     percents = [report.percent for report in scan.active_reports]
-    contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     is_budget_limited = plan.pace == Pace.NORMAL and round(contact_count) < NORMAL_DAILY_CONTACTS
     return advance_progress(sampled, percents, is_budget_limited)
