@@ -57,4 +57,4 @@ etcd's own commits took about 80 s in the first 150, and it changed its leader a
 
 After the first fault the replayed load was late and a round aborted. The leader then planned for the 31,955 devices that
 it had seen, with rounds of 606 s, while the load kept its schedule of 20 s. Later faults are therefore not comparable. In that
-state check-ins took up to 63 s after a voter was wiped, and the nodes declared themselves slow in turn. The cause was not established.
+state check-ins took up to 63 s after a voter was wiped, and the nodes declared themselves slow in turn. [takeover.md](takeover.md) continues from here.
