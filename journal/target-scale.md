@@ -102,7 +102,8 @@ made the whole difference. Gains and worse devices on two inner splits:
 |---|---|---|
 | Nothing | 8.40 (6), 9.23 (6) | 0.64 |
 | The device's own scale, up to 30% | 8.36 (3), 9.04 (4) | 0.56 |
-| **Up to 40%, if a few bursts carry the error** | 8.27 (3), 8.99 (4) | 0.65 |
+| Up to 40%, if a few bursts carry the error | 8.27 (3), 8.99 (4) | 0.65 |
+| **Up to 80%, and less for a high forecast**, with [two other changes](rare-loads.md#the-cost-on-ordinary-traffic) | 8.37 (1), 9.26 (4) | 0.64 |
 
 Mixing in 20% of the reference regression removed 1 and 3 devices, and cost `wifi` 0.3 and the generator 0.6 points.
 

@@ -10,6 +10,7 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.schedule import Schedule
 from sparsefed.protocol.credentials import Credential
 from sparsefed.telemetry.read_options import ReadOptions
 from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
@@ -80,6 +81,15 @@ def test_single_burst_an_hour_from_a_job_is_not_forecast(offset):
     telemetry = create_telemetry(range(22))
     telemetry.values[20 * ROWS_PER_DAY + START_ROW + offset, 0] = 400
     assert predict_start(telemetry, 21, offset).forecast < 20
+
+
+@pytest.mark.parametrize(("days", "is_job"), [([7, 14], False), ([0, 7, 14], True)])
+def test_load_that_is_not_rare_needs_three_runs(days, is_job):
+    target = np.ones(22 * ROWS_PER_DAY, np.float32)
+    target[np.multiply(days, ROWS_PER_DAY) + START_ROW] = 8
+    rows = np.array([21 * ROWS_PER_DAY + START_ROW - HORIZON_STEPS])
+    forecasts = Schedule(target, HORIZON_STEPS, ROWS_PER_DAY).raise_forecasts(rows, target[rows])
+    assert forecasts.tolist() == [8 if is_job else 1]
 
 
 def test_missing_rows_are_no_evidence_against_a_job():

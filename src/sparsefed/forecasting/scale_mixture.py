@@ -16,8 +16,8 @@ from sparsefed.telemetry.measurements import apply_log_scale
 
 _SCALE_FACTORS = np.array([[0.1], [6.0]])  # On the default target scale.
 _LOSS_WEIGHTS = np.array([[1.0], [1.5]])  # A small scale underestimates the total traffic.
-_QUIET_DEVICE_SHARE = 0.4
-_MINIMUM_SHARE = 0.1  # A smaller one is not worth a second fit.
+_QUIET_DEVICE_SHARE = 0.8
+_MINIMUM_SHARE = 0.2  # A smaller one is not worth a second fit.
 
 
 def mix_scales(
@@ -42,4 +42,6 @@ def mix_scales(
     share = _QUIET_DEVICE_SHARE * (1 - confidence) * (1 - default_scale / target_scale)
     if share < _MINIMUM_SHARE:
         return predict(target_scale)
-    return share * predict(default_scale) + (1 - share) * predict(target_scale)
+    own_forecasts, forecasts = predict(default_scale), predict(target_scale)
+    shares = share / np.square(1 + np.abs(forecasts) / target_scale)  # Not for a high load.
+    return np.asarray(forecasts + shares * (own_forecasts - forecasts))

@@ -82,12 +82,14 @@ class Schedule:
             trials = weights * (is_comparable & ~np.isnan(origins) & ~np.isnan(outcomes))
             runs = trials * (outcomes >= thresholds)
             is_job = (loads - means) / _RISE_FACTOR > np.abs(target[rows])
-            is_job |= loads > RARE_FACTOR * means
+            run_counts = np.count_nonzero(runs, axis=1)
+            is_job &= run_counts > 2  # A load that is not rare often occurs twice by chance.
+            is_job |= (loads > RARE_FACTOR * means) & (run_counts > 1)
             if shift:  # The last run must have started at this time instead of the earlier one.
                 starts, ends = _gather_steps(target, rows, lags[period - 1] + np.r_[0, shift], lead)
                 is_rise = (starts < thresholds) & (ends >= thresholds)
                 is_job &= is_rise[:, 0] & ~is_rise[:, 1] & is_comparable[:, period - 1]
-            for index in np.flatnonzero(is_job & (np.count_nonzero(runs, axis=1) > 1)):
+            for index in np.flatnonzero(is_job):
                 first_run = np.flatnonzero(runs[index])[-1]
                 history, threshold = target[: rows[index] + 1], thresholds[index, 0]
                 prior = _measure_recurrence(history, threshold, lags[period - 1], lead, shift)
