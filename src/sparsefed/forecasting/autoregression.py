@@ -32,13 +32,13 @@ class Regression:
         return stack_arrays(arrays, len(signals.target))
 
     def fit_coefficients(
-        self, signals: Signals, rows: Rows, weights: Floats
+        self, signals: Signals, regressors: Floats, rows: Rows, weights: Floats
     ) -> tuple[Floats, Floats]:
         """Return the coefficients, and each row's forecast from a fit without the row's fold.
 
         The network trains on those forecasts. In-sample ones would teach it to trust them too much.
         """
-        regressors, target = self.compute_regressors(signals), signals.target
+        target = signals.target
         scales, changes = np.zeros((2, len(target)), np.float32)
         scales[rows] = np.sqrt(weights)
         changes[rows] = target[rows + signals.horizon_steps] - target[rows]
@@ -56,31 +56,26 @@ class Regression:
 
         fold_starts = rows[len(rows) * np.arange(1, self.fold_count) // self.fold_count]
         folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, len(target)])]
-        fold_grams = [compute_gram(fold) for fold in folds]
-        ridges = penalties[:, None, None] * np.eye(len(regressors))
 
         def solve_ridge(gram: NDArray[np.float64]) -> Floats:
-            solutions = np.linalg.solve(gram[:-1, :-1] + ridges, gram[:-1, -1:])
-            return solutions[..., 0].astype(np.float32)
+            matrices = (gram[:-1, :-1] + np.diag(np.full(len(regressors), p)) for p in penalties)
+            return np.array([np.linalg.solve(m, gram[:-1, -1]) for m in matrices], np.float32)
 
-        total_gram = np.zeros(fold_grams[0].shape)
-        for fold_gram in fold_grams:
-            total_gram += fold_gram
-        earlier_gram = np.zeros_like(total_gram)
+        # With ten columns, the smallest tier has no room for the Gram matrices of all folds.
+        earlier_gram = np.zeros((len(regressors) + 1,) * 2)
+        total_gram = None if self.is_robust else sum(map(compute_gram, folds), earlier_gram)
         forecasts = np.empty((len(penalties), len(target)), np.float32)
-        for fold, fold_gram in zip(folds, fold_grams, strict=True):
-            gram = earlier_gram if self.is_robust else total_gram - fold_gram
+        for fold in folds:
+            fold_gram = compute_gram(fold)
+            gram = earlier_gram if total_gram is None else total_gram - fold_gram
             forecasts[:, fold] = solve_ridge(gram) @ regressors[:, fold]
             earlier_gram += fold_gram
         losses = np.square(forecasts[:, rows] - changes[rows]) @ weights + 1e-12
         shares = np.exp(_SELECTIVITY * (1 - losses / losses.min()))
         shares /= shares.sum()
-        return shares @ solve_ridge(total_gram), self._add_changes(signals, shares @ forecasts)
+        return shares @ solve_ridge(earlier_gram), self.add_changes(signals, shares @ forecasts)
 
-    def compute_forecasts(self, signals: Signals, coefficients: Floats) -> Floats:
-        return self._add_changes(signals, coefficients @ self.compute_regressors(signals))
-
-    def _add_changes(self, signals: Signals, changes: Floats) -> Floats:
+    def add_changes(self, signals: Signals, changes: Floats) -> Floats:
         if not self.is_robust:
             return signals.target + changes
         # Coefficients from an idle period must not be extrapolated to a busy one.

@@ -71,7 +71,8 @@ class FittedHistory:
                 return None
             self._fits[scale] = weakref.ref(history), fit.statistics
             if telemetry is history and inputs.row_count == history.row_count <= HISTORY_ROW_COUNT:
-                return predict_series(design, inputs, fit.signals, fit.statistics), start
+                changes, is_cold = fit.in_sample_changes, fit.statistics.is_cold
+                return predict_series(design, inputs, fit.signals, changes, is_cold), start
             del fit  # The next signals need the memory of these.
         return create_series(design, inputs, self._fits[scale][1], config.horizon_steps), start
 

@@ -120,6 +120,7 @@ class Fit(NamedTuple):
     rows: Rows
     weights: Floats
     forecasts: Floats
+    in_sample_changes: Floats
 
 
 def create_blank_series(design: Design, column_count: int) -> Series:
@@ -152,7 +153,8 @@ def create_series(
 ) -> Series:
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
     signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
-    return predict_series(design, telemetry, signals, statistics)
+    changes = statistics.coefficients @ design.regression.compute_regressors(signals)
+    return predict_series(design, telemetry, signals, changes, statistics.is_cold)
 
 
 def list_fitted_rows(design: Design, target: Floats, horizon_steps: int) -> Rows:
@@ -169,21 +171,22 @@ def fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> F
     signals = _create_signals(telemetry, horizon_steps, scaling)
     half_life_rows = max(HALF_LIFE_DAYS * signals.rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
     weights = np.exp2((rows - rows[-1]).astype(np.float32) / half_life_rows)
-    coefficients, forecasts = design.regression.fit_coefficients(signals, rows, weights)
+    regressors = design.regression.compute_regressors(signals)
+    coefficients, forecasts = design.regression.fit_coefficients(signals, regressors, rows, weights)
     is_cold = design.has_cold_start and len(rows) < COLD_START_ROW_COUNT
     if is_cold:  # A regression on a few hours of rows is worse than persistence.
         share = np.float32(len(rows) / COLD_START_ROW_COUNT)
         coefficients *= share
         forecasts = signals.target + share * (forecasts - signals.target)
     statistics = LocalStatistics(scaling, signals.variability, coefficients, is_cold)
-    return Fit(statistics, signals, rows, weights, forecasts)
+    return Fit(statistics, signals, rows, weights, forecasts, coefficients @ regressors)
 
 
 def predict_series(
-    design: Design, telemetry: Telemetry, signals: Signals, statistics: LocalStatistics
+    design: Design, telemetry: Telemetry, signals: Signals, changes: Floats, is_cold: bool
 ) -> Series:
-    forecasts = design.regression.compute_forecasts(signals, statistics.coefficients)
-    return _assemble_series(design, telemetry, signals, forecasts, statistics.is_cold)
+    forecasts = design.regression.add_changes(signals, changes)
+    return _assemble_series(design, telemetry, signals, forecasts, is_cold)
 
 
 def _create_signals(
