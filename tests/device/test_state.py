@@ -1,6 +1,7 @@
 """The agent's residual, shells and state files, without a coordinator."""
 
 import dataclasses
+import weakref
 
 import numpy as np
 import psutil
@@ -203,6 +204,30 @@ def test_flipped_bit_in_memory_is_repaired_from_flash():
     agent.model.receive_part(Part(0, 5, 6, 0, 0, 0, part.checksum), b"")
     assert agent.model.version == 6
     np.testing.assert_array_equal(agent.model.get_lattice(), lattice)
+
+
+def test_deflated_lattice_follows_each_version_and_is_repaired_from_flash():
+    manifest, credential = create_square_manifest(1_100), dataclasses.replace(CREDENTIAL, tier=128)
+    agent = Agent(credential, manifest, CrashingStorage(), MassObserver(manifest.parameter_count))
+    agent.model.keep_lattice_deflated()
+    expected = np.zeros(manifest.shell_bounds[1], np.int8)
+    np.testing.assert_array_equal(agent.model.get_lattice(), expected)
+    agent.model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(expected)), b"")
+    for version in (2, 3, len(expected) - 1):
+        advance_shell(agent, version)
+        expected[version] = 1
+        for _ in range(2):
+            np.testing.assert_array_equal(agent.model.get_lattice(), expected)
+    reference = weakref.ref(agent.model.get_lattice().base)
+    assert reference() is None
+    (shell,) = agent.model._shells
+    for index in range(len(shell._deflated_lattice)):
+        shell._deflated_lattice = bytearray(shell._deflated_lattice)
+        shell._deflated_lattice[index] ^= 4
+        np.testing.assert_array_equal(agent.model.get_lattice(), expected)
+    shell.discard_version()
+    for _ in range(2):
+        assert not agent.model.get_lattice().any()
 
 
 def test_new_enrollment_discards_the_state_of_the_old_one_except_the_meter(tmp_path):

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from sparsefed.access_point.guarded_predictor import GuardedPredictor
-from sparsefed.access_point.heap import trim_heap
 from sparsefed.device.local_model import LocalModel
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
@@ -186,7 +185,6 @@ class ForecastStream:
             forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
             yield True
         self._upper_factor = upper_forecaster.fit_factor(rows, forecasts)
-        trim_heap()
         self._predictor.refit_surge_classifier()
 
     def _compute_uppers(self, target: Floats, rows: Rows, forecasts: Values) -> Values:

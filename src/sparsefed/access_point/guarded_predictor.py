@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from sparsefed.access_point.heap import trim_heap
 from sparsefed.device.local_model import LocalModel
 from sparsefed.forecasting.features import Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
@@ -48,6 +49,7 @@ class GuardedPredictor:
             except Exception as error:
                 self._log_error("persistence", error)
                 regression_forecasts = telemetry.get_column(self._target_column)[rows]
+            trim_heap()
             surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
         return forecasts, source, regression_forecasts, surges
 
@@ -106,6 +108,7 @@ class GuardedPredictor:
 
     def _get_model_slice(self) -> ModelSlice | None:
         model = self._model
+        trim_heap()
         try:
             if model.is_trained:
                 return model.training_slice or (model.get_weights(), model.shell_count)

@@ -51,6 +51,8 @@ class TelemetryHistory:
         values = self._align_rows(telemetry, max(missing_count, 0))
         added_count = len(values) - telemetry.row_count
         np.copyto(values[added_count:], telemetry.values, where=_has_value(telemetry)[:, None])
+        if np.array_equal(values, telemetry.values, equal_nan=True):
+            return telemetry  # The smallest tier has no room for a copy.
         start_time = telemetry.start_time - added_count * telemetry.interval_seconds
         return replace(telemetry, start_time=start_time, values=values)
 

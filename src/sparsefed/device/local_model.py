@@ -34,13 +34,19 @@ class LocalModel:
         self._digest = compute_model_digest(manifest, initial_weights)
         self._epochs = EpochStore(storage, observer)
         bounds = manifest.shell_bounds[: tier_shell_count + 1]
-        self._lattice: Lattice = np.zeros(bounds[-1], manifest.index_dtype)
+        lattice = np.zeros(bounds[-1], manifest.index_dtype)
+        self._lattice: Lattice | None = lattice
         self._shells = [
-            Shell(index, self._lattice[start:stop], storage, observer)
+            Shell(index, lattice[start:stop], storage, observer)
             for index, (start, stop) in enumerate(pairwise(bounds))
         ]
         self.training_slice: tuple[NDArray[np.float32], int] | None = None
         """While the device trains: the weights under training, and their shell count."""
+
+    def keep_lattice_deflated(self) -> None:
+        """Inflate the lattice for each use from now on, if the model has only one shell."""
+        if len(self._shells) == 1:
+            self._lattice = None
 
     def load(self) -> None:
         """Read the shells that are not yet in memory, narrowest first."""
@@ -121,8 +127,14 @@ class LocalModel:
         return self._epochs.record.model_digest in (None, self._digest)
 
     def get_lattice(self) -> Lattice:
-        """Return a view of the active slice's lattice, which the next download changes."""
-        return self._lattice[: self._manifest.shell_bounds[self.shell_count]]
+        """Return the active slice's lattice, which the next download can change."""
+        return self._get_lattice_prefix(self._manifest.shell_bounds[self.shell_count])
+
+    def _get_lattice_prefix(self, size: int) -> Lattice:
+        if (lattice := self._lattice) is None:
+            lattice = self._shells[0].lattice
+            self._shells[0].release_lattice()
+        return lattice[:size]
 
     def get_weights(self) -> NDArray[np.float32]:
         """Return a new array with the active slice's flat weights. Only the lattice is resident."""
@@ -136,14 +148,15 @@ class LocalModel:
 
         The version is computed twice, because the smallest tier has no room for a second copy.
         """
-        source = self._manifest, self._lattice[: len(weights)], self._initial_weights
-        compute_weights(*source, out=weights)
+        manifest, size, initial_weights = self._manifest, len(weights), self._initial_weights
+        compute_weights(manifest, self._get_lattice_prefix(size), initial_weights, out=weights)
         self.training_slice = weights, shell_count
         try:
             yield
         finally:
             self.training_slice = None
-        for part, chunk in generate_weight_chunks(*source):
+        lattice = self._get_lattice_prefix(size)
+        for part, chunk in generate_weight_chunks(manifest, lattice, initial_weights):
             weights[part] -= chunk
 
     def get_progress(self) -> tuple[ShellProgress, ...]:

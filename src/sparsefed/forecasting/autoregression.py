@@ -57,7 +57,7 @@ class Regression:
         fold_starts = rows[len(rows) * np.arange(1, self.fold_count) // self.fold_count]
         folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, len(target)])]
 
-        def solve_ridge(gram: NDArray[np.float64]) -> Floats:
+        def solve_ridge(gram: NDArray[np.floating]) -> Floats:
             matrices = (gram[:-1, :-1] + np.diag(np.full(len(regressors), p)) for p in penalties)
             return np.array([np.linalg.solve(m, gram[:-1, -1]) for m in matrices], np.float32)
 

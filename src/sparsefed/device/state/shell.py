@@ -4,8 +4,11 @@ The file `shell-N` is a snapshot of the lattice followed by a log of differences
 writes about as many bytes as it downloads.
 """
 
+import mmap
 import zlib
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +27,7 @@ Lattice = NDArray[np.signedinteger]
 # Bounds the replay at boot. The log also ends when it is twice the snapshot's size.
 _MAXIMUM_LOG_LENGTH = 64
 _MAXIMUM_LOG_SHARE = 2
+_INFLATED_CHUNK_BYTES = 1 << 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +43,7 @@ class _LogEntry:
 
 
 class Shell:
-    """`lattice` is a view into the slice's lattice, and is changed in place."""
+    """`lattice` is changed in place. Until `release_lattice`, it is a view into the slice's."""
 
     def __init__(
         self, index: int, lattice: Lattice, storage: StateStorage, observer: Observer
@@ -47,7 +51,7 @@ class Shell:
         self.version = self.checksum = 0
         self.foreign_version = 0
         """The last version in a file that has the size of another model's shell."""
-        self._lattice = lattice
+        self.lattice = lattice
         self._storage = storage
         self._observer = observer
         self._file_name = f"shell-{index}"
@@ -55,13 +59,38 @@ class Shell:
         # None unless the file is known to end at `version`. The next write is then a snapshot.
         self._log_sizes: list[int] | None = None
         self.is_loaded = False
+        self._dtype, self._byte_count = lattice.dtype, lattice.nbytes
+        self._deflated_lattice = b""
+
+    @cached_property
+    def lattice(self) -> Lattice:
+        """Inflate into a mapping, whose memory returns to the kernel when it is freed."""
+        mapping = mmap.mmap(-1, self._byte_count, mmap.MAP_PRIVATE)
+        inflater, data = zlib.decompressobj(), self._deflated_lattice
+        with suppress(zlib.error, ValueError):
+            while mapping.write(inflater.decompress(data, _INFLATED_CHUNK_BYTES)):
+                data = inflater.unconsumed_tail
+        self.lattice = np.frombuffer(mapping, self._dtype)
+        if not inflater.eof:  # A bit has flipped in memory.
+            self.lattice[:], self.is_loaded = 0, False
+            self.load()
+        return self.lattice
+
+    def release_lattice(self) -> Lattice:
+        """Return `lattice`, and keep only a deflated copy. The next use gets a new array."""
+        lattice = self.lattice
+        if self.is_loaded:
+            self._deflated_lattice = self._deflated_lattice or _deflate_lattice(lattice)
+            del self.lattice
+        return lattice
 
     def load(self) -> None:
         """Read the files, unless that has succeeded. It works on a read-only file system."""
         if self.is_loaded:
             return
         self._load_lattice()
-        self.checksum = compute_shell_checksum(self._lattice) if self.version else 0
+        self._deflated_lattice = b""
+        self.checksum = compute_shell_checksum(self.lattice) if self.version else 0
         self._download.load()
         self.is_loaded = True
 
@@ -104,12 +133,12 @@ class Shell:
         return to_version > self.version and from_version in (0, self.version)
 
     def _apply_difference(self, part: Part, difference: bytes) -> None:
-        lattice = self._lattice.copy() if part.from_version else np.zeros_like(self._lattice)
+        lattice = self.lattice.copy() if part.from_version else np.zeros_like(self.lattice)
         add_payload(lattice, difference)
         if (checksum := compute_shell_checksum(lattice)) != part.checksum:
             raise DecodeError(f"the shell's checksum is {checksum}, not {part.checksum}")
         self._save_version(part, difference, lattice)
-        self._lattice[:] = lattice
+        self.lattice[:], self._deflated_lattice = lattice, b""
         self.version, self.checksum = part.to_version, checksum
 
     def _save_version(self, part: Part, difference: bytes, lattice: Lattice) -> None:
@@ -121,9 +150,7 @@ class Shell:
             or sum(log_sizes) + len(difference) > _MAXIMUM_LOG_SHARE * lattice.nbytes
         ):
             record = _SnapshotRecord(part.to_version, is_deflated=True)
-            compressor = zlib.compressobj(strategy=zlib.Z_RLE)
-            snapshot = compressor.compress(lattice.data) + compressor.flush()
-            write_state(self._storage, self._file_name, record, [snapshot])
+            write_state(self._storage, self._file_name, record, [_deflate_lattice(lattice)])
             self._log_sizes = []
         else:
             entry = encode_record(_LogEntry(part.to_version, difference))
@@ -142,24 +169,29 @@ class Shell:
     def _replay_log(self) -> list[int]:
         """Return the size of each difference in the log."""
         if self.version:
-            self.version, self._lattice[:] = 0, 0
+            self.version, self.lattice[:] = 0, 0
         record, frames = read_state(self._storage, self._file_name, _SnapshotRecord)
         if record is None:
             return []
         snapshot = next(frames, b"")
         if snapshot and record.is_deflated:
-            snapshot = zlib.decompress(snapshot, bufsize=self._lattice.nbytes)
-        if len(snapshot) != self._lattice.nbytes:
+            snapshot = zlib.decompress(snapshot, bufsize=self.lattice.nbytes)
+        if len(snapshot) != self.lattice.nbytes:
             self.foreign_version = record.version
             for frame in frames:
                 self.foreign_version = decode_record(_LogEntry, frame).version
-            raise DecodeError(f"the shell has {len(snapshot)} bytes, not {self._lattice.nbytes}")
-        self._lattice[:] = np.frombuffer(snapshot, self._lattice.dtype)
+            raise DecodeError(f"the shell has {len(snapshot)} bytes, not {self.lattice.nbytes}")
+        self.lattice[:] = np.frombuffer(snapshot, self.lattice.dtype)
         self.version = record.version
         log_sizes = []
         for frame in frames:
             entry = decode_record(_LogEntry, frame)
-            add_payload(self._lattice, entry.difference)
+            add_payload(self.lattice, entry.difference)
             self.version = entry.version
             log_sizes.append(len(entry.difference))
         return log_sizes
+
+
+def _deflate_lattice(lattice: Lattice) -> bytes:
+    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+    return compressor.compress(lattice.data) + compressor.flush()
