@@ -10,6 +10,7 @@ from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance
 from sparsefed.budget.recipe import upgrade_recipe
 from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.records import (
@@ -87,8 +88,7 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
     if progress.pace == Pace.REDUCED:
         is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds
         if contact_count < NORMAL_DAILY_CONTACTS / 2:  # A small budget is whole again at midnight.
-            start_day = view.convert_to_utc(progress.sample_time) // SECONDS_PER_DAY
-            is_over |= view.convert_to_utc(now) // SECONDS_PER_DAY > start_day
+            is_over |= get_day_start(view.clock) > progress.sample_time
         # The next plan would refuse the larger updates of devices that are training.
         is_over &= now < view.schedule.get_check_in_time(view.schedule.get_slot(now), rank=0)
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
