@@ -40,7 +40,7 @@ Through `sparsefed simulate` (4,000 devices, seed 101, before the 24 steps), eve
   now apply only up to 2,000,000 parameters, where they are at most a quarter of the work at real size, and `stc` gets them too.
   Emulated agents of 0.2.0, which do not limit their change, lost 0.3 with them, so format 2 keeps 12.
 - **Centering** gained +0.0, +0.2, +0.3 on 10 MB, which is within the noise. It stays because it costs one subtraction.
-- **The pace's cost.** On 100 kB, a device has about five contacts in the rest of the first day.
+- **The pace's cost.** On 100 kB, a device then has contacts at a rate of five a day.
 
 The real sets did not change within the noise (100 devices, 100 kB, day 4, two seeds): `wifi` 8.6 to 8.7, `cesnet` 0.86 to 0.82,
 `abilene` 2.70 to 2.63. A finer first lattice then gave `abilene` +0.15, and half of that step was kept.
@@ -107,3 +107,26 @@ Sign flips end at 8.2, and 0.2.0 at 7.4.
 
 It has no fast pace, and so no larger updates. After a day, 60 devices gain 0.6, 5.0, 1.2 and -0.5 with seeds 101 to 104
 through `simulate`, against 0.5, 3.1, 0.1 and 0.5 with 0.2.0. Seed 101 had -1.2 before these changes.
+
+## What the first official runs corrected
+
+**Small budgets.** A quarter of 40 kB left two contacts for 23 hours. Faulty devices stayed undetected, and devices that were too
+slow for the fast rounds hardly trained. The rest of the day now keeps 25 kB, or 55% of a budget below 45 kB, and on a small
+budget the repayment ends with the budget day.
+
+**`wifi` fell to 8.3 after 4 days.** The trials above had the whole history from the start, and the example's history grows. Gain
+over days 2.3 to 4 with a history that grows in half days, 100 devices, two seeds:
+
+| | Split 0.65 | 0.75 | 0.85 |
+|---|---|---|---|
+| Local rate 0.5 | 7.36 | 7.81 | 6.45 |
+| 0.3 | 7.24 | 8.06 | 6.60 |
+| **0.2** | 7.63 | 8.24 | 6.62 |
+| 0.2, with the change times 2.5 before its limit | 6.75 | 8.02 | 6.47 |
+| 0.2, with a weight decay of 0.005 | 7.55 | 8.30 | 6.76 |
+| And a rate floor of 0.25 | 7.68 | 8.38 | 6.55 |
+
+The fourth row suggests the cause: most changes reach the limit on their norm, so a device with little to learn weighs as much as
+any other. The earlier pace, uplink and initialization were within the noise. The rate is now 0.2 up to about 160 devices, and
+rises to its earlier value at 500. `abilene` and `cesnet` moved by at most 0.05. The cost: healthy updates are smaller, so with
+35% faulty devices the first day ends 1.1 points lower than in the section on faulty devices.

@@ -75,3 +75,9 @@ def test_only_a_large_fleet_with_a_small_model_takes_more_steps(
     assert (
         create_plan(manifest, Settings(), {128: device_count}).recipe.step_count == expected_count
     )
+
+
+def test_local_rate_rises_smoothly_with_the_fleet():
+    counts = 20, 100, 300, 499, 500, 4_000
+    rates = [plan_fleet(Settings(), count).recipe.learning_rate for count in counts]
+    assert rates == pytest.approx([0.2, 0.2, 0.47, 0.95, 0.95, 1.78], abs=0.01)

@@ -14,8 +14,9 @@ _NOISE_EXPONENT = 0.6
 _MINIMUM_INPUT_NOISE = 0.15
 _MAXIMUM_INPUT_NOISE = 2.0
 # The forecaster's local rate rises as the noise falls, to at most 1.8.
-_SMALL_FLEET_LEARNING_RATE = 0.5
+_BASE_LEARNING_RATE = 0.5
 _LEARNING_RATE_EXPONENT = -0.67
+_MINIMUM_LEARNING_RATE = 0.2  # With 0.5, 100 real access points gained 0.3 points less.
 # At the default rate, examples/pytorch learned less in a day than with release 0.2.0.
 _OWN_MODEL_SERVER_RATE = 1.5
 _TUNED_FORECASTER_FORMATS = (2, 3)
@@ -30,7 +31,8 @@ def regularize_recipe(recipe: Recipe, manifest: Manifest, fleet_size: int) -> Re
     noise = compute_input_noise(fleet_size)
     changes = {"weight_decay": _FLEET_WEIGHT_DECAY * max(noise, 1) ** 2 / max(fleet_size, 10)}
     if is_tuned_forecaster(manifest):
-        rate = _SMALL_FLEET_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
+        rate = _BASE_LEARNING_RATE * min(noise, 1) ** _LEARNING_RATE_EXPONENT
+        rate = max(rate * min(fleet_size / _LARGE_FLEET_SIZE, 1), _MINIMUM_LEARNING_RATE)
         changes |= {"learning_rate": rate, "norm_bound": _FORECASTER_NORM_BOUND}
         if _has_room_for_more_steps(manifest, fleet_size):
             changes["step_count"] = 2 * recipe.step_count
