@@ -78,6 +78,34 @@ Halving the arrays gained little at first, because 3.5 MB of free heap stayed re
 mapped arrays. An `M_MMAP_THRESHOLD` of 16 KiB gained 1.3 MB, and made a forecast 50% slower. A forecast
 went from 0.100 to 0.049 CPU seconds on a busy machine; a quarter of the rest replays the surge flag.
 
+### With three series for each forecast
+
+`experiments/device/peak_memory.py` found 64.7 MB with 2 columns and 67.6 with 10 on Debian 13. The guess
+was that the three series overlap, but they are built in turn. With 10 columns, 27.9 MB were file pages,
+21.8 imports, 6.0 weights, 1.5 lattice, 1.9 telemetry, 4.1 arrays and 2 free heap. Every phase was within
+about 1 MB of the peak, so a saving in one phase gains little. Forecasts and weights stayed identical.
+
+| Change, each on top of the last | Peak RSS, MB | With 10 columns |
+|---|---|---|
+| One fold's Gram matrix at a time, the regressors once, and no copy of unchanged telemetry | 63.9 to 64.5 | 65.5 to 66.2 |
+| `malloc_trim` before the surge inputs | 63.6 to 63.8 | 65.5 to 66.2 |
+| The lattice stays deflated between uses | 62.8 to 63.4 | 64.5 to 65.3 |
+| **It inflates into a mapping, and the heap is trimmed before each use of the weights** | 62.2 to 62.7 | 63.9 to 65.4 |
+
+The deflated lattice had about 0.1 MB after three versions, and grows as the model trains. The page faults
+cost more time than the regressors saved: in three alternating runs, a forecast went from 96 to 112 CPU ms to
+104 to 127, and a calibration from 0.8 to 0.9 s to 0.9 to 1.5.
+
+| Rejected | Result |
+|---|---|
+| `M_MMAP_THRESHOLD` of 11 KiB | 0.4 MB less with 2 columns, for over twice the time |
+| `M_MMAP_THRESHOLD` of 4 MiB | Up to 30% faster, but 1.2 MB more with 10 columns |
+| Rolling means one vector at a time | Within the noise |
+| Packing the trained weights while a forecast builds its inputs | Not built. About 3 MB less (computed), but every prediction would need two phases |
+
+Ten columns still miss the limit there. So does a long file: the follower keeps 50,000 lines as float64,
+although it uses only 28 days of them. With 180 days, the peak is 64.3 MB with 2 columns and 73.9 with 10.
+
 ## Calibration in steps
 
 Calibrating the surge flag takes 1,024 forecasts: 1 s at full width with OpenBLAS, so it ran in one

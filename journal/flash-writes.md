@@ -65,4 +65,8 @@ other.
 | The same with dense noise as the change | 128 | 43 | 13.3, 14.9, 14.4 |
 | | 512 | 43 | 71.0, 79.0, 78.0 |
 
+With the first day's larger updates (`--first-day`), a first day writes 13.5, 19.0 and 39.0 MB by tier. The
+smallest tier writes 12.3 MB with 1,625,000 parameters and 14.7 with 162,500. A second such day would write
+15.3 MB at real size, because it contains a rewrite, so that pace must not last longer.
+
 The price is the replay of the log at each update: about 4 ms an entry for the narrowest slice.

@@ -26,8 +26,8 @@ SETTINGS = Settings(daily_bytes=4 * 10**9, round_seconds=6, quorum=1, recipe=Rec
 FUTURE_ROW_COUNT = 300  # Their dates stay within 15 hours of the clock.
 
 
-def create_telemetry(column_count):
-    parts = [generate_telemetry(0, index, 0, 30) for index in range(column_count)]
+def create_telemetry(column_count, day_count):
+    parts = [generate_telemetry(0, index, 0, day_count) for index in range(column_count)]
     values = np.hstack([part.values[:, :2] for part in parts])[:, :column_count]
     start_time = 300 * (time.time() // 300 - len(values) + FUTURE_ROW_COUNT // 2)
     columns = tuple(f"column_{index}" for index in range(column_count))
@@ -54,10 +54,11 @@ def main():
     parser.add_argument("--tier", type=int, default=128)
     parser.add_argument("--parameter-count", type=int, default=16_250_000)
     parser.add_argument("--column-count", type=int, default=2)
+    parser.add_argument("--day-count", type=int, default=30, help="in the telemetry file")
     parser.add_argument("--version-count", type=int, default=3)
     parser.add_argument("--python", nargs="+", default=[sys.executable])
     arguments = parser.parse_args()
-    telemetry = create_telemetry(arguments.column_count)
+    telemetry = create_telemetry(arguments.column_count, arguments.day_count)
     config = ForecasterConfig(arguments.parameter_count, telemetry.columns[0], telemetry.columns)
     with (
         tempfile.TemporaryDirectory() as name,
