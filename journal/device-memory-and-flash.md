@@ -103,8 +103,10 @@ cost more time than the regressors saved: in three alternating runs, a forecast 
 | Rolling means one vector at a time | Within the noise |
 | Packing the trained weights while a forecast builds its inputs | Not built. About 3 MB less (computed), but every prediction would need two phases |
 
-Ten columns still miss the limit there. So does a long file: the follower keeps 50,000 lines as float64,
-although it uses only 28 days of them. With 180 days, the peak is 64.3 MB with 2 columns and 73.9 with 10.
+All of that is with 30 days of rows. The follower also kept expired lines, up to 50,000, so an agent grew for
+half a year. It now frees them if the dates are in order. With 180 days, the peak fell from 64.3 to 62.8 MB
+with 2 columns, and from 73.9 to 66.5 with 10 (Debian 12: from 70.4 to 62.6). So ten columns still miss the
+limit on Debian 13.
 
 ## Calibration in steps
 

@@ -284,3 +284,25 @@ def test_ambiguous_rows_are_read_once_a_later_row_decides(path, follower):
     append_text(path, "02/02/2026 00:00,2\n")
     assert poll_loads(follower) == [0, 1, 2]
     assert follower.faults == {}
+
+
+@pytest.mark.parametrize(("interval_seconds", "kept_count"), [(300, 10_000), (120, 20_161)])
+def test_expired_samples_are_freed_without_a_loss_at_a_wrong_date(
+    tmp_path, interval_seconds, kept_count
+):
+    path, start_time = tmp_path / "telemetry.csv", 1_700_000_400
+
+    def poll_rows(indices):
+        with path.open("a") as file:
+            file.writelines(f"{start_time + i * interval_seconds},{i % 7}\n" for i in indices)
+        return follower.poll()
+
+    path.write_text("timestamp,load\n")
+    follower = TelemetryFollower(path, ["load"])
+    poll_rows(range(30_000))
+    assert len(follower._parser.merge_batches()) == kept_count
+    poll_rows([90_000])
+    values = poll_rows(range(30_000, 30_020)).values[:, 0]
+    follower.close()
+    row_count = 28 * 86_400 // interval_seconds + 1
+    assert values.tolist() == [index % 7 for index in range(30_020 - row_count, 30_020)]

@@ -19,6 +19,7 @@ from sparsefed.units import SECONDS_PER_DAY
 FOLLOWED_SECONDS = 28 * SECONDS_PER_DAY
 MAXIMUM_FOLLOWED_ROW_COUNT = 50_000
 
+_MINIMUM_KEPT_ROW_COUNT = 10_000
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS)
 
 
@@ -90,8 +91,20 @@ class TelemetryFollower:
         self._clear_line_faults()
         if file.telemetry.row_count:
             self._telemetry = file.telemetry
+            self._discard_expired_samples(file.row_count)
         # Rows with wrong dates can stay in memory, so they are a fault only when they change.
         message = file.faults.pop(FileFault.WRONG_DATES, file.misdated_note)
         if message and message != self._date_message:
             file.faults[FileFault.WRONG_DATES] = message
         self._content_faults, self._date_message = file.faults, message
+
+    def _discard_expired_samples(self, used_count: int) -> None:
+        """Keep enough for `FOLLOWED_SECONDS` at the usual rate, whatever the last date is."""
+        samples = self._parser.merge_batches()
+        if len(samples) <= _MINIMUM_KEPT_ROW_COUNT:
+            return
+        steps = np.sort(np.diff(samples["time"]))
+        if steps[0] > 0:  # In any other order, the first samples may be recent.
+            usual_count = int(FOLLOWED_SECONDS / steps[len(steps) // 2]) + 1
+            kept_count = max(usual_count, used_count, _MINIMUM_KEPT_ROW_COUNT)
+            self._parser.batches = [samples[-kept_count:].copy()]
