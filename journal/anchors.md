@@ -41,3 +41,9 @@ Guarded gain inside the training period after 128 sessions, from `tools.learning
 
 The preset has a rate of 1 and 2 steps. A rate of 3 with 1 step ties, but its neighbors are much worse.
 This grid is smaller than the default's search, and the guard was revised between its rows.
+
+## The rule in 0.3.0
+
+A device that is more than two periods behind goes through anchors (every 32nd version). A fleet at
+arbitrary versions therefore shares a few large differences, which a node computes once for all its
+gateways, in a cache of about 512 MiB.

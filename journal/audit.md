@@ -107,3 +107,22 @@ Generated histories, on 4 cores of a 32-core AMD EPYC VM shared with other load,
 Each payload is decoded twice: by shard for the mass equation, and by version for the sums. Both
 passes run on all cores. Decoding once would mean holding either every device's or every version's
 dense sum at a time.
+
+## The checks in 0.3.0
+
+| Promise | What the audit checks |
+|---|---|
+| P1 | Each version's counts and sum digests equal those of the payloads that devices sent and had acknowledged. Every other acknowledged payload is staged and readable. No verdict changes. |
+| P2 | Wire bytes, counted at the simulated socket and not by the agent, and charges fit the budget on every device-day. Charges never exceed the distinct transfers, and never decrease. |
+| P3 | The mass equation, for every device and index, at the end and before each wipe. No pending update is dropped without a verdict. Only wiped devices are superseded. |
+| P4 | Activations never go back, and their checksums equal the version records. Every announced version has a record, and 8 retained ones download unchanged. Stale devices get parts or a reason. |
+| P5 | Each version has a quorum of distinct devices. |
+| P6 | Both error ratios are coarse. The search for markers is a test, not part of the audit. |
+
+An upload whose verdict never reached its device may or may not have been applied. The audit asks the
+coordinator for its verdict, or else tries each subset of such uploads that fits the version's
+counts. Either way, the sums must match the digests. It reports a *gap*, not a violation, if a shard's
+history is missing or unfinished, or if a version has too many possible subsets.
+
+After a lost reply to a check-in, the only charge that the repeat need not show is exactly one upload
+limit, and only if the assignment has expired or the device lacks the wire bytes for it.

@@ -97,3 +97,9 @@ everything: about 4.8 in the interpreter, 3.8 in TLS and 3.6 in the kernel.
 At 7a3727e the leader reads segments during its kernel, and scans participants after the publication.
 The time after the seal fell from 0.73 to 0.31 s, and the round reached 1,322 updates/s for 26.1 CPU
 seconds. Accepting in bursts makes no difference to it: 1,217 updates/s with, and 1,253 without.
+
+## The rule in 0.3.0
+
+A gateway collects requests for as long as 64 usually take to arrive, at most 0.45 s. It reads their records in one call, decides,
+[screens](../docs/quarantine.md) the updates, writes one segment, and commits one transaction that compares each
+record. Up to three batches overlap. Requests that do not overlap, retries and simulated devices have no delay.

@@ -75,3 +75,41 @@ A gateway now answers 503 while its time is more than 10 minutes outside the sto
 leader never adopts a time before the start of that day. If the wall clocks of a majority are behind
 it, as after a wrong jump ahead has been corrected, the cluster carries on through the offsets. Before,
 such a jump stopped budgets from renewing until real time had caught up.
+
+## Rounds in 0.3.0
+
+Time is divided into slots of `round_seconds`. Each tier's devices form a ring, and each slot selects
+the next range of it, so any gateway can name a device's next check-in, and devices never poll. A
+device that missed its slot makes up for it in a later round. A check-in time that a device has been
+given stays valid when the plan changes.
+
+All times are [cluster times](../docs/clocks.md), which no wall clock moves. A clock driver gives the leader the
+real or the simulated one.
+
+At the end of a slot, or as soon as its whole cohort is acknowledged, the leader looks at the quorum:
+
+- **With quorum** it seals the head in one transaction, and only then reads the final set of
+  segments. It has added most of them to the sum while they arrived. It applies the optimizer,
+  writes the version's moves, and publishes in a transaction that compares the sealed head.
+- **Late,** as after a failover, it keeps the version open for one more round, so that the devices that
+  are already training lose nothing. If a cohort exceeds half the fleet, it seals, and devices ask again.
+- **Without quorum** the round aborts. Nothing is applied and nothing is discarded: the staged
+  updates count toward the next round on the same version.
+
+One paged scan of the device records serves `status` and the leader. From it, the leader plans the quorum and the
+round length for the devices that take part, unless they are only a remnant of the fleet. It also sets
+[the pace](../docs/sizing.md#the-pace) and [the surge threshold](../docs/surges.md#the-flag) from what devices report.
+
+A [new model](../docs/upgrades.md#replace-the-model) is published like a rollback. One transaction writes the version, a
+checkpoint, the plan, the epoch, the manifest and the previous model. Each read of the head checks the
+process's model, and nodes restart their processes except etcd.
+
+## Metadata and backups in 0.3.0
+
+Below the metadata interface, every value has a checksum that covers its key. A second copy shows missing
+keys and wrong revisions: two etcd members must agree on every read and on every transaction's outcome, and
+SQLite keeps every key and revision in two tables. An etcd watch only wakes a loop, which then reads in that way.
+
+A backup reads device records, then the head, then segments and blobs, while a hold keeps them from garbage
+collection. A restore deletes the control record first, so that nothing is served, and writes it last with
+a new epoch.

@@ -74,3 +74,69 @@ size. Without retuning, 1,625,000 parameters gave 0.812 after 6 hours with 400 d
 
 Choosing the width by recent local error. The tiers end within 0.005 of each other on the same
 series, and the choice would cost a forward pass over history for every forecast.
+
+## The design in 0.3.0
+
+**Regression.** It predicts the target's change from recent means and extremes, from the same time of
+day and week, and from the minute of the hour. Volatile rows weigh less, and extreme changes are limited.
+
+**Network inputs.** From the last 8 rows: each column's change, and the regression's. From the newest:
+the distances to seasonal and recent levels, the volatility, the load and the time. Changes, distances
+and the output are relative to the row's expected error, so busy and idle devices pose the same problem.
+
+**Network.** Three Conv1d layers with kernel size and stride 2, ReLU, and no biases or
+normalization layers. A linear head reads the newest position of each layer.
+`parameter_count` sets the channel counts, from 15,000 to 16,250,000 weights. Shell 0 also holds the
+shared [surge classifier](../docs/surges.md).
+
+| Estimate | From | Effect |
+|---|---|---|
+| The probability that a daily or weekly job runs | This time of day in the last 3 weeks, and how often the device's rises of that size recurred | From 0.8, `forecast` is at least the lowest of the last 3 runs. From 0.4, `upper_forecast` is 25% above the highest recent run, also one row earlier and later |
+| How often a rare load ends within the horizon | Earlier rows with a similar load and time since its rise | Below 35%, the forecast moves toward persistence |
+
+A job needs two earlier runs (three below 10 times the mean load) within 12,096 rows, and is dropped after two missed ones. If it moves by an hour, as
+with daylight saving time, only its first run is missed. A load is rare above 3
+times the usual daily peak, 30 default scales and 8 times `target_scale`. For its first two rows, the limit is 4 times
+higher if no other column rose with it, because a single download is usually short. Such rows are no
+precedent for other loads.
+
+With fewer than 288 usable rows, the network's inputs use only the last 36, the regression shrinks toward
+persistence, and the model gets a share of 0.75 unless it is clearly worse. Every device spends 10% of
+its training steps on such inputs, because new devices are too rare to learn them alone.
+
+## One version in 0.3.0
+
+1. **Train.** A selected device takes 12 or 24 SGD steps of 32 rows, or as many as fit the deadline. Rows
+   with a large error are drawn more often and weigh less. Noise on the inputs keeps the network from
+   memorizing devices. Each tensor's step is clipped, and so is the whole change.
+2. **Upload.** It adds the change to its residual and sends the largest 1% of its slice ([more at first](../docs/learning.md#the-first-day)), as signs
+   and one magnitude per tensor, clipped to `norm_bound`. The rest stays in the residual.
+3. **Step.** The coordinator divides each shell's sum by the number of updates that cover it (at
+   least 4), scales it by its running root mean square, and adds it to the master weights. Shell 0
+   has momentum, and is scaled in the eigenbasis of each kernel's recent updates, in blocks of up to
+   128 x 128. Otherwise correlated weights would overshoot together. If the sum is longer than healthy devices
+   of the forecaster can make it, the step shrinks, to 4% at the least.
+4. **Publish.** Published weights lie on an integer lattice. Indices move by one step toward the master
+   weights, up to each shell's move limit, so the delta's size is independent of the cohort. In shell 0,
+   later moves compensate for the rounding errors of earlier ones. What is not published yet stays in the
+   master weights. In shell 0 it fades, because devices send it again.
+
+| Parameters | Values in an update of shell 0: first day | Later |
+|---|---|---|
+| 162,500 | 1,625, or 8.4% of it | 194 |
+| 1,625,000 | 10,489, or 6.7% | 1,574 |
+| 16,250,000 | 15,024, or 1% | 15,024 |
+
+## The surge probability in 0.3.0
+
+Its logit has two parts:
+
+| Part | Model | Trained on |
+|---|---|---|
+| Shared | One layer, the same in every slice: 24 units, or 12 with format 2 or under 100,000 parameters | The fleet, in the same updates as the forecast |
+| Local | A logistic regression that corrects it | The device's last 4,032 rows, every 72 rows |
+
+The inputs are the distance to the onset threshold, how often it was exceeded, the onset rates by
+minute, time of day and weekday, the forecast's context, and each column's last 14 rows (4 with
+`forecaster_format` 1 or 2). The local part works alone without a version, with format 1, or if the
+shared part is worse than a constant. With fewer than 16 rows, the probability is 1.1% and no flag is set.

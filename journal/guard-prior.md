@@ -43,3 +43,13 @@ The margin for the short-term shares is a trade-off. With 3, an agent on `wifi` 
 persistence's error after a lasting division by 1,000, and loses 0.3% on clean `wifi` and 0.7% on
 `cesnet`. With 4 it loses 0.2% and nothing, but has 1.01 times persistence's error; without short-term
 shares, 1.10. The margin is 3, because a device must not be worse than persistence.
+
+## The shares in 0.3.0
+
+| Case | Effect |
+|---|---|
+| No clear evidence; idle rows are none | The model gets 0.5 if a few bursts carry the error, and up to 0.85 if many rows do |
+| The model loses to the regression | Its share falls with each standard error |
+| The last hours differ from the days before | A running agent uses shares with a half-life of 24 rows. Frozen evaluations do not |
+| The last day's load was smaller than its predicted changes, as in a closure | The forecast shrinks toward persistence |
+| It was below 0.3% of the default scale, or has never changed | Persistence |

@@ -51,3 +51,29 @@ in one run after their fixes.
   reached a budget of 100,000 bytes. It now has 20,000, and the summary counts the refusals.
 - With seven seeds at once on 4 cores, those with 3 nodes took 315 to 614 s. A waiting cluster costs
   processor time too, so more jobs than cores lower the throughput.
+
+## The schedules in 0.3.0
+
+Three `sparsefed device` processes train on the real clock, in rounds of 2 s. Each node has its own
+configuration directory. In each of three steps, at least two actions overlap each other and one fault.
+Half of the faults start at the interruption of a command.
+
+| | Drawn from |
+|---|---|
+| Actions | `backup`, `restore` of any earlier backup, `configure --site`, `rollback`, `replace-model` and its `--undo`, `token revoke`, each `rotate`, `add-node` and `remove-node` |
+| Interruptions | A command is killed, or stalls for 3 s, before it renames a file or reads a response. It is repeated until it succeeds, and sometimes afterwards |
+| Faults, on as many nodes as are tolerated | Kill, pause, partition, corrupt files, an empty disk, and a disk or configuration directory from the start of any step so far. Some come with a kill of all nodes |
+
+Afterwards, each backup that verifies and has not been restored yet is restored. `operator.log` has the
+commands, their output and the faults. A schedule fails unless:
+
+- Every node becomes ready by itself. It gets the operator's files only if `/readyz` asks for them and it
+  has other certificates or members. The voter of an interrupted `add-node` is started if `/readyz` names it.
+- Every action succeeds once the fault has ended, and has the effect that it reported.
+- After each step, a version is published, and every agent forecasts and gets an update acknowledged.
+- No node accepts a retired token, device secret or peer certificate, and a removed node has no current one.
+- [P1 to P5](../docs/guarantees.md) hold. The checker recomputes each version's sums and each agent's mass from what
+  the agents sent and received, across all restores. A fourth device downloads until its budget is spent.
+
+The agents' backoff is shortened, so that they meet every fault. Wall clocks jump only in simulations, and
+no schedule has `--initial-weights`, which needs files on each device.

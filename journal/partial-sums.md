@@ -42,3 +42,16 @@ N / 3 - 1 sums, so a much larger cluster needs a tree.
 In the final runs that time was 1.5 to 2.9 s. In the three with 12,000 updates, some node still received
 segments 1 to 3 s after the others, so a peer probably had to fetch copies that it had missed as the
 third replica. Why it missed them is not known. Its reads and its fsyncs share one pool of 8 threads.
+
+## The design in 0.3.0
+
+A gateway writes each batch of payloads as a **segment** to R consecutive nodes of a ring. R is 3 or
+5, like the number of voters. The leader adds the segments that it holds while they arrive.
+
+With more than R nodes, every R-th node after the leader does the same for the other segments, from
+its own disk. After the seal, each sends one **partial sum**, which names the segments in it and has
+about 3 bytes per parameter. Nine nodes with three voters thus send the leader two partial sums,
+whatever the number of updates. The leader fetches a smaller share of segments as it is.
+
+A partial sum is only a cache. The leader uses it if it names exactly the requested segments, and adds
+all others itself. A node that is down, or silent for 5 s, therefore costs only time.

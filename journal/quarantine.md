@@ -180,3 +180,19 @@ parameters, 12 of 12 instead of none. That needed 60% of the median overlap inst
 updates, it quarantined 2 of 9 healthy bursty devices at that size, so it holds only for saturated ones.
 
 Agents of 0.2.0 and other trainers do not limit their change, so the second cause remains for them.
+
+## The rules in 0.3.0
+
+A gateway compares each update with the recent ones of other devices, and with the same device's
+previous one. An update is *large* if its norm is at the bound, or is both twice the fleet's median and 38% of the bound. It is
+*saturated* if its norm is both at the bound and 3 times the median. Only a large update can be
+anomalous, and size alone is no anomaly.
+
+| Cause | The large update | Typical fault |
+|---|---|---|
+| `unrelated` | Changes weights that other updates rarely change: its overlap with them is under 30% of the median (60% if saturated), and under twice that of random weights | Noise, a constant change, zeroed weights |
+| `opposed` | Points against the fleet (cosine below -0.5), and is saturated or resembles the device's last one | A flipped sign |
+| `repeated` | Resembles the device's last one (cosine of at least 0.52, or 0.4 if saturated, and well above the fleet's median), and does not follow the fleet | A stuck buffer, a flipped sign, a far too high learning rate |
+
+An anomalous update adds 1 to the device's score, and any other subtracts 1. Quarantine starts at 3
+and ends at 0. The score is in the device's record, so it survives restarts and leader changes.

@@ -62,3 +62,10 @@ stop record.
 |---|---|---|---|---|
 | 3, etcd 3.4.23 | 60 (11) | 24,284 | 0 | 2.8, 19.5 s |
 | 5, etcd 3.5.16 | 30 (12) | 12,918 | 0 | 10.2, 26.9 s |
+
+## The power loss that needs an operator
+
+A power loss on all nodes needs an operator in one case: a rejoining node has stored an entry that no
+other node has, another node has stored its promotion to voter, and it does not yet know that the
+promotion is committed. An old disk could hide that the entry was acknowledged, so the cluster waits
+for `sparsefed cluster recover`.

@@ -69,3 +69,23 @@ The wrong guess was that data which no request reads does not matter: a start re
 
 One mode of the tool was wrong. It wiped a second node's disk right after the flip, which makes two
 lost disks of three, and the cluster rightly stopped. It now kills that node, which then rejoins empty.
+
+## The checks in 0.3.0
+
+| Data | Check | Repair |
+|---|---|---|
+| A metadata value | XXH3-64 of key and value, on every read | Another member's copy |
+| etcd: a missing key, a wrong revision | Two members agree on every read and transaction | The member rejoins empty |
+| etcd: a joining member's copy | Compared with two voters before it votes | Copied again; after two failures, from another leader |
+| etcd: old revisions, log, snapshots, pages | Hashes of two other voters; CRC-32C; a walk of the trees | The member rejoins empty |
+| SQLite: a missing key, an old page or log | Two tables of keys and revisions; `metadata.revision`, synced before any answer | None |
+| A blob | XXH3-128 in its name; each update's digest at the merge | Another node's copy |
+| `cache/`, `*.json` | A checksum in each file | Rewritten |
+
+Data that no request reads is checked at the start and in the background:
+
+| Data | Interval |
+|---|---|
+| Metadata | 4 s per 1,000 keys, from 15 s to 1 hour |
+| etcd's log and pages | 333 times the check's CPU time, at least 15 s |
+| Blobs | 1 s per MB and per 30 files, from 18 s (3 s on a single node) to 6 hours |
