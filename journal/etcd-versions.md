@@ -53,3 +53,11 @@ At its quota etcd raises an alarm that refuses writes and survives restarts, whi
 | Compact and defragment once per revision; disarm if the file is below 90% of the quota | Chosen |
 
 A member disarms the alarms of all members, because the one that raised an alarm may be gone.
+
+## What a node does in 0.3.0
+
+| etcd's behavior | What the node does |
+|---|---|
+| Before the recommended releases, 3.5 and 3.6 stall after a partition | Restarts it 4 election timeouts after its peers are reachable again |
+| It can neither skip a series nor return to an earlier one | Exits, names the series to install, and keeps its data |
+| A joining member retries another's unresolvable host name for 30 s | Removes that member first, if enough voters remain. It rejoins when it returns |

@@ -140,3 +140,13 @@ The inputs are the distance to the onset threshold, how often it was exceeded, t
 minute, time of day and weekday, the forecast's context, and each column's last 14 rows (4 with
 `forecaster_format` 1 or 2). The local part works alone without a version, with format 1, or if the
 shared part is worse than a constant. With fewer than 16 rows, the probability is 1.1% and no flag is set.
+
+## The traffic generator
+
+| Property | Model |
+|---|---|
+| Non-IID sites | Six kinds of site, each with its own hours, weekly pattern, drift and traffic per client. |
+| Surges with a precursor | Meetings and site-wide broadcasts. Attendees associate 5 to 20 minutes before their traffic starts; 13% of them have no video. Nearly half of the meetings recur weekly. |
+| Unpredictable surges | Pareto-distributed bursts. |
+| History | `history_days` (21) before the run. |
+| Pattern change | From `pattern_change_day` on, sites have other kinds, hours and schedules, attendees arrive earlier, and video needs more bandwidth. |

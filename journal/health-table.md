@@ -64,3 +64,14 @@ showed 3 of 36 devices as over budget, after at most 12 kB on that day (seed 22)
 - Deriving the stall alert from causes lost the released alert for a stall without one. A row for 6 hours restores it.
 - The state `behind` made the released commands refuse the whole summary. Dropping it would count such devices as
   active again, so only its count moved to a field that those commands ignore.
+
+## The headlines in 0.3.0
+
+`status` starts with a headline, and lists each cause with its advice (`health` and `findings` in `--json`). The
+[dashboard](../docs/dashboard.md) and the [alerts](../docs/operations.md#runbook) use the same table, `operations/health/table.py`.
+
+| Training | Causes |
+|---|---|
+| is not healthy | No metadata quorum or leader; fewer devices than the quorum; rounds that fail because of the devices; a stalled merge; a model that is worse than the regressions, or that the fleet cannot train |
+| needs attention | A pause; rounds that wait for paused sites, budgets or the rest of the fleet; no version for 6 hours (30 with training hours) without a known cause; a node that is down, under 5 GB of disk or over 10 s off; over 30% of the devices silent or unable to train, over 2% in quarantine, or none seen; a model worse than persistence; an outdated backup |
+| is healthy | None of those. Training hours, outages of sites and smaller counts of devices are notices |

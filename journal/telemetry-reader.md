@@ -58,3 +58,29 @@ files give the same grids bit for bit, and 4,354 windows of 5 to 300 of their ro
 | A row with the firmware's date, 94 days early | Shorten the gap of a year that marks wrong dates | A real outage would lose its history and report a fault | Few rows before a gap of 100 times their duration are ignored, with a note and no fault |
 | A fleet whose span one file stretches | Require most files to have test rows | Fleets with short files are valid, and two tests use them | Most files need a row in the simulated days |
 | Two series, half an interval apart | Keep asking for clustered timestamps | Evenly interleaved series have none | Any text that recurs more often than daily names a series |
+
+## The rules in 0.3.0
+
+A column in `counter_columns` is read as its increase per interval: the increase between two rows,
+divided by the time between them. A decrease is a wrap at 32 or 64 bits if the implied rate is at most
+1.25 times the highest of the 12 nearest rows. Any other decrease is a reset. The increase is missing
+in the first row, at a reset, after a missing row, and around a failed poll: a value such as 0, from which
+the counter returns in one step. A counter that wraps more than once in an
+interval cannot be recovered: log a 64-bit counter or a rate.
+
+An undeclared column resembles a counter if it changes at least 24 times and at least 90% of the
+changes are increases, or if its values fill the 32-bit range evenly. That is a note, or an error if:
+
+- its increases fluctuate and it decreases only by more than half; or
+- its name contains `bytes`, `octets`, `packets`, `total`, `counter` or `cumulative`, or its last word
+  is `rx`, `tx`, `in`, `out`, `sent` or `received`.
+
+The last written row, or the first of a file that is newest first, has the right clock. These rows
+are ignored, with a note:
+
+- a run that is out of order, and that overlaps other rows or lies apart before or after them;
+- rows beyond a gap of more than a year, such as those of a clock that starts in 1970.
+
+If they are more than a quarter of the file, that is an error. Rows with the firmware's date are ignored too:
+at most a quarter of the file, before a gap of over a day and over 100 times their own duration. A run that only fills a gap or continues
+other rows, as in concatenated exports, is sorted into place.
