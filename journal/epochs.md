@@ -72,3 +72,20 @@ The question for each: does it allow a wrong answer or a loss within the tolerat
   backup is restored and refuses the update, and then a later backup that holds it is restored. By then
   the mass is in the residual, and may be part of later updates.
 - The first upgraded node of an existing cluster records the digest. Nothing older could check it.
+
+## The rules in 0.3.0
+
+A restore starts a new **epoch**, with a random
+63-bit ID; the first is 0. Every request has a 28-bit **fingerprint** of both, which in a check-in also
+covers each shell's checksum. If it differs from the gateway's, the reply has the gateway's `Identity`,
+and neither a verdict nor a charge.
+
+| Difference | The device |
+|---|---|
+| A new epoch | Joins it, drops unfinished downloads, and checks in again on the same connection |
+| A shell's version is not published, or has another checksum | Downloads that shell from version 0 |
+| An epoch that it has left | Ignores the reply, logs the remedy, and tries the next address after at least 15 minutes |
+| Another model digest, with a `model_offer` | Takes the offer's verdict on its pending update, and [moves to that model](../docs/upgrades.md#replace-the-model) |
+| Any other model digest | Logs the remedy, and neither uses nor trains the model |
+
+In a new epoch a device keeps its residual, pending update, sequence and wire meter.
