@@ -46,3 +46,9 @@ The same comparison with 06a07b8:
 
 The recipe did not change between d409fe0 and 06a07b8. Seed 3 misses the target narrowly after two
 hours, as it had in one earlier run.
+
+## The ridge baseline of reports
+
+Per device, fitted on all rows before the test period. Inputs: the last 12 rows of every feature and of the target,
+log-scaled and standardized, and the sine and cosine of the time of day. The penalty is the best of 1, 10, 100 and
+1,000 on the last quarter of those rows. Like the model, it forecasts no negative value until the target has had one.
