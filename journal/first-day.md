@@ -3,7 +3,7 @@
 Gains are in percent. Unless stated, they are from `tools.learning.sweep` with `cache`: real training of shell 0,
 the simulator's offline periods, tuning seeds from 101, and inner splits. Triples are `sessions2`, the built-in
 generator and `precursors10`, whose central networks gain 6.2, 15.0 and 13.9. Most are single runs. Seeds differ by
-up to 0.2, 0.5 and 1.7. Tuning took about 720 trials, 216 of them in one evolution strategy.
+up to 0.2, 0.5 and 1.7. Tuning took about 910 trials, 216 of them in one evolution strategy.
 
 ## Problem
 
@@ -105,7 +105,7 @@ Sign flips end at 8.2, and 0.2.0 at 7.4.
 
 ## A fleet without history
 
-It has no fast pace, and so no larger updates. After a day, 60 devices gain 0.6, 5.0, 1.2 and -0.5 with seeds 101 to 104
+It has no fast pace, and so no larger updates. After a day, 60 devices gain -0.6, 4.5, 1.9 and -0.3 with seeds 101 to 104
 through `simulate`, against 0.5, 3.1, 0.1 and 0.5 with 0.2.0. Seed 101 had -1.2 before these changes.
 
 ## What the first official runs corrected
