@@ -16,8 +16,12 @@ from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import CorruptMemberError, verify_learner
-from sparsefed.storage.metadata import ALL_KEYS
+from sparsefed.storage.etcd_verification import (
+    CorruptMemberError,
+    VerificationProgress,
+    verify_learner,
+)
+from sparsefed.storage.metadata import ALL_KEYS, MetadataUnavailableError
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.corruption import flip_bits
 from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
@@ -69,6 +73,71 @@ async def test_database_from_the_leader_is_scrubbed_at_once(tmp_path, monkeypatc
         task.cancel()
 
 
+async def test_learner_keeps_its_progress_until_its_database_is_replaced(tmp_path, monkeypatch):
+    node = Node(create_local_cluster(tmp_path / "cluster").config, "node0", tmp_path)
+    path, start_keys = database_file.get_database_path(node.etcd_directory), []
+    path.parent.mkdir(parents=True)
+    path.touch()
+
+    async def verify_with_faults(client, address, split_keys, progress):
+        start_keys.append(progress.start_key)
+        progress.start_key = b"middle"
+        if len(start_keys) == 1:
+            raise MetadataUnavailableError
+        if len(start_keys) == 2:
+            (tmp_path / "received").touch()
+            (tmp_path / "received").replace(path)
+
+    monkeypatch.setattr(monitor, "verify_learner", verify_with_faults)
+    member_monitor = monitor.MemberMonitor(node, None, None, has_crashed=False)
+    await retry_until_available(member_monitor._verify_database)
+    assert start_keys == [b"\0", b"middle", b"\0"]
+
+
+async def test_verification_resumes_after_faults_and_skips_no_key(cluster, monkeypatch):
+    monkeypatch.setattr("sparsefed.storage.etcd_verification._PAGE_SIZE", 8)
+    keys = [f"test/{index:02}" for index in range(60)]
+    async with connect_etcd(cluster) as client:
+        store = EtcdStore(client)
+        await retry_until_available(lambda: store.transact({}, dict.fromkeys(keys, b"value")))
+        member, peer, _ = client.list_endpoints()
+        call_peer, compared_keys, remaining_page_count, omitted_key = peer.call, set(), 0, None
+
+        async def call_failing_peer(method, request, *arguments):
+            nonlocal remaining_page_count
+            response = await call_peer(method, request, *arguments)
+            if method == "Range" and request.revision:
+                if (remaining_page_count := remaining_page_count - 1) < 0:
+                    raise MetadataUnavailableError("the peer has failed")
+                for item in list(response.kvs):
+                    compared_keys.add(item.key.decode())
+                    if item.key.decode() == omitted_key:
+                        response.kvs.remove(item)
+            return response
+
+        async def verify_pages(page_count):
+            nonlocal remaining_page_count
+            remaining_page_count = page_count
+            await verify_learner(
+                client, member.address, lambda _: asyncio.sleep(0, keys[::20]), progress
+            )
+
+        monkeypatch.setattr(peer, "call", call_failing_peer)
+        progress = VerificationProgress()
+        await retry_until_available(lambda: verify_pages(2))
+        assert compared_keys >= set(keys)
+
+        async def expect_dispute():
+            with pytest.raises(MetadataUnavailableError) as error:
+                await verify_pages(len(keys))
+            if omitted_key not in str(error.value):
+                raise error.value
+
+        progress, omitted_key = VerificationProgress(), keys[10]
+        for _ in range(2):
+            await retry_until_available(expect_dispute)
+
+
 async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(cluster):
     with create_operator_client(cluster.config) as operator:
         operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
@@ -82,7 +151,10 @@ async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(clus
 
         async def verify_member():
             await verify_learner(
-                client, member.endpoint.address, lambda _: asyncio.sleep(0, split_keys)
+                client,
+                member.endpoint.address,
+                lambda _: asyncio.sleep(0, split_keys),
+                VerificationProgress(),
             )
 
         await retry_until_available(verify_member)

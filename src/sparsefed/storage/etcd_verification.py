@@ -8,6 +8,7 @@ import asyncio
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import pairwise
 from typing import Any, NoReturn
@@ -58,12 +59,23 @@ class CorruptMemberError(Exception):
     """The member's database is wrong, and another member's is right."""
 
 
-async def verify_learner(client: EtcdClient, address: str, split_keys: KeySplitter) -> None:
+@dataclass(slots=True)
+class VerificationProgress:
+    """Valid for one database file in one run of etcd."""
+
+    start_key: bytes = _UNBOUNDED
+    """Every lower key has been compared, and none of them is disputed."""
+
+
+async def verify_learner(
+    client: EtcdClient, address: str, split_keys: KeySplitter, progress: VerificationProgress
+) -> None:
     """Return if the learner at `address` has the same data as two or more voters.
 
     Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
+    A later call with the same `progress` resumes the comparison.
     """
-    await _verify_member(client, address, split_keys, _Role.LEARNER)
+    await _verify_member(client, address, split_keys, _Role.LEARNER, progress)
 
 
 async def scrub_member(
@@ -82,7 +94,9 @@ async def scrub_member(
 
     async def check_member() -> int:
         nonlocal delay_seconds_per_key
-        key_count = await _verify_member(client, address, split_keys, role, delay_seconds_per_key)
+        key_count = await _verify_member(
+            client, address, split_keys, role, VerificationProgress(), delay_seconds_per_key
+        )
         delay_seconds_per_key = _DELAY_SECONDS_PER_KEY
         if key_count > _PAGE_SIZE:  # A smaller store is checked several times a minute.
             _logger.info("metadata_scrubbed", key_count=key_count)
@@ -116,19 +130,23 @@ async def _verify_member(
     address: str,
     split_keys: KeySplitter,
     role: _Role,
+    progress: VerificationProgress,
     delay_seconds_per_key: float = 0.0,
 ) -> int:
-    """Return the number of keys."""
+    """Compare the keys from `progress.start_key` on, and return their number."""
     peer_count = 2 if role is _Role.LEARNER else 1
     endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
     if (member := endpoints.pop(address, None)) is None:
         raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
     peers: Iterable[EtcdEndpoint] = endpoints.values()
-    start, ends, key_count = _UNBOUNDED, deque([_UNBOUNDED]), 0
+    start, ends, key_count = progress.start_key, deque([_UNBOUNDED]), 0
     with suppress(FailoverError, CorruptMetadataError):  # The comparison may find their cause.
-        ends.extendleft(key.encode() for key in reversed(await split_keys(EtcdStore(client))))
-    disputed_keys = []
+        keys = map(str.encode, reversed(await split_keys(EtcdStore(client))))
+        ends.extendleft(key for key in keys if key > start)
+    disputed_keys: list[bytes] = []
     while ends:
+        if not disputed_keys:
+            progress.start_key = start
         # Each page has its own revision, because etcd compacts the old ones.
         probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
         request = rpc_pb2.RangeRequest(key=start, range_end=ends[0], limit=_PAGE_SIZE)

@@ -27,7 +27,12 @@ from sparsefed.coordinator.state.releases import RELEASE_0_3
 from sparsefed.coordinator.state.split_keys import sample_split_keys
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member, verify_learner
+from sparsefed.storage.etcd_verification import (
+    CorruptMemberError,
+    VerificationProgress,
+    scrub_member,
+    verify_learner,
+)
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 POLL_SECONDS = 0.05
@@ -56,6 +61,8 @@ class MemberMonitor:
         self.has_voted = False
         self._has_crashed = has_crashed
         self._revision = 0
+        self._database_inode: int | None = None
+        self._progress = VerificationProgress()
         self._node = node
         self._client = client
         self._exchange = exchange
@@ -87,7 +94,7 @@ class MemberMonitor:
     async def _scrub_each_database(self, tasks: asyncio.TaskGroup) -> None:
         """A voter that is far behind gets the leader's file, with any damage that it has."""
         while True:
-            inode = self._find_database_inode()
+            progress = self._refresh_progress()
             scrub = tasks.create_task(
                 scrub_member(
                     self._client,
@@ -98,15 +105,26 @@ class MemberMonitor:
                 )
             )
             try:
-                while self._find_database_inode() == inode:
+                while self._refresh_progress() is progress:
                     await asyncio.sleep(HEALTHY_POLL_SECONDS)
             finally:
                 scrub.cancel()
 
-    def _find_database_inode(self) -> int | None:
+    def _refresh_progress(self) -> VerificationProgress:
+        """Return the same object until etcd replaces its database file."""
+        inode = None
         with suppress(OSError):
-            return get_database_path(self._node.etcd_directory).stat().st_ino
-        return None
+            inode = get_database_path(self._node.etcd_directory).stat().st_ino
+        if inode != self._database_inode:
+            self._database_inode, self._progress = inode, VerificationProgress()
+        return self._progress
+
+    async def _verify_database(self) -> None:
+        """Return when every key of the learner's current database file has been verified."""
+        progress = None
+        while self._refresh_progress() is not progress:
+            progress = self._progress
+            await verify_learner(self._client, self._address, sample_split_keys, progress)
 
     async def _poll_member(self) -> StopCause:
         election_seconds = self._node.cluster_config.election_timeout_seconds
@@ -163,7 +181,7 @@ class MemberMonitor:
         try:
             for member in members:
                 if member.peer_url == peer_url and member.is_learner:
-                    await verify_learner(self._client, self._address, sample_split_keys)
+                    await self._verify_database()
                     await etcd_members.promote_learner(self._client, member.member_id)
             await self._check_member()
         except MetadataUnavailableError:
