@@ -109,14 +109,43 @@ def test_two_silent_nodes_of_five_cost_two_short_timeouts(device, nodes):
     assert list_failures(device) == [f"the gateway was silent for {s} s" for s in (1.2, 0.5)]
 
 
-def test_device_passes_two_isolated_nodes_and_then_backs_off(device, nodes, monkeypatch):
+def isolate_gateway(monkeypatch, is_isolated=lambda: True):
     handle_request = Gateway.handle_request
 
     async def handle_in_isolation(gateway, *arguments):
-        gateway.set_isolated(True)
+        gateway.set_isolated(is_isolated())
         return await handle_request(gateway, *arguments)
 
     monkeypatch.setattr(Gateway, "handle_request", handle_in_isolation)
+
+
+@pytest.mark.parametrize("is_trained", [False, True], ids=["check_in", "upload"])
+def test_device_returns_within_two_seconds_of_a_quorum(device, nodes, monkeypatch, is_trained):
+    quorum_time = 0
+    isolate_gateway(monkeypatch, lambda: device.host.time < quorum_time)
+    for update_count in (1, 2):
+        if is_trained:
+            run_until_trained(device)
+        quorum_time = device.wake_time + 4.5
+        while count_acknowledgements(device) < update_count:
+            failure_count = len(device.observer.failures)
+            device.run_step()
+            if len(device.observer.failures) > failure_count:
+                assert device.wake_time <= device.host.time + 2
+        assert quorum_time <= device.host.time < START_TIME + update_count * SECONDS_PER_HOUR
+
+
+def test_long_isolation_costs_few_attempts(device, nodes, monkeypatch):
+    run_devices([device], START_TIME + 60)
+    isolate_gateway(monkeypatch)
+    earlier_bytes = device.daily_wire_bytes.total()
+    run_devices([device], START_TIME + 1.9 * SECONDS_PER_HOUR)
+    assert len(device.observer.failures) == 12
+    assert device.daily_wire_bytes.total() - earlier_bytes < 30_000
+
+
+def test_device_passes_two_isolated_nodes_and_then_backs_off(device, nodes, monkeypatch):
+    isolate_gateway(monkeypatch)
     for failure_count in (1, 2, 3):
         while len(device.observer.failures) < failure_count:
             device.run_step()

@@ -277,4 +277,5 @@ class Runner:
             minimum_seconds = _PERMANENT_STATUS_SECONDS if is_permanent else error.retry_seconds
         budget_share = (self.meter.get_spent_bytes() - earlier_bytes) / self.meter.daily_bytes
         deadline = self._deadline if self._agent.updates.pending else math.inf
-        self._schedule.back_off(minimum_seconds, budget_share, deadline, is_failover)
+        is_isolated = isinstance(error, StatusError) and error.is_node_isolated
+        self._schedule.back_off(minimum_seconds, budget_share, deadline, is_failover, is_isolated)

@@ -19,6 +19,10 @@ _FIRST_BACKOFF_SECONDS = 1.0
 # Retries in the same round, after which a device returns only at its time in a later round.
 _QUICK_RETRY_COUNT = 3
 _FAILOVER_COUNT = 2
+# An isolated node, or another one, usually has a quorum within seconds. These retries precede the
+# backoff, and together cost at most 2% of the daily budget.
+_ISOLATION_RETRY_COUNT = 8
+_MAXIMUM_ISOLATION_RETRY_SHARE = 0.02 / _ISOLATION_RETRY_COUNT
 _BUSY_ROUND_COUNT = 2
 _MAXIMUM_EXPONENT = 32
 # The backoff stops growing once the retries of a long outage use this share of the budget.
@@ -55,7 +59,7 @@ class ContactSchedule:
         now = host.get_uptime()
         self.next_contact = self._regular_contact = now
         self._round_seconds = _DEFAULT_ROUND_SECONDS
-        self._failure_count = 0
+        self._failure_count = self._isolation_retry_count = 0
         self.was_overdue = False
         """Whether the saved schedule has a contact that was due before this start."""
         if record := load_record(storage, SCHEDULE_FILE_NAME, _ScheduleRecord, observer):
@@ -83,11 +87,11 @@ class ContactSchedule:
         return self.next_contact + _BUSY_ROUND_COUNT * self._round_seconds
 
     def wait_for_regular_contact(self) -> None:
-        self._failure_count = 0
+        self._failure_count = self._isolation_retry_count = 0
         self._wait_for_round(self._regular_contact)
 
     def wait_for_next_round(self) -> None:
-        self._failure_count = 0
+        self._failure_count = self._isolation_retry_count = 0
         self._wait_for_round(self._host.get_uptime())
 
     def wait_for_budget(self, seconds: float) -> None:
@@ -100,15 +104,28 @@ class ContactSchedule:
         budget_share: float,
         deadline: float,
         is_failover: bool = False,
+        is_isolated: bool = False,
     ) -> None:
         """Wait after a failed attempt that cost `budget_share` of the daily budget.
 
         `deadline` is that of the pending update, or else infinite. With `is_failover`, the next
-        attempt goes to another node, so one of the quick retries starts at once.
+        attempt goes to another node, so one of the quick retries starts at once. `is_isolated`
+        means that the node has answered that it reaches no quorum.
         """
-        self._failure_count += 1
         minimum_seconds = min(minimum_seconds, _MAXIMUM_BACKOFF_SECONDS)
         now, jitter = self._host.get_uptime(), self._generator.uniform(1, 2)
+        if (
+            (is_isolated or self._isolation_retry_count)
+            and self._isolation_retry_count < _ISOLATION_RETRY_COUNT
+            and self._failure_count <= _QUICK_RETRY_COUNT
+            and budget_share <= _MAXIMUM_ISOLATION_RETRY_SHARE
+        ):
+            self._isolation_retry_count += 1
+            seconds = 0.0 if is_failover else max(_FIRST_BACKOFF_SECONDS, minimum_seconds)
+            self.next_contact = now + seconds * jitter
+            self.save()
+            return
+        self._failure_count += 1
         exponent = min(self._failure_count - 1, _MAXIMUM_EXPONENT)
         retry = now + max(_FIRST_BACKOFF_SECONDS * 2**exponent, minimum_seconds) * jitter
         if is_failover and self._failure_count <= _FAILOVER_COUNT:

@@ -51,6 +51,7 @@ class StatusError(Exception):
         super().__init__(f"the gateway answered with HTTP status {status}{hint}")
         self.status = status
         self.retry_seconds = retry_seconds
+        self.is_node_isolated = status == HTTPStatus.SERVICE_UNAVAILABLE and not retry_seconds
 
 
 class _GatewayContext(ssl.SSLContext):
