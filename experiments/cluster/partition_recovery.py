@@ -32,8 +32,17 @@ def get_link_address(node):
     return f"02:00:00:00:00:0{NODES.index(node)}"
 
 
+def get_namespace(node):
+    return f"sparsefed-{os.getpid()}-{node.name}"
+
+
+def create_bridge():
+    run_ip("link add bridge0 address 02:00:00:00:01:00 up type bridge")
+    run_ip("address add 10.0.0.254/24 dev bridge0")
+
+
 def start_node(stack, node, directory):
-    namespace = f"sparsefed-{os.getpid()}-{node.name}"
+    namespace = get_namespace(node)
     run_ip(f"netns add {namespace}")
     stack.callback(run_ip, f"netns delete {namespace}")
     run_ip(f"link add {node.name} up master bridge0 type veth peer eth0 netns {namespace}")
@@ -65,8 +74,7 @@ def main():
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         manifest = Manifest((TensorSpec("weight", (200_000,)),), widths=(1.0,))
         cluster = LocalCluster(create_cluster(directory, NODES, manifest, gateway_count=1))
-        run_ip("link add bridge0 address 02:00:00:00:01:00 up type bridge")
-        run_ip("address add 10.0.0.254/24 dev bridge0")
+        create_bridge()
         for node in NODES:
             start_node(stack, node, directory)
         wait_until_ready(cluster)
