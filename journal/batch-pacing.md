@@ -103,3 +103,19 @@ seconds. Accepting in bursts makes no difference to it: 1,217 updates/s with, an
 A gateway collects requests for as long as 64 usually take to arrive, at most 0.45 s. It reads their records in one call, decides,
 [screens](../docs/quarantine.md) the updates, writes one segment, and commits one transaction that compares each
 record. Up to three batches overlap. Requests that do not overlap, retries and simulated devices have no delay.
+
+## A fixed delay
+
+The pacer had grown to 16 constants, and the median verdict from 0.06 s to 0.3. Single runs of `bench fleet` on a slow 8-core VM. Those at
+the planner's pace were concurrent; the others were consecutive, with the machine near saturation.
+
+| Delay | Planner's pace: cores | Median verdict, s | 280 contacts/s: ms per update | Median, p99, s |
+|---|---|---|---|---|
+| 0.2.0 | 0.43 | 0.28 | | |
+| Adapting to late requests and to saturation | 0.41 | 0.15 | 10.1 | 0.37, 1.06 |
+| Fixed: 0.03 s, and 0.1 s at 280 contacts/s | 0.56 | 0.07 | 10.5 | 0.43, 1.39 |
+| 64 mean gaps between arrivals, at most 0.45 s | 0.37 | 0.36 | 8.3 | 0.33, 0.82 |
+
+A median of 0.07 s costs half as much CPU again, for devices that make one contact an hour, so it was not restored. Under load a short
+delay is even slower, because the stores do more work. The last rule replaces seven constants. The rule that ends a delay when arrivals stop
+stays, for clients that wait for each response. With both, the median is 0.28 s at the planner's pace, and 0.19 s at 280 contacts/s (0.2.0: 0.27).

@@ -61,3 +61,17 @@ perhaps 0.3 s, but a verdict could then rest on settings that an operator has al
 
 The checked commit takes 21.1 to 25.3 CPU seconds against Flower's 18.7, so the goal is still missed.
 We saw no remaining change that is worth more than a second by itself.
+
+## Own code against libraries
+
+Medians of 3 on a busy machine. A server's cost per contact with an upload of 85 kB (`experiments/cluster/tls_servers.py`):
+
+| Server | CPU ms with 40 kB down | With 885 kB | KiB per open connection |
+|---|---|---|---|
+| `TlsStream` | 1.05 | 1.65 | 13, 12 |
+| aiofastnet | 1.19 | 2.50 | 122, 343 |
+| uvloop | 1.26 | 4.44 | 202, 1,217 |
+
+Sending 530 MB takes 0.66 CPU seconds in blob frames and 1.23 with aiohttp. A call of `WorkerPool` takes 0.1 ms, and a result of 130 MB
+0.8 s (single runs). pebble needs 1.5 ms and 6.4 s. `ProcessPoolExecutor` needs 0.4 ms and 0.8 s, but its future was still running
+5 s after its worker had been killed during a result. All three stay.

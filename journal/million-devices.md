@@ -85,3 +85,74 @@ The second etcd thread is the likely reason why an idle cluster now takes 0.089 
 are saturated. Its contacts end as early as before, but the publication takes 1.0 s instead of 0.4, probably for the new optimizer.
 
 Prototypes that were not adopted: `GOGC=300`, for its memory; rarer scrubs, which find damage later; and a delay for every batch.
+
+## A hung gateway
+
+With the socket filter, stopping the first gateway silenced its node. Without it, the kernel would still send that process half
+of the connections, and a watchdog would need a timeout that a busy machine never reaches. The gateways now share one socket. The
+first marks in shared memory that it has emptied the queue, and the others accept only if that mark is absent or stale.
+It took four corrections:
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A saturated gateway moved every connection into its own queue | `bench round` collected for 4.1 s instead of 2.8 | It takes 32, until the kernel's queue is half full |
+| After a quiet moment, the mark looked stale | By reading | It must stay unchanged while a connection waits |
+| Only the idle gateway paused between accepts | 60 to 75% of a core against 13 to 20% | No pauses while one is busy |
+| A second `shutdown` fails, but marks the socket, and later connections inherit that | A node that had been slow closed most connections | `stop_listening` |
+
+## Converting an upgraded fleet
+
+The leader moves up to 4,096 index keys into a page per transaction. A search reads the keys before the pages, so it cannot miss
+one that moves. After a rolling upgrade of 200,000 devices from 0.2.0, 400,014 keys became 200,114 in 74 s during repeated
+enrollments, and every device kept its number. etcd's anonymous memory fell from 201 MiB to about 150, partly for `GOGC`. Its file
+grew from 67 to 81 MiB and does not shrink, but new records reuse the pages. This was not run with 1,000,000 devices.
+
+## Damage in a large store
+
+Each answer needs two members, so one flip can change an answer only after a second member has copied it. A voter that gets the
+leader's file now starts a scrub at once instead of within an hour. The walk of the trees skipped files above 128 MiB; it now checks
+4,096 records between two commits. With the narrower history check forced on a small store, `tools.bit_flips` (45 flips, seed 77)
+saw no wrong value. In one trial the flip hit a voter while another rejoined empty, and that one stayed at `catching up`.
+
+The history check leaked: leaving `async for` on a gRPC stream kept its last response. One check retained 171 MiB, and 11 with `read`.
+
+## Memory and the first check-ins
+
+Latency by arrival time showed that a round's first half second set the p99: those check-ins wait for the publication.
+
+| Change | Its own gain |
+|---|---|
+| Sums of 32 bits, widened before they could overflow | 62 MiB (computed) |
+| Merge buffers of 24 MiB instead of 40 | Up to 32 MiB (computed); the kernel takes 7.6 ms per MiB instead of 6.4 |
+| The state lives inside its checkpoint, and is copied only if a replica still reads that | No copy of 156 MiB, and no merge waits for it |
+| `GOGC=40` instead of 60 | About 90 MiB of etcd's peak in the first ten minutes; roughly a tenth more CPU for etcd with 40,000 devices |
+| A faster choice of moves, threads in the step, and a merge 1.5 s before the deadline | Together, from the seal to the publication: 1.35 to about 0.65 s |
+| A checkpoint waits for the round's second half | Not measured alone |
+
+Not kept: pauses in a long scan, which showed no gain at 400 contacts/s and would triple the age of the dashboard's totals; and
+trimming the heap after a step, which frees 59 MiB but not at the step's own peak.
+
+Three verified runs of 30 minutes at 280 contacts/s (`d21f002`, and twice `0bf781b`), each with a scrub, scans, checkpoints, a backup,
+dashboard requests and scrapes. No node logged a warning, and the lease never moved. They precede the fixes for the leak and the pauses.
+
+| Check-in p99, s | Verdict p99, s | Shed | Leader's PSS, MiB | Of which the leak | Others |
+|---|---|---|---|---|---|
+| 1.20 | 0.79 | 0 | 2,147 | 100 | 1,850 |
+| 2.07 | 0.95 | 0.6% | 2,072 | 14 | 1,832 |
+| 2.70 | 1.17 | 1.2% | 2,193 | 114 | 1,955 |
+
+Both goals are missed. The load machine had four cores, which was a mistake: in the bursts it was 5 to 15% idle, and the nodes 35 to
+60%. At 400 contacts/s, the check-in p99 rose from 2.4 to 15 s with it. With eight cores and the same nodes, 7 minutes at `528ab22` had
+p99 of 1.004 and 0.93 s. The hosts also took up to 11% of a node's CPU time. Late rounds were slower, probably because downloads grow.
+
+## Scaling out
+
+`bench round --attach` with 50,000 updates at `0bf781b`, on 2-core VMs with three voters: 236, 252 and 265 updates/s on 3 nodes, and
+655, 695 and 715 on 9. That is 2.76 times by medians, and 2.47 for the worst pairing.
+
+## CPU with 40,000 devices, again
+
+At the planner's pace, two concurrent pairs on a slow VM cost 0.89 and 0.90 times 0.2.0, with 719 and 745 MiB. At 280 contacts/s,
+three alternating runs at `de21493` cost 5.2, 6.2 and 6.7 ms per update against 5.9, 6.2 and 6.4, with 799 to 824 MiB; the host was
+busy in the worst. The goal of 0.7 is out of reach by tuning: at the planner's pace, the gateways are only 22% of the cost, etcd is
+41%, and about a third is that of an idle cluster.

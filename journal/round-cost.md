@@ -56,3 +56,28 @@ earlier 259 updates/s for 19.3 s, this is 6.3 times the rate for 1.26 times the 
 
 `bench fleet` at 280 contacts/s cost 6.5 and 6.7 ms per update with the saturation rule, and 6.3 and 6.6
 without it. In the second pair, no gateway had 150 waiting requests, so the rule never applied.
+
+## With the Kronecker optimizer
+
+Medians of 3 alternating runs on 32 cores, with the worst, and the same load generator:
+
+| | Updates/s | CPU s | Last verdict to publication, s |
+|---|---|---|---|
+| `de21493` | 1,135 (1,094) | 30.6 (32.0) | 0.92 (0.95) |
+| With `--gateway-count 4 --process-count 16` | 1,519 (1,374) | 30.0 (31.7) | 0.84 (1.11) |
+| 0.2.0 | 1,349 (1,302) | 26.7 (28.6) | 0.32 (0.32) |
+| Flower 1.42 | 251 (219) | 19.9 (22.9) | |
+| Flower with TLS | 242 (206) | 20.7 (24.3) | |
+
+This is slower than 0.2.0, and the publication explains 0.6 of the 0.7 s. Of the further CPU, the controller has 1.4 s, the gateways 1.4
+and etcd 0.5. Smaller batches, the shared socket and `GOGC=40` are the suspects for the last two; the noise hid each by itself.
+
+The roofline is now 7.3 core-seconds: the earlier 6.7, and 0.6 for the step, half of it in 212 eigendecompositions. Eight times Flower
+allows 2.5 s in all, but six gateways need 3.1 s, and then the step is serial. Four gateways are not the default, for their memory.
+
+| Threads | 1 | 2 | 4 | 8 | 12 |
+|---|---|---|---|---|---|
+| `apply_sums`, s | 0.44, 0.52 | 0.31 | 0.31, 0.33 | 0.41 | 0.45 |
+
+With 12 threads and a sparse product for every block, the publication took 1.3 to 1.9 s. This benchmark's long round may move every
+weight, so blocks with many moves now use the dense product.
