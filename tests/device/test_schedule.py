@@ -54,6 +54,16 @@ def test_retries_of_different_devices_are_spread_and_respect_retry_after():
     assert 5 <= min(times) < max(times) <= 10
 
 
+def test_retries_after_an_isolation_respect_retry_after_and_the_budget():
+    schedule = create_schedule(ManualHost(), wait_seconds=6_000)
+    schedule.back_off(0, 0.001, deadline=0.5, is_isolated=True)
+    assert 1 <= schedule.next_contact <= 2
+    schedule.back_off(5, 0.001, deadline=0.5)
+    assert schedule.next_contact == 5
+    schedule.back_off(0, 0.01, deadline=0.5, is_isolated=True)
+    assert schedule.next_contact == 6_000
+
+
 def test_verdict_waits_for_the_regular_contact_once_the_deadline_has_passed():
     schedule = create_schedule(ManualHost(), wait_seconds=6_000)
     schedule.back_off(0, 0.0, deadline=0.5)

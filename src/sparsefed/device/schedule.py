@@ -121,8 +121,9 @@ class ContactSchedule:
             and budget_share <= _MAXIMUM_ISOLATION_RETRY_SHARE
         ):
             self._isolation_retry_count += 1
-            seconds = 0.0 if is_failover else max(_FIRST_BACKOFF_SECONDS, minimum_seconds)
-            self.next_contact = now + seconds * jitter
+            # The gateway has already randomized `minimum_seconds`.
+            seconds = max(_FIRST_BACKOFF_SECONDS * jitter, minimum_seconds)
+            self.next_contact = now if is_failover else now + seconds
             self.save()
             return
         self._failure_count += 1
