@@ -10,7 +10,9 @@ import numpy as np
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
+from sparsefed.cluster.etcd.history import read_history_times
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -147,6 +149,7 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
         for pointer in pointers:
             blobs.read(pointer.key)
         check_database_file(node.data_directory / "etcd")
+        read_history_times(node.data_directory / "etcd")
         log = summarize_log(node.data_directory / "etcd")
         if log is None or log.position[1] < status.raftIndex:
             contents.clear()
@@ -155,6 +158,7 @@ async def _are_copies_intact(cluster: LocalCluster, node: LocalNode) -> bool:
         BlobUnavailableError,
         CorruptLogError,
         CorruptDatabaseError,
+        CorruptFileError,
         OSError,
     ):
         contents.clear()
