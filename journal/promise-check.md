@@ -1,6 +1,52 @@
 # Independent check of the promises
 
-## The check of 0.3.0
+## The second check of 0.3.0
+
+Checked commit: 3019ee306515429bd435d54b76a272fa065eea6e. No run found a wrong answer or lost data. Two failed for other
+reasons. A model that wrote only the fixes below ran them, several at a time, on 4 cores of one busy machine.
+
+| Commit | Seed | Run | Acknowledged | Versions | Result |
+|---|---|---|---|---|---|
+| 3019ee3 | 9006 | `local`, linear recipe, 13 faults of processes, disks and the network | 689 | 61 | Passed |
+| 3019ee3 | 9003 | `tools.bit_flips`, three nodes, 20 flips | | | 12 rejoined, 7 intact, **1 outage** |
+| 46ca94e | 9005 | `local`, default recipe, 1,300,000 parameters, 13 faults | 657 | 80 | Passed |
+| 46ca94e | 9003 | `tools.upgrade_check` from 0.2.0 | 582 | 103 | Passed |
+| b0dd1c3 | 9004 | `local`, five nodes, dense, 9 faults, 1 partial sum | 669 | 61 | Passed |
+| b0dd1c3 | 9002 | `tools.bit_flips`, one node, 30 flips | | | 22 stopped, 8 unaffected |
+| 4eaa285 | 9003 | `local`, seven nodes, dense, 1,300,000 parameters, 9 faults, 2 partial sums | 69 | 14 | Passed |
+| 653133c | 9002 | `lifecycle`, three gateways per node: backup, faults, rotation, restore, new model, faults | | | Passed |
+| 653133c | 9001 | `tools.bit_flips`, three nodes, 30 flips | | | 20 rejoined, 10 intact |
+| 653133c | 9005 to 9008 | Campaign of operations | | | Passed |
+| a3c4f6d | 9012 | Simulation at real size, 16 devices, 20% lost responses, 3 faults of the leader | 202 | 66 | Passed |
+| 46f80e8 | 9001 to 9004 | Campaign of simulations | | | Passed |
+| 46f80e8 | 9001 | `local`, linear recipe, 1,300,000 parameters, 12 faults | 772 | 77 | Passed |
+| 46f80e8 | 1 | `tools.upgrade_check` from 0.2.0 | | | **Failed** |
+
+- **The upgrade.** A decoded recipe got an empty `fixed_names` back, which upgraded nodes then served. Nodes of 0.2.0
+  skip that field, but its commands crashed on the status. 46de472 fixed it.
+- **The outage.** The tool took a flipped `history.json` for intact, and went on before the scrub had found it. It then flipped
+  the same file on a second voter and killed the third. With two corrupt disks of three, the cluster stopped and said
+  why, as documented. The tool now waits for that file's repair too. The same seed then passed, but no flip hit that
+  file, so that run does not test the change.
+- An empty database file made the check of etcd's pages raise `ValueError`. 347b774 fixed it.
+- Reading the changes did not reveal [the node that never served again](takeover.md#a-node-that-never-served-again).
+  The campaign of operations and the upgrade check have one gateway per node, so they cannot find it.
+
+Two scripts that were not kept also passed: the upgrade with 1,300,000 parameters and two gateways, and new agents that
+defer every payload against a node of 0.2.0.
+
+| Changed test | As strict as before? |
+|---|---|
+| `test_independent_arrivals_share_few_batches_within_the_maximum_delay` | **Looser**: 406 batches instead of 289 at 200 requests/s. It follows the new target of 64 per batch |
+| The two tests of the batch delay under saturation and late requests | **Removed** with those rules. One test covers the new rule |
+| The steering tests | Replaced with the design. **No test with real sockets** now shows that load spreads over gateways; one shows that a hung gateway is bypassed |
+| One wrong surge report among 10 or 30 devices | Changed behavior: the others keep a threshold, which may be 35% higher |
+| `bench soak` sets a quorum of 1 | **Easier**: its rounds no longer abort below the quorum |
+
+Not covered: separate machines, slow disks, a real HAProxy or proxy with deferred payloads, and the conversion of a large fleet's
+index keys. Only unit tests are known to reach a sum above 32 bits.
+
+## The first check of 0.3.0
 
 Checked commit: b4ba19ce4f983834cf0efe4273d4b3a4cf80df12. Its three runs passed, and so did those on three
 earlier commits. No seed was repeated. A model that wrote none of the product's code ran them, several at
