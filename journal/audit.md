@@ -126,3 +126,19 @@ history is missing or unfinished, or if a version has too many possible subsets.
 
 After a lost reply to a check-in, the only charge that the repeat need not show is exactly one upload
 limit, and only if the assignment has expired or the device lacks the wire bytes for it.
+
+## On several hosts
+
+A real-size shard's history has 22 to 39 MB, so 1,000 of them may not fit one host's disk. More than half of
+that is the final mass of its devices, which only the device's own check reads.
+
+| Design | Decision |
+|---|---|
+| Each shard sends its sum of each version | Rejected: the sum of two sparse updates is as large as both, and an upload without a verdict must stay separate |
+| A linear fingerprint of each payload | Rejected: the coordinator would have to record a second kind of digest |
+| **Shards check their devices, and split the payloads by base version** | Chosen: each part runs the single host's checker, and the results add up |
+
+Every scripted audit in the tests also runs in three parts, and must give the same result.
+
+For 40,000 real-size devices in 997 shards, three 8-core hosts copied 1.2 to 1.5 GB each in 12 s, and checked 163,760
+updates in 30 to 40 s. The split took about 3 s per shard in a rehearsal. The report needed 81 MB of `shard.json`.

@@ -120,3 +120,53 @@ distributed audit. A linear fingerprint of each payload would shrink the histori
 
 Each attached shard used to enroll its own devices. A cohort is a range of ranks, so 2,000 devices would have kept 50 of
 1,000 hosts busy (by reading). Shard 0 now enrolls the whole fleet in a random order.
+
+## The unscaled fleet: three more rehearsals
+
+The estimate above was wrong in one respect: 45 CPU minutes on one host keep 1,000 others waiting. Hence the
+[audit in parts](audit.md#on-several-hosts).
+
+| Rehearsal | Faults | Result |
+|---|---|---|
+| 10 hosts, 280 devices, 4 hours | Leader killed in a merge, leader partitioned, power loss on all nodes | 755 s, 174 versions, 5,705 updates, no violation. At most 1.7 GB per shard |
+| 991 shard processes on 10 hosts, 9 nodes, 40,000 devices, 162,500 parameters, noise instead of training; 16 versions | Leader killed in a merge | 2.4 s per round of 1,600 updates |
+| 100 hosts, 3,880 devices, and 900 idle participants of the clock | The three faults on the leader, and a destroyed host. After version 71 all shards but one were killed, to limit the cost | 6 s per round of 500 updates. No violation; 69 of 71 sums were verified, with the destroyed host's history from a neighbor's copy |
+
+- **Uneven shards.** A window lasts as long as its busiest shard. Devices are now dealt to the shards in the order of
+  their ranks. I did not measure this change by itself.
+- **Credentials.** Shard 0 enrolled 40,000 devices in 6 s. Then all shards asked the first node for their credentials,
+  timed out and asked the next, for 80 s. Each now starts at another node. In the full run it still took about a minute.
+- **Reconnections.** After a failover, 1,000 TLS handshakes at once cost the new leader its lease. A fixed delay of 2 s
+  kept the shards in lockstep, so the delay is now random.
+
+## The unscaled fleet on 1,000 hosts (commit cf519d4)
+
+`scenarios/unscaled-fleet.toml`, with three 8-core nodes of 4 gateways and 997 one-core shards. One run, with real
+training. It cost 646 core-hours, 176 of them for starting the machines.
+
+| Event | Effect |
+|---|---|
+| Leader killed 9 ms after sealing 1,607 updates on version 20 | Another node led after 2.6 s and published them after 15.6 s |
+| A follower partitioned from the other nodes, planned for 15 s | It was isolated for 9 s by its log. Rounds took 10 to 14 s |
+| Power loss on the leader after version 47, with a restart 4 minutes later | The next version came after 30 s |
+| `configure --round-seconds 480 --cohort-size 1000` before version 75, on day 0.052 | Not planned; see below. The next three versions had 6,299 to 12,326 updates |
+
+| Day | 0.01 | 0.02 | 0.03 | 0.05 | 0.10 | 0.167 | Target |
+|---|---|---|---|---|---|---|---|
+| Gain of the 128 MB tier, % | 6.8 | 10.6 | 11.6 | 12.4 | 13.0 | 13.5 | 11.0 |
+| 256 MB | 7.2 | 10.4 | 11.3 | 12.3 | 13.4 | 13.5 | 11.0 |
+| 512 MB | 7.3 | 10.2 | 11.5 | 12.7 | 13.5 | 13.7 | 11.1 |
+
+96 versions, 163,760 updates applied, 1,178 refused, 27,184 repeated requests and 1,813 reboots. No violation, no gap
+and no quarantined device. 1,885 devices had no acknowledged update; 2,000 joined late, most of them after the change.
+
+**The prediction was wrong.** I expected 5.3 s per round, and 19 minutes. Undisturbed rounds took 5 to 10 s, and the
+mean was 10.5 s. All 176 rounds would have exceeded the limit of 700 core-hours, so I lengthened them. A fixed round length
+also turns the fast pace off and trains the outer shells in every round. Only the curve up to day 0.05 is that of the defaults.
+
+- No rehearsal had both 1,600 contacts per round and real-size payloads. Together they brought each node's tunnel
+  process to 83 to 98% of a core, while the median shard was 13% busy. Nine nodes would probably have been better than three.
+- During these bursts a round trip between nodes took up to 0.35 s. Nodes declared themselves [slow](slow-nodes.md) 37
+  times, and the leader changed 13 times without an injected fault, each time with a replay. While one node was down,
+  the rule had no healthy majority to compare with, and the leader stayed. That is why I delayed its restart. A real
+  fleet's contacts do not all start at once, but one that saturates the nodes' links could cause the same. It is not fixed.

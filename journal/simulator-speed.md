@@ -130,3 +130,25 @@ had grown by one row, and rebuilt its inputs. The SGD steps took 4%.
 
 The remaining profile is flat: TLS, the codec and the network take about a tenth each. An evaluation of 256 devices
 takes 9 CPU seconds, so `interval_share` spaces them geometrically.
+
+## Real size on 32 cores
+
+24 devices at 8 sites, seed 3, one day, 16,250,000 parameters, 3 reboots a day, 10% of transfers cut and 400 test rows.
+The goal was 8 times the speed of `cd73d42`. Medians of 3 alternating runs on an otherwise idle machine:
+
+| Commit | Wall time, s (range) | CPU, s | Versions | Updates | From seals to publications, s | Between them, s |
+|---|---|---|---|---|---|---|
+| `cd73d42` | 323 (320 to 324) | 346 | 126 | 668 | 15 | 294 |
+| `d5fc098` | 188 (178 to 193) | 955 | 171 | 888 | 67 | 109 |
+
+That is 1.7 times, so the goal is missed. It allows 40 s, or 0.23 s per round. Rounds are serial and have six devices,
+the fast pace adds a third more of them, and the median merge with the Kronecker step alone takes 0.37 s.
+
+| Change, with generated sums on a busy machine | Before, s | After, s |
+|---|---|---|
+| The choice of moves updates its slopes only for the moves of each pass | 0.41 | 0.13 |
+| Three threads share the step's eigendecompositions | 0.41 | 0.25 |
+
+Both gave the same lattice after nine versions. Of the shards' time, evaluation takes 39%, gradient steps 24%, the
+replay of the residual's log 10% and the reported errors 9%. A cached residual was rejected, because the simulation
+would no longer read the agent's real files. Untried: evaluating while the next round runs.
