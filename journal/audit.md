@@ -134,7 +134,7 @@ that is the final mass of its devices, which only the device's own check reads.
 
 | Design | Decision |
 |---|---|
-| Each shard sends its sum of each version | Rejected: the sum of two sparse updates is as large as both, and an upload without a verdict must stay separate |
+| Each shard sends its sum of each version | Rejected: a shard has only about two updates per version, and an upload without a verdict must stay separate |
 | A linear fingerprint of each payload | Rejected: the coordinator would have to record a second kind of digest |
 | **Shards check their devices, and split the payloads by base version** | Chosen: each part runs the single host's checker, and the results add up |
 

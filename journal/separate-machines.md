@@ -166,7 +166,7 @@ also turns the fast pace off and trains the outer shells in every round. Only th
 
 - No rehearsal had both 1,600 contacts per round and real-size payloads. Together they brought each node's tunnel
   process to 83 to 98% of a core, while the median shard was 13% busy. Nine nodes would probably have been better than three.
-- During these bursts a round trip between nodes took up to 0.35 s. Nodes declared themselves [slow](slow-nodes.md) 37
+- During these bursts a round trip between nodes took up to 0.75 s. Nodes declared themselves [slow](slow-nodes.md) 37
   times, and the leader changed 13 times without an injected fault, each time with a replay. While one node was down,
   the rule had no healthy majority to compare with, and the leader stayed. That is why I delayed its restart. A real
   fleet's contacts do not all start at once, but one that saturates the nodes' links could cause the same. It is not fixed.

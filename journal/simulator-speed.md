@@ -149,6 +149,6 @@ the fast pace adds a third more of them, and the median merge with the Kronecker
 | The choice of moves updates its slopes only for the moves of each pass | 0.41 | 0.13 |
 | Three threads share the step's eigendecompositions | 0.41 | 0.25 |
 
-Both gave the same lattice after nine versions. Of the shards' time, evaluation takes 39%, gradient steps 24%, the
+Both gave the same lattice after nine versions. Of the shards' time in a profile on three cores, evaluation takes 39%, gradient steps 24%, the
 replay of the residual's log 10% and the reported errors 9%. A cached residual was rejected, because the simulation
 would no longer read the agent's real files. Untried: evaluating while the next round runs.
