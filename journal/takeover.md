@@ -74,6 +74,36 @@ Since its gateways share one listening socket, each of them shut it down when th
 marks the socket, and accepted connections inherit the mark. After each node had been slow once, no round committed. The tests only
 checked that the port was open again.
 
+## Retries under a partition that moves every 4 s
+
+The agents' records showed no growing timeout. Three refusals came within about a second, and the two immediate failovers counted
+towards the backoff. So the fourth attempt came 4 to 8 s later, and if it failed, the fifth fell past the deadline. The verdict then waited up
+to 15 minutes for the next contact. Up to 8 cheap retries now follow an isolated node's refusal, before the backoff begins.
+
+`experiments/cluster/moving_partition.py`, on 3 or 4 shared cores. Each value is one run, with 3 partitions of 24 s and about 165 contacts.
+
+| Agent | Uploads without a verdict | Slowest check-in, s | Slowest verdict, s | Mean kB per contact |
+|---|---|---|---|---|
+| Before | 4, 6, 2 | 10.1, 8.1, 8.8 | 908, 907, 493 | 10.3, 10.6, 10.6 |
+| 8 retries, with jitter on `Retry-After` | 0 | 11.0 | 9.0 | 11.1 |
+| **Without that jitter, because the gateway randomizes it** | 0, 0, 0 | 2.2, 6.4, 2.1 | 6.0, 7.2, 7.0 | 11.0, 10.9, 10.3 |
+
+The slowest contacts now wait for a quorum, or for the `Retry-After` of up to 5 s of a gateway that is not isolated. The price is 12 attempts
+instead of 4 from each due device during a long loss of the quorum. That load on the remaining gateways was not measured.
+
+## A learner's verification
+
+Each failed request restarted the comparison at the first key (see the last paragraph). Each page already had its own revision and needed two
+voters, so it now resumes at the first unfinished or disputed page. A new database file or run of etcd discards that progress. Only tests cover this;
+the run with 1,000,000 devices was not repeated. A page still takes several round trips, and a voter's scrub still restarts.
+
+## More updates applied than acknowledged
+
+One run applied 137,841 updates, and its clients saw 137,839 acknowledgements. In 23 of its 24 versions the counts are equal. The other has both
+extra updates, and a round that lost its quorum. In it, 42 agents uploaded and never got a verdict, 3 of them with an upload in progress at the fault.
+A second run has one extra update in 140,598, again only in a version with such agents (20). The records have no device numbers, so they cannot
+show that the extra updates are those agents'.
+
 ## Still missed
 
 **Three sites, 40 to 80 ms apart.** With 40,000 devices, eleven rounds had a verdict p99 of 1.4 s (worst 1.6), but a check-in p99 of 2.2 s
@@ -81,10 +111,10 @@ checked that the port was open again.
 publication, and read the new version's record twice more. Without those reads it was 1.9 s (2.2), but in another run, with 1,000,000
 devices and a learner, whose verdicts took 1.7 s. A serializable read for the confirmation would save more, and was not tried.
 
-**A partition that moves every 4 s.** TCP's backoff reconnects a node about 2 s late, and an election follows, so no quorum exists for most
+**A partition that moves every 4 s,** before the retries above. TCP's backoff reconnects a node about 2 s late, and an election follows, so no quorum exists for most
 of the time. That round kept 69% of its updates. 20 of 120 agents used up their quick retries, and left the verdict to their next contact.
 `net.ipv4.tcp_rto_max_ms=1000` hardly helped (40,000 devices: 75%; 13 and 7 agents). Resetting etcd's own connections was not built.
 
-**A second fault during a rejoin.** A killed voter returns as an empty learner, and voted again after 34 to 39 s in four of five cases. In the
+**A second fault during a rejoin,** before the verification resumed. A killed voter returns as an empty learner, and voted again after 34 to 39 s in four of five cases. In the
 fifth, another node failed after 44 s, and then every 40 s. Each fault restarted the comparison of all keys and was an outage. The learner
 had not voted 180 s after the last one, of which 140 s had the delays of three sites.
