@@ -85,7 +85,7 @@ Days until every tier of 4,000 generated devices reaches the target and keeps it
 | Seed | 51 | 52 | 53 |
 |---|---|---|---|
 | 10 MB: default, `stc` | 0.034, 0.059 | 0.037, 0.053 | 0.033, 0.058 |
-| 100 kB: default, `stc` | not run, 0.070 | 0.039, not run | 0.045, 0.081 |
+| 100 kB: default, `stc` | 0.049, 0.070 | 0.039, not run | 0.045, 0.081 |
 
 The factor fell from about 2 to between 1.4 and 1.8, because the changes that made the default faster helped `stc` more.
 On 10 MB, `stc` needs 4 to 5 times the bytes. On `wifi` it keeps the target sooner with all three seeds.
