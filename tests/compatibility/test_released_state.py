@@ -28,7 +28,11 @@ from tests.support.devices.device_processes import (
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 
-BACKED_UP_CLUSTERS = ["0.2.0/one_node", "0.2.0/three_nodes", "0.2.0/three_changed_nodes"]
+BACKED_UP_CLUSTERS = [
+    f"{release}/{name}"
+    for release in ("0.2.0", "0.3.0")
+    for name in ("one_node", "three_nodes", "three_changed_nodes")
+]
 
 
 def compute_sha256(data):
@@ -131,8 +135,9 @@ def test_backup_restores_whole_and_training_continues(tmp_path, name):
         check_training(tmp_path, client, expected)
 
 
-def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path):
-    extract_fixture("0.2.0/three_nodes", tmp_path)
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
+    extract_fixture(f"{release}/three_nodes", tmp_path)
     telemetry = read_telemetry(EXAMPLE_TELEMETRY_PATH, ("downlink_mbps", "client_count"))
     last_row = replace(telemetry, start_time=telemetry.timestamps[-1], values=telemetry.values[-1:])
 
@@ -142,7 +147,7 @@ def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path):
     np.testing.assert_array_equal(rows.values, telemetry.values)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path, release):
     expected = extract_fixture(f"{release}/simulation", tmp_path)
     output_directory = tmp_path / "output"
