@@ -39,7 +39,7 @@ def test_release_is_active_only_after_the_last_member_has_registered(tmp_path):
         await metadata.transact({}, released_values)
         assert await is_release_active(metadata, RELEASE_0_3)
         (entry,) = await metadata.read([MEMBERSHIP_KEY])
-        assert msgspec.json.decode(entry.value)["format_version"] != 1, "0.2.0 must refuse it"
+        assert msgspec.json.decode(entry.value)["format_version"] > 2, "0.3.0 must refuse it"
         await metadata.close()
 
     asyncio.run(run_upgrade(SqliteStore(tmp_path / "metadata.sqlite")))

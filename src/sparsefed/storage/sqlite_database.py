@@ -25,6 +25,7 @@ _MIGRATIONS = (
     INSERT INTO revisions SELECT key, revision FROM entries;
     """,
     "",  # The tables are unchanged, but 0.2.0 must refuse the values that 0.3.0 stores.
+    "",  # The same for 0.3.0 and 0.3.1.
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 # A flipped bit can change a column's storage class.

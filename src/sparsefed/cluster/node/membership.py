@@ -13,6 +13,7 @@ from sparsefed.cluster.node.checksummed_json import (
     write_checksummed_json,
 )
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
 MEMBERSHIP_PATH = "/v1/membership"
@@ -25,7 +26,7 @@ logger = structlog.get_logger()
 
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 1
+    format_version: Literal[1, 2, 3] = 1
     nodes: tuple[NodeConfig, ...]
     leaving_names: frozenset[str] = frozenset()
     """Nodes that are being removed. They serve their blobs but receive no new ones."""
@@ -40,8 +41,9 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(membership, revision=entry.revision)
 
     def activate_release(self, release: int) -> Self:
-        """0.2.0 refuses format 2, so it can neither start nor join once gated data may exist."""
-        return msgspec.structs.replace(self, format_version=2, release=release)
+        """Earlier releases refuse the new format, so none starts once gated data may exist."""
+        format_version = 3 if release >= RELEASE_0_3_1 else 2
+        return msgspec.structs.replace(self, format_version=format_version, release=release)
 
     @property
     def voters(self) -> list[NodeConfig]:

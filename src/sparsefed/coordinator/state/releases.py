@@ -7,6 +7,7 @@ from sparsefed.storage.metadata import MetadataStore
 
 RELEASE_0_3 = 300
 """The `VERSION_CODE` of 0.3.0."""
+RELEASE_0_3_1 = 301
 
 
 async def is_release_active(metadata: MetadataStore, release: int) -> bool:
