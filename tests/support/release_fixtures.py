@@ -7,14 +7,17 @@ import json
 import re
 import shutil
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import google_crc32c
 import msgspec
 import xxhash
 
-from sparsefed.device.state.state_files import write_state
+from sparsefed.device.meter import load_meter_state
+from sparsefed.device.observer import Observer
+from sparsefed.device.state.anchors import read_anchor
+from sparsefed.device.state.state_files import overwrite_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.local_cluster.ports import BLOCK_SIZE, reserve_port_block
 
@@ -41,7 +44,11 @@ def extract_fixture(name, directory):
     shutil.unpack_archive(FIXTURE_DIRECTORY / f"{name}.tar.xz", directory)
     # An upgrade does not copy the state, but the extraction does, which costs a device its meter.
     for path in directory.glob("*/state/anchor"):
-        write_state(DirectoryStorage(path.parent), "origin", _OriginRecord(path.stat().st_ctime_ns))
+        storage = DirectoryStorage(path.parent)
+        write_state(storage, "origin", _OriginRecord(path.stat().st_ctime_ns))
+        if (meter := load_meter_state(storage, Observer())).anchor:
+            anchor = read_anchor(storage, meter.anchor.index)
+            overwrite_record(storage, "meter", replace(meter, anchor=anchor))
     return json.loads((directory / "expected.json").read_bytes())
 
 
