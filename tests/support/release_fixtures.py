@@ -24,14 +24,15 @@ from sparsefed.local_cluster.ports import BLOCK_SIZE, reserve_port_block
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "compatibility" / "fixtures"
 
 _PORT_PATTERN = re.compile(rb'(127\.0\.0\.1:|_port":|_port = )(\d{5})')
-# The only checksummed metadata value with ports: the magic, the checksum and the JSON.
-_MEMBERSHIP_PATTERN = re.compile(
-    rb'(\xc1\x96\x5a\x02).{8}(\{"format_version".*?\}\].*?\})', re.DOTALL
-)
 _FRAME_HEADER = struct.Struct("<Q")
 # etcd's protobuf Record: the type, the CRC of all data so far, and the optional data with its size.
 _VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 _RECORD_PATTERN = re.compile(rb"(\x08.\x10)%b((?:\x1a%b)?)(.*)" % (_VARINT, _VARINT), re.DOTALL)
+# The checksummed metadata values with ports, in a put or a stored pair: key, size and magic.
+_VALUE_PATTERN = re.compile(
+    rb"(cluster/(?:membership|last-backup)).{0,16}?[\x12\x2a](%b)\xc1\x96\x5a\x02" % _VARINT,
+    re.DOTALL,
+)
 
 
 @dataclass(frozen=True)
@@ -62,7 +63,7 @@ def move_to_free_ports(directory):
 
     def replace_ports(data):
         data = _PORT_PATTERN.sub(lambda match: b"%b%d" % (match[1], ports[int(match[2])]), data)
-        return _MEMBERSHIP_PATTERN.sub(_update_membership_checksum, data)
+        return _update_value_checksums(data)
 
     for path in [config_path, *directory.rglob("credential.json"), *directory.rglob("snap/db")]:
         path.write_bytes(replace_ports(path.read_bytes()))
@@ -72,9 +73,14 @@ def move_to_free_ports(directory):
         path.write_bytes(b"".join(_update_log_checksums(replace_ports(path.read_bytes()))))
 
 
-def _update_membership_checksum(match):
-    seed = xxhash.xxh3_64_intdigest(b"cluster/membership")
-    return match[1] + xxhash.xxh3_64_digest(match[2], seed) + match[2]
+def _update_value_checksums(data):
+    result = bytearray(data)
+    for match in _VALUE_PATTERN.finditer(data):
+        size = sum((byte & 0x7F) << 7 * index for index, byte in enumerate(match[2]))
+        content = data[match.end() + 8 : match.end(2) + size]
+        checksum = xxhash.xxh3_64_digest(content, xxhash.xxh3_64_intdigest(match[1]))
+        result[match.end() : match.end() + 8] = checksum
+    return bytes(result)
 
 
 def _update_json_checksum(data):
