@@ -7,7 +7,6 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.progress import Progress, advance_progress
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, apply_changes
-from sparsefed.compression.change import round_change
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
@@ -88,13 +87,13 @@ def test_every_tier_sends_one_percent_of_the_model_on_the_first_day(pace, change
 
 
 @pytest.mark.parametrize("parameter_count", [300_000, 1_625_000, 5_000_000, 16_250_000])
-def test_first_day_does_not_enlarge_the_change_that_a_device_stores(parameter_count):
-    manifest, stored_changes = create_manifest(ForecasterConfig(parameter_count)), []
-    change = np.random.default_rng(0).integers(-999, 999, manifest.shell_bounds[1], np.int32)
-    for pace in (Pace.FAST, Pace.NORMAL):
-        count = create_plan(manifest, Settings(), FLEET, pace=pace).shells[0].nonzero_count
-        stored_changes.append(round_change(change.copy(), count, parameter_count).multiples)
-    assert stored_changes[0] == stored_changes[1]
+def test_first_day_update_is_a_small_part_of_what_a_device_stores(parameter_count):
+    manifest = create_manifest(ForecasterConfig(parameter_count))
+    first_count, normal_count = (
+        create_plan(manifest, Settings(), FLEET, pace=pace).shells[0].nonzero_count
+        for pace in (Pace.FAST, Pace.NORMAL)
+    )
+    assert first_count <= max(normal_count, min(15_000, manifest.shell_bounds[1] // 15))
 
 
 @pytest.mark.parametrize("daily_bytes", [40_000, 60_000, 100_000])

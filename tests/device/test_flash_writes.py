@@ -13,7 +13,7 @@ from sparsefed.protocol.messages import PartialDownload, Verdict
 from tests.device.test_state import create_agent, deliver_verdict, reboot, train
 from tests.support.devices.device_doubles import PowerLoss, create_square_manifest
 
-# Changes of the two wider slices are rounded, and those of the narrowest are not.
+# The residual of the two wider slices is a log, and that of the narrowest is not.
 MANIFEST = create_square_manifest(512)
 OLD_RECORD, NEW_RECORD = PartialDownload(1, 2, 3), PartialDownload(4, 5, 6)
 CONTACTS = st.tuples(
@@ -52,12 +52,6 @@ def test_mass_reconciles_after_a_power_loss_at_any_write(contacts):
     assert agent.observer.lost_names == []
 
 
-def test_update_of_the_smallest_tier_writes_under_125_kilobytes_across_a_rewrite():
-    agent = create_trained_agent(70, create_square_manifest(1224))
-    assert agent.storage.written_bytes["update"] < 70 * 125_000
-    agent.observer.assert_mass_reconciles(reboot(agent).updates)
-
-
 @pytest.mark.parametrize("tail", [b"\x01", bytes(4096), b"\x04\0\0\0" + b"garbage!"])
 def test_torn_entry_loses_no_mass(tail):
     agent = create_trained_agent(3)
@@ -66,17 +60,6 @@ def test_torn_entry_loses_no_mass(tail):
     train(agent)
     agent.observer.assert_mass_reconciles(reboot(agent).updates)
     assert (agent.updates.sequence, agent.observer.lost_names) == (4, [])
-
-
-@pytest.mark.parametrize("position", [0.6, 0.99])
-def test_corrupt_entry_of_a_settled_update_is_a_reported_loss(position):
-    agent = create_trained_agent(6)
-    content = bytearray(agent.storage.files["update"])
-    content[int(position * len(content))] ^= 1
-    agent.storage.files["update"] = bytes(content)
-    agent = reboot(agent)
-    assert (agent.updates.sequence, agent.observer.lost_names) == (6, ["update"])
-    assert not agent.updates.read_residual().any()
 
 
 @pytest.mark.parametrize("offset", [10, COPY_OFFSET + 10])

@@ -142,10 +142,11 @@ def test_residual_is_stored_in_the_narrowest_integer_type(scale, item_size):
 def test_mass_reconciles_across_reboots_with_a_deflated_residual():
     agent = create_agent(manifest=create_square_manifest(1_100))
     for verdict in (Verdict.REFUSED, Verdict.ACKNOWLEDGED):
-        train(agent, scale=5e-5, nonzero_count=110_000)  # Such a change is not rounded.
+        train(agent, scale=5e-5, nonzero_count=110_000)
         deliver_verdict(agent, verdict)
         agent = reboot(agent)
-    assert 1_100**2 < len(agent.storage.files["update"]) < 1.2 * 1_100**2
+    residual_bytes = len(agent.storage.files["update"]) - len(agent.updates.read_payload())
+    assert 1_100**2 < residual_bytes < 1.2 * 1_100**2
     agent.observer.assert_mass_reconciles(agent.updates)
 
 

@@ -16,7 +16,6 @@ from sparsefed.budget import pace
 from sparsefed.budget.costs import compute_contact_bytes
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Downlink
-from sparsefed.compression.change import round_change
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
@@ -168,9 +167,7 @@ class Federation:
         if rank * GOLDEN_RATIO % 1 >= 1 - self.faulty_share:
             residual[:] = self.generator.integers(-(2**29), 2**29, size)
         else:
-            change = to_fixed_point(self._train(tier, rank, published))
-            round_change(change, shell_plan.nonzero_count, self.manifest.parameter_count)
-            residual += change
+            residual += to_fixed_point(self._train(tier, rank, published))
         payload = compress_update(
             residual,
             self.manifest,

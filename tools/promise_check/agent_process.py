@@ -20,15 +20,12 @@ from numpy.typing import NDArray
 from sparsefed import open_agent, run_agent
 from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
-from sparsefed.device.observer import LoggingObserver
 from sparsefed.device.state.storage import DirectoryStorage
-from sparsefed.model.manifest import Manifest
 from sparsefed.telemetry.read_options import ReadOptions
 
 TELEMETRY_FILE_NAME = "telemetry.csv"
 ACTIVATIONS_FILE_NAME = "activations.txt"
 _FIXED_POINT_SCALE = 2.0**20
-_MINIMUM_ROUNDED_PARAMETER_COUNT = 180_000
 _REBOOT_SECONDS = 0.2
 _FLASH_ERROR_PROBABILITY = 0.02
 
@@ -40,22 +37,6 @@ def get_change_path(directory: Path, sequence: int) -> Path:
 
 class _RebootError(Exception):
     pass
-
-
-class _RoundingObserver(LoggingObserver):
-    """A large model's change is produced mass only after its rounding, which must be unbiased."""
-
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._manifest = Manifest.from_json((directory / "manifest.json").read_text())
-
-    def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
-        path = get_change_path(self._directory, sequence)
-        exact = np.load(path).astype(np.float64)
-        if self._manifest.parameter_count >= _MINIMUM_ROUNDED_PARAMETER_COUNT:
-            if abs(change[: len(exact)] @ exact - exact @ exact) > 0.02 * (exact @ exact):
-                raise SystemExit(f"the rounding of change {sequence} is biased")
-            np.save(path, change)
 
 
 class _RecordingHost(ForecastHost):
@@ -142,9 +123,8 @@ def main() -> None:
         _inject_flash_errors()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     state_directory = arguments.directory / "state"
-    observer = _RoundingObserver(arguments.directory)
     while True:
-        with open_agent(arguments.directory, observer) as agent, suppress(_RebootError):
+        with open_agent(arguments.directory) as agent, suppress(_RebootError):
             host = _RecordingHost(agent, arguments.directory, arguments.rebooting)
             run_agent(agent, host, host)
         for path in itertools.chain(*map(state_directory.glob, ["schedule", "shell-*"])):

@@ -22,6 +22,9 @@ from sparsefed.protocol.binary import (
     encode_record,
 )
 
+UPDATE_LOG_FORMAT_VERSION = 3
+"""The newest version. Only `update_log` writes it, and has another layout after the first frame."""
+
 _FORMAT_VERSION = 2
 _FRAME_HEADER = struct.Struct("<II")
 
@@ -38,7 +41,7 @@ def write_state(
     """Atomically replace the file `name` with `record` and the byte strings `frames`."""
 
     def generate_chunks() -> Iterator[bytes | memoryview]:
-        yield _encode_first_frame(record)
+        yield encode_first_frame(record, _FORMAT_VERSION)
         for frame in frames:
             yield _encode_frame_header(frame)
             yield frame
@@ -48,7 +51,7 @@ def write_state(
 
 def overwrite_record(storage: StateStorage, name: str, record: object) -> None:
     """Atomically replace a small record that changes often. Read it with `load_record`."""
-    storage.overwrite(name, _encode_first_frame(record))
+    storage.overwrite(name, encode_first_frame(record, _FORMAT_VERSION))
 
 
 def append_frame(storage: StateStorage, name: str, frame: bytes) -> None:
@@ -66,6 +69,8 @@ def read_state(
     if (prefix := next(frames, None)) is None:
         return None, frames
     first_frame, version = next(frames), int.from_bytes(prefix)
+    if version == UPDATE_LOG_FORMAT_VERSION:
+        raise DecodeError(f"format version {version} is that of an update log")
     decode = decode_version_1_record if version == 1 else decode_record
     return decode(record_type, first_frame), frames
 
@@ -89,9 +94,9 @@ def check_format(storage: StateStorage, name: str) -> None:
         next(_read_frames(storage, name), None)
 
 
-def _encode_first_frame(record: object) -> bytes:
+def encode_first_frame(record: object, format_version: int) -> bytes:
     encoded = encode_record(record)
-    return bytes([_FORMAT_VERSION]) + _encode_frame_header(encoded, _FORMAT_VERSION - 1) + encoded
+    return bytes([format_version]) + _encode_frame_header(encoded, format_version - 1) + encoded
 
 
 def _encode_frame_header(frame: bytes | memoryview, initial_checksum: int = 0) -> bytes:
@@ -107,15 +112,16 @@ def _read_frames(storage: StateStorage, name: str, start: int = 0) -> Iterator[b
         file_size = file.seek(0, io.SEEK_END)
         file.seek(start)
         # The checksum identifies a known version even if its byte is corrupt.
-        versions = [*range(1, _FORMAT_VERSION + 1), *file.read(1)]
+        versions = [*range(1, UPDATE_LOG_FORMAT_VERSION + 1), *file.read(1)]
         frame, checksum = _read_frame(file, file_size)
         version = next((v for v in versions if v and zlib.crc32(frame, v - 1) == checksum), None)
         if version is None:
             raise DecodeError("the first frame fails its checksum")
-        if version > _FORMAT_VERSION:
+        if version > UPDATE_LOG_FORMAT_VERSION:
             raise NewerFormatError(
                 f"the state file {name!r} has format version {version}, and this agent reads up "
-                f"to {_FORMAT_VERSION}; upgrade the agent, or delete the file and lose its content"
+                f"to {UPDATE_LOG_FORMAT_VERSION}; upgrade the agent, or delete the file and lose "
+                "its content"
             )
         yield bytes([version])
         yield frame

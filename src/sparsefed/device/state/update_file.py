@@ -1,7 +1,7 @@
-"""The file `update`: an update with the residual after it, and then a log of later updates.
+"""Formats 1 and 2 of the file `update`: an update and the residual after it, rewritten together.
 
-A log entry holds a rounded local change together with the update that followed it. Both a rewrite
-and an append therefore move mass between the residual and the update in one atomic write.
+Releases 0.2.0 and 0.3.0 appended a log of later updates, each with its rounded local change. That
+log is still read. A large residual is now written by `update_log`.
 """
 
 import contextlib
@@ -12,18 +12,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.change import RoundedChange
 from sparsefed.compression.codec import decode_blocks
 from sparsefed.device.state.residual_frames import add_frames, encode_frames, list_chunks
-from sparsefed.device.state.state_files import append_frame, read_state, write_state
+from sparsefed.device.state.state_files import read_state, write_state
 from sparsefed.device.state.storage import StateStorage
-from sparsefed.protocol.binary import DecodeError, decode_record, encode_record
+from sparsefed.protocol.binary import DecodeError, decode_record
 from sparsefed.protocol.messages import UpdateHeader
 
 UPDATE_FILE_NAME = "update"
-# Each update replays the log, so a longer one saves flash writes and costs processor time.
-_MAXIMUM_LOG_LENGTH = 63
-_MAXIMUM_LOG_BYTES = 12_000_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,11 +34,28 @@ class UpdateRecord:
 
 
 @dataclass(frozen=True, slots=True)
-class LogEntry:
+class _RoundedChange:
+    """The change is `step` times the vector of the payload `multiples`."""
+
+    step: int
+    multiples: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class _LogEntry:
     record: UpdateRecord
     was_previous_refused: bool
-    change: RoundedChange
+    change: _RoundedChange
     payload: bytes
+
+
+def add_payload_prefix(target: NDArray[np.int32], payload: bytes, size: int, factor: int) -> None:
+    """Add `factor` times a payload's vector of `size` values, as far as `target` holds it."""
+    for indices, values in decode_blocks(payload, size):
+        count = np.searchsorted(indices, len(target))
+        target[indices[:count]] += (factor * values[:count]).astype(np.int32)
+        if count < len(indices):
+            return
 
 
 class UpdateFile:
@@ -52,7 +65,7 @@ class UpdateFile:
         self.record: UpdateRecord | None = None
         self.has_torn_entry = False
         self._storage = storage
-        self._log_length = self._log_bytes = 0
+        self._log_length = 0
         self._logged_payload = b""
 
     @classmethod
@@ -68,20 +81,9 @@ class UpdateFile:
         file.has_torn_entry = True
         with contextlib.suppress(DecodeError):
             for frame in frames:
-                file._adopt_entry(decode_record(LogEntry, frame))
+                file._adopt_entry(decode_record(_LogEntry, frame))
             file.has_torn_entry = False
         return file
-
-    @property
-    def can_append(self) -> bool:
-        has_capacity = (
-            self._log_length < _MAXIMUM_LOG_LENGTH and self._log_bytes < _MAXIMUM_LOG_BYTES
-        )
-        return has_capacity and self.record is not None and not self.has_torn_entry
-
-    def append_entry(self, entry: LogEntry) -> None:
-        append_frame(self._storage, UPDATE_FILE_NAME, encode_record(entry))
-        self._adopt_entry(entry)
 
     def write_snapshot(
         self, record: UpdateRecord, payload: bytes, residual: NDArray[np.int32]
@@ -89,7 +91,7 @@ class UpdateFile:
         frames = itertools.chain([payload], encode_frames(residual))
         write_state(self._storage, UPDATE_FILE_NAME, record, frames)
         self.record, self.has_torn_entry = record, False
-        self._log_length = self._log_bytes = 0
+        self._log_length = 0
 
     def read_payload(self) -> bytes:
         """Return the payload of the last update."""
@@ -100,32 +102,23 @@ class UpdateFile:
         if self.record is None:
             return
         size = self.record.residual_size
-
-        def add_prefix(payload: bytes, factor: int = 1) -> None:
-            for indices, values in decode_blocks(payload, size):
-                count = np.searchsorted(indices, len(target))
-                target[indices[:count]] += (factor * values[:count]).astype(np.int32)
-                if count < len(indices):
-                    return
-
         snapshot = read_state(self._storage, UPDATE_FILE_NAME, UpdateRecord)[0] or self.record
         frames = self._read_frames()
         payload = next(frames)
         add_frames(target, frames, snapshot.residual_size)
         for frame in itertools.islice(frames, self._log_length):
-            entry = decode_record(LogEntry, frame)
+            entry = decode_record(_LogEntry, frame)
             if entry.was_previous_refused:
-                add_prefix(payload)
+                add_payload_prefix(target, payload, size, 1)
             payload = entry.payload
-            add_prefix(entry.change.multiples, entry.change.step)
-            add_prefix(payload, -1)
+            add_payload_prefix(target, entry.change.multiples, size, entry.change.step)
+            add_payload_prefix(target, payload, size, -1)
         if is_last_refused:
-            add_prefix(payload)
+            add_payload_prefix(target, payload, size, 1)
 
-    def _adopt_entry(self, entry: LogEntry) -> None:
+    def _adopt_entry(self, entry: _LogEntry) -> None:
         self.record, self._logged_payload = entry.record, entry.payload
         self._log_length += 1
-        self._log_bytes += len(entry.change.multiples) + len(entry.payload)
 
     def _read_frames(self) -> Iterator[bytes]:
         yield from read_state(self._storage, UPDATE_FILE_NAME, UpdateRecord)[1]

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.compression.change import MAXIMUM_STEP, RoundedChange, is_rounded, round_change
+from sparsefed.compression.change import is_logged
 from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import compress_update
 from sparsefed.device.allocation import allocate_weights
@@ -18,7 +18,8 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.residual_frames import find_peak, list_chunks
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
-from sparsefed.device.state.update_file import UPDATE_FILE_NAME, LogEntry, UpdateFile, UpdateRecord
+from sparsefed.device.state.update_file import UPDATE_FILE_NAME, UpdateFile, UpdateRecord
+from sparsefed.device.state.update_log import Commit, UpdateLog
 from sparsefed.model.fixed_point import SCALE, to_fixed_point
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.binary import DecodeError
@@ -44,7 +45,7 @@ class UpdateStore:
         self._storage = storage
         self._observer = observer
         self._last_verdict = _VerdictRecord(0, Verdict.ACKNOWLEDGED)
-        self._file = UpdateFile(storage)
+        self._file: UpdateFile | UpdateLog = UpdateFile(storage)
         self._is_loaded = False
 
     def load(self) -> None:
@@ -82,10 +83,7 @@ class UpdateStore:
     def allocate_workspace(self, assignment: Assignment) -> NDArray[np.float32]:
         """Return zeros for the slice's local change, and for the residual if it is rewritten."""
         size = self._manifest.shell_bounds[assignment.shell_count]
-        is_appended = self._file.can_append and is_rounded(
-            size, assignment.nonzero_count, self._manifest.parameter_count
-        )
-        return allocate_weights(size if is_appended else max(size, self._get_residual_size()))
+        return allocate_weights(max(size, self._get_residual_size()))
 
     def create_update(
         self, workspace: NDArray[np.float32], base_version: int, assignment: Assignment
@@ -96,14 +94,15 @@ class UpdateStore:
         """
         if self.pending is not None:
             raise RuntimeError(f"update {self.pending.sequence} is still pending")
-        is_usable = self._check_change(workspace, assignment.norm_bound)
+        size = self._manifest.shell_bounds[assignment.shell_count]
+        is_usable = self._check_change(workspace[:size], assignment.norm_bound)
         residual = workspace.view(np.int32)
-        for chunk in list_chunks(len(workspace)):
+        for chunk in list_chunks(size):
             residual[chunk] = to_fixed_point(workspace[chunk]) if is_usable else 0
-        trained_part = residual[: self._manifest.shell_bounds[assignment.shell_count]]
-        change = round_change(
-            trained_part, assignment.nonzero_count, self._manifest.parameter_count
-        )
+        trained_part = residual[:size]
+        entry = self._file.encode_entry(trained_part) if isinstance(self._file, UpdateLog) else None
+        if entry is not None:
+            residual = trained_part
         sequence = self.sequence + 1
         self._observer.record_change(sequence, residual)
         self._file.add_residual(residual, self._is_last_refused())
@@ -120,7 +119,7 @@ class UpdateStore:
             header = UpdateHeader(
                 sequence, base_version, assignment.shell_count, len(payload), digest
             )
-            self._save_update(header, payload, change, residual)
+            self._save_update(header, payload, entry, residual)
 
     def record_verdict(self, verdict: Verdict, sequence: int) -> None:
         """Settle the pending update. `sequence` is that of the coordinator's record."""
@@ -144,19 +143,24 @@ class UpdateStore:
         self,
         header: UpdateHeader,
         payload: bytes,
-        change: RoundedChange | None,
+        entry: bytearray | None,
         mass: NDArray[np.int32],
     ) -> None:
         record, previous = UpdateRecord(header, len(mass), find_peak(mass)), self._file.record
         if previous and previous.residual_size > len(mass):
             record = UpdateRecord(header, previous.residual_size, max(record.peak, previous.peak))
         self._observer.record_update(header, payload)
+        commit = Commit(record, payload, len(mass), self._is_last_refused())
         try:
-            if change is not None and self._file.can_append:
-                self._file.append_entry(LogEntry(record, self._is_last_refused(), change, payload))
+            if entry is not None and isinstance(self._file, UpdateLog):
+                self._file.append_entry(entry, commit)
+            elif is_logged(len(mass), self._manifest.parameter_count):
+                self._file = UpdateLog.write(self._storage, commit, mass)
             else:
                 add_payload(mass, payload, sign=-1)
-                self._file.write_snapshot(record, payload, mass)
+                file = UpdateFile(self._storage)
+                file.write_snapshot(record, payload, mass)
+                self._file = file
         except OSError:
             self.verify_update()  # The write may have happened before the error.
             raise
@@ -164,7 +168,7 @@ class UpdateStore:
     def _check_change(self, change: NDArray[np.float32], norm_bound: int) -> bool:
         peak = float(np.maximum(change.max(), -change.min())) * SCALE
         record = self._file.record
-        headroom = _MAXIMUM_RESIDUAL - MAXIMUM_STEP - (record.peak if record else 0)
+        headroom = _MAXIMUM_RESIDUAL - (record.peak if record else 0)
         limit = min(_MAXIMUM_CHANGE_FACTOR * norm_bound, headroom)
         if peak <= limit:
             return True
@@ -177,11 +181,20 @@ class UpdateStore:
         return self._file.record.residual_size if self._file.record else 0
 
     def _is_last_refused(self) -> bool:
-        return self.pending is None and self._last_verdict.verdict is Verdict.REFUSED
+        record = self._file.record
+        sequence = record.header.sequence if record else 0
+        return self._last_verdict == _VerdictRecord(sequence, Verdict.REFUSED)
 
-    def _load_file(self) -> UpdateFile:
+    def _read_file(self) -> UpdateFile | UpdateLog:
         try:
-            file = UpdateFile.load(self._storage)
+            return UpdateFile.load(self._storage)
+        except DecodeError:
+            # A log is readable even if its format version is not.
+            return UpdateLog(self._storage)
+
+    def _load_file(self) -> UpdateFile | UpdateLog:
+        try:
+            file = self._read_file()
         except DecodeError as error:
             return self._discard_file(str(error))
         if file.record is None:
@@ -190,9 +203,15 @@ class UpdateStore:
         if last.verdict is Verdict.SUPERSEDED and sequence <= last.sequence:
             return UpdateFile(self._storage)
         if sequence < last.sequence:
-            return self._discard_file(f"it ends at update {sequence}, before {last.sequence}")
-        if file.has_torn_entry:
+            cause = f"it ends at update {sequence}, before {last.sequence}"
+            # Any other missing update may have sent any part of the residual.
+            if last != _VerdictRecord(sequence + 1, Verdict.REFUSED):
+                return self._discard_file(cause)
+            self._observer.record_state_loss(UPDATE_FILE_NAME, f"only its last change: {cause}")
+        elif file.has_torn_entry:
             self._observer.record_dropped_change("its write was interrupted, or is damaged")
+        if isinstance(file, UpdateLog) and file.has_lost_mass:
+            self._observer.record_state_loss(UPDATE_FILE_NAME, "only a part, which is damaged")
         return file
 
     def _discard_file(self, cause: str) -> UpdateFile:
