@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from sparsefed.access_point.forecast_stream import ForecastStream
+from sparsefed.access_point.surge_counter import SurgeCounter
 from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import MemoryStorage
@@ -12,7 +13,9 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import fit_guard
-from sparsefed.model.weights import compute_weights
+from sparsefed.model.digest import compute_model_digest
+from sparsefed.model.weights import compute_shell_checksum, compute_weights
+from sparsefed.protocol.messages import Identity, Part
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
 from tests.support.telemetry_faults import inject_fault
@@ -219,3 +222,31 @@ def test_forecasts_during_training_hold_one_series_at_a_time():
         tracemalloc.stop()
     assert [forecast.training for forecast in forecasts] == [False, True, True, True]
     assert peak_bytes < 4_200_000
+
+
+def count_level_alarms(feed):
+    return SurgeCounter(CONFIG, 2.0, None).create_counts(feed.read(), feed.stream.predict_scores)
+
+
+def test_surge_counts_follow_a_restore_that_drops_the_version(caplog):
+    feed, untrained_feed = Feed(initial_weights=None), Feed(initial_weights=None)
+    checksum = compute_shell_checksum(feed.model.get_lattice())
+    feed.model.receive_part(Part(0, 0, 1, 0, 0, 0, checksum), b"")
+    assert feed.model.is_trained
+    feed.poll(2_500), untrained_feed.poll(2_500)
+
+    feed.model.adopt_identity(Identity(compute_model_digest(MANIFEST), 1, (None,)))
+    counts = count_level_alarms(feed)
+    assert any(counts.level_counts)
+    assert counts == count_level_alarms(untrained_feed)
+    assert not caplog.records
+
+
+def test_failed_surge_prediction_gives_no_level_counts_and_is_logged(monkeypatch, caplog):
+    feed = Feed()
+    feed.poll(2_500)
+    monkeypatch.setattr(Forecaster, "predict_surges", lambda *_: int("first"))
+    assert count_level_alarms(feed).level_counts == count_level_alarms(feed).level_counts == ()
+    monkeypatch.setattr(Forecaster, "predict_surges", lambda *_: int("second"))
+    count_level_alarms(feed)
+    assert len(caplog.records) == 2

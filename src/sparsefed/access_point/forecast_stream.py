@@ -119,10 +119,12 @@ class ForecastStream:
             )
         ]
 
-    def predict_scores(self, rows: Rows) -> Floats:
-        """Return the surge scores that the present classifier gives to past `rows`."""
+    def predict_scores(self, rows: Rows) -> Floats | None:
+        """Return the surge scores of past `rows` under the present weights, or None if unknown."""
         telemetry, rate = self._get_telemetry(), self._false_alarms_per_day
-        return self._predictor.predict_surges(telemetry, rows, rate).compute_scores()
+        self._discard_outdated_calibration(self._get_target(telemetry))
+        surges = self._predictor.predict_surges(telemetry, rows, rate)
+        return None if surges.is_prior else surges.compute_scores()
 
     def update_calibration(self) -> bool:
         """Do one short step of a due calibration. Return whether there was one to do."""

@@ -1,6 +1,7 @@
 """The guard's mix of persistence, the regression and the weights that the device holds now."""
 
 import logging
+import traceback
 from collections.abc import Iterator
 
 import numpy as np
@@ -30,7 +31,7 @@ class GuardedPredictor:
         self._forecaster = forecaster
         self._guard: Guard | None = None
         self._classifier: SurgeClassifier | None = None
-        self._logged_errors: set[type[Exception]] = set()
+        self._logged_errors: set[tuple[str, type[Exception], str, int | None]] = set()
 
     def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Values, Source]:
         """Return the forecasts from the observed `rows`, in the target's unit."""
@@ -117,6 +118,9 @@ class GuardedPredictor:
         return None
 
     def _log_error(self, fallback: str, error: Exception) -> None:
-        if type(error) not in self._logged_errors:
-            self._logged_errors.add(type(error))
+        """Log each kind of error once for each source line that raises it."""
+        *_, (frame, line_number) = traceback.walk_tb(error.__traceback__)
+        key = fallback, type(error), frame.f_code.co_filename, line_number
+        if key not in self._logged_errors:
+            self._logged_errors.add(key)
             _logger.error("a forecast falls back to %s", fallback, exc_info=error)

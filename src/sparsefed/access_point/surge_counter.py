@@ -102,7 +102,7 @@ class SurgeCounter:
                 counts.false_alarm_count += flag
 
     def create_counts(
-        self, telemetry: Telemetry, predict_scores: Callable[[Rows], Floats]
+        self, telemetry: Telemetry, predict_scores: Callable[[Rows], Floats | None]
     ) -> SurgeCounts:
         """Return the counts of the days before that of the newest row of `telemetry`."""
         last_day = get_last_finished_day(telemetry)
@@ -110,9 +110,10 @@ class SurgeCounter:
         rows, days, is_onset = self._label_rows(telemetry)
         is_in_period = (period.start <= days) & (days < period.stop)
         quiet_rows, level_counts = rows[is_in_period & ~is_onset], tuple[int, ...]()
-        if len(quiet_rows):
+        # Counts of 0 for rows without scores would lower the whole fleet's threshold.
+        if len(quiet_rows) and (scores := predict_scores(quiet_rows)) is not None:
             day_count = int(is_in_period.sum()) * telemetry.interval_seconds / SECONDS_PER_DAY
-            level_counts = count_level_alarms(predict_scores(quiet_rows), day_count)
+            level_counts = count_level_alarms(scores, day_count)
         finished = [counts for day, counts in self._days.items() if day in period]
         return SurgeCounts(
             last_day,

@@ -49,12 +49,14 @@ class Surges:
     """With the device's own threshold."""
     onset_rate: float = 0.0
     """The share of the device's past rows with an onset."""
+    is_prior: bool = False
+    """If True, no classifier has scored the rows."""
 
     @classmethod
     def from_prior(cls, row_count: int) -> "Surges":
         """Return the result of a device that has no classifier."""
         logits = np.full(row_count, PRIOR_LOGIT, np.float32)
-        return cls(apply_sigmoid(logits), np.zeros(row_count, np.bool_))
+        return cls(apply_sigmoid(logits), np.zeros(row_count, np.bool_), is_prior=True)
 
     def add_onsets(self, is_expected: Mask, probability: float) -> "Surges":
         """Return a copy with a flag, and at least `probability`, where `is_expected` is set."""

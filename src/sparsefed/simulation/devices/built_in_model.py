@@ -73,7 +73,9 @@ class BuiltInModel:
                 )
                 surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
                 if mask[0]:  # A later view depends on rows after the first origin.
-                    surges = dataclasses.replace(surges, onset_rate=part.onset_rate)
+                    surges = dataclasses.replace(
+                        surges, onset_rate=part.onset_rate, is_prior=part.is_prior
+                    )
             return surges
 
         return DevicePredictor(predict, predict_surges, self._has_coordinator and model is not None)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
-from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts
 from sparsefed.telemetry.measurements import Telemetry
@@ -41,7 +41,9 @@ class SurgeReporter:
         pairs = zip(times[is_new].tolist(), flags[is_new].tolist(), strict=True)
         self._counter.record_outputs(telemetry, {time: (flag, None) for time, flag in pairs})
         self._flagged_row_count, scores = telemetry.row_count, surges.compute_scores()
-        self._counts = self._counter.create_counts(
-            telemetry, lambda quiet_rows: scores.take(quiet_rows - start, mode="clip")
-        )
+
+        def get_scores(quiet_rows: Rows) -> Floats | None:
+            return None if surges.is_prior else scores.take(quiet_rows - start, mode="clip")
+
+        self._counts = self._counter.create_counts(telemetry, get_scores)
         return self._counts
