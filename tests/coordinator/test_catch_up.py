@@ -7,9 +7,11 @@ from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.downloads import differences
 from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.state.records import Head
-from sparsefed.protocol.messages import Action
+from sparsefed.protocol.messages import Action, PartialDownload
+from sparsefed.storage.blob_directory import BlobDirectory
 
 
 def test_device_on_schedule_gets_one_difference():
@@ -88,3 +90,37 @@ def test_sorted_sum_of_moves_has_the_bytes_of_the_dense_sum(index_count, dtype, 
         moves.append(differences._ShellMoves(b"", indices, values))
     assert differences._encode_sorted_sum(moves) == encode_dense(expected)
     assert differences._encode_sorted_sum([moves[-1], moves[-1]._replace(values=-values)]) == b""
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+async def test_cut_first_download_restarts_once_its_moves_are_deleted(
+    harness, monkeypatch, tmp_path, is_repeat
+):
+    monkeypatch.setattr(retention, "RETAINED_VERSION_COUNT", 70)
+    device, trainers = harness.devices[0], harness.devices[1:]
+    for _ in range(96):
+        await harness.run_round(trainers)
+    reply, chunks = await device.request()
+    device.receive_part(reply.parts[0], bytes(chunks[0][:100]))
+    assert device.progress[0].partial == PartialDownload(0, 96, 100)
+    device.transfer_number += not is_repeat
+    for _ in range(40):
+        await harness.run_round(trainers)
+    watermarks, _ = await retention.list_live_blobs(harness.context.metadata)
+    assert watermarks["moves"] == 64
+    BlobDirectory(tmp_path / "blobs").delete_garbage(watermarks)
+    harness.admission = Admission(harness.context)
+
+    while (await device.check_in()).action == Action.CHECK_IN:
+        pass
+    expected = await DifferenceStore(harness.context).read_lattice(136)
+    assert np.array_equal(device.lattice, expected[: len(device.lattice)])
+
+
+async def test_difference_survives_the_eviction_of_its_own_records(harness, monkeypatch):
+    for _ in range(6):
+        await harness.run_round()
+    key = differences.DifferenceKey(0, 1, 6)
+    expected = await DifferenceStore(harness.context).read_difference(key)
+    monkeypatch.setattr(differences, "_MAXIMUM_ENTRY_COUNT", 3)
+    assert await DifferenceStore(harness.context).read_difference(key) == expected

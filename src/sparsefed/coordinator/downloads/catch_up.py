@@ -6,7 +6,12 @@ import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
-from sparsefed.coordinator.downloads.differences import Difference, DifferenceKey
+from sparsefed.coordinator.downloads.differences import (
+    Difference,
+    DifferenceKey,
+    is_difference_available,
+)
+from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVersions
 from sparsefed.coordinator.state.records import Head
 from sparsefed.coordinator.state.versions import is_version_retained
 from sparsefed.protocol.messages import Part, ShellProgress
@@ -24,23 +29,29 @@ class DownloadPlan(NamedTuple):
     """The number of leading shells that are at the head version after the parts."""
 
 
-def find_route(head: Head, from_version: int, period_slots: float) -> list[int]:
+def find_route(
+    head: Head, from_version: int, period_slots: float, rejected: RejectedVersions = NONE_REJECTED
+) -> list[int]:
     """Return the versions through which a shell gets to the head, from its first base on.
 
     A device that is about on schedule gets one difference. Others go through anchors, so a fleet at
     arbitrary versions shares a few large differences, and only small ones are particular to one.
+    A device uses every version on its route, so the route skips an anchor in `rejected`.
     """
     if not is_version_retained(head, from_version):
         from_version = 0
-    route = [from_version, head.version]
+    route = {from_version, head.version}
     if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
-        route.append(math.ceil(from_version / ANCHOR_INTERVAL) * ANCHOR_INTERVAL)
-        route.append(head.version // ANCHOR_INTERVAL * ANCHOR_INTERVAL)
-    return sorted({version for version in route if is_version_retained(head, version)})
+        for index in math.ceil(from_version / ANCHOR_INTERVAL), head.version // ANCHOR_INTERVAL:
+            anchor = index * ANCHOR_INTERVAL
+            if _is_valid_step(head, rejected, from_version, anchor):
+                route.add(anchor)
+    return sorted(route)
 
 
 async def plan_download(
     head: Head,
+    rejected: RejectedVersions,
     shells: Sequence[ShellProgress],
     period_slots: float,
     byte_limits: Sequence[int],
@@ -51,7 +62,7 @@ async def plan_download(
     for shell, (progress, byte_limit) in enumerate(zip(shells, byte_limits, strict=True)):
         if progress.version > head.version:
             return DownloadPlan(tuple(parts), shell)
-        for key, offset in _list_steps(head, shell, progress, period_slots):
+        for key, offset in _list_steps(head, rejected, shell, progress, period_slots):
             available = byte_limit - sum(part.length for part in parts)
             if available < 0:
                 return DownloadPlan(tuple(parts), shell)
@@ -67,14 +78,20 @@ async def plan_download(
 
 
 def resume_download(
-    head: Head, shells: Sequence[ShellProgress], parts: Sequence[Part], byte_limit: int
+    head: Head,
+    rejected: RejectedVersions,
+    shells: Sequence[ShellProgress],
+    parts: Sequence[Part],
+    byte_limit: int,
 ) -> DownloadPlan:
     """Return up to `byte_limit` bytes of what a device still lacks of its charged `parts`."""
     progress = list(shells)
     remaining_parts = []
     for charged_part in parts:
-        shell = charged_part.shell
-        if shell < len(progress) and (part := _trim_part(head, charged_part, progress[shell])):
+        shell, versions = charged_part.shell, (charged_part.from_version, charged_part.to_version)
+        if shell >= len(progress) or not _is_valid_step(head, rejected, *versions):
+            continue
+        if part := _trim_part(charged_part, progress[shell]):
             if part.length > byte_limit:
                 if byte_limit >= _MINIMUM_PARTIAL_BYTES:
                     remaining_parts.append(dataclasses.replace(part, length=byte_limit))
@@ -93,21 +110,25 @@ def count_leading_shells(shells: Sequence[ShellProgress], version: int) -> int:
 
 
 def _list_steps(
-    head: Head, shell: int, progress: ShellProgress, period_slots: float
+    head: Head, rejected: RejectedVersions, shell: int, progress: ShellProgress, period_slots: float
 ) -> list[tuple[DifferenceKey, int]]:
     """Return the differences that bring a shell to the head, each with its first missing byte."""
     steps = []
     version, partial = progress.version, progress.partial
-    if partial and _can_apply(head, partial.from_version, partial.to_version, version):
+    if (
+        partial
+        and _can_apply(partial.from_version, partial.to_version, version)
+        and _is_valid_step(head, rejected, partial.from_version, partial.to_version)
+    ):
         key = DifferenceKey(shell, partial.from_version, partial.to_version)
         steps.append((key, partial.received_bytes))
         version = partial.to_version
-    route = find_route(head, version, period_slots)
+    route = find_route(head, version, period_slots, rejected)
     return steps + [(DifferenceKey(shell, *pair), 0) for pair in itertools.pairwise(route)]
 
 
-def _trim_part(head: Head, part: Part, progress: ShellProgress) -> Part | None:
-    if not _can_apply(head, part.from_version, part.to_version, progress.version):
+def _trim_part(part: Part, progress: ShellProgress) -> Part | None:
+    if not _can_apply(part.from_version, part.to_version, progress.version):
         return None
     partial, offset, stop = progress.partial, 0, part.offset + part.length
     if partial and (partial.from_version, partial.to_version) == (
@@ -120,10 +141,11 @@ def _trim_part(head: Head, part: Part, progress: ShellProgress) -> Part | None:
     return dataclasses.replace(part, offset=min(offset, stop), length=max(0, stop - offset))
 
 
-def _can_apply(head: Head, from_version: int, to_version: int, held_version: int) -> bool:
-    return (
-        from_version in (0, held_version)
-        and to_version > held_version
-        and is_version_retained(head, from_version)
-        and is_version_retained(head, to_version)
-    )
+def _can_apply(from_version: int, to_version: int, held_version: int) -> bool:
+    return from_version in (0, held_version) and to_version > held_version
+
+
+def _is_valid_step(
+    head: Head, rejected: RejectedVersions, from_version: int, to_version: int
+) -> bool:
+    return to_version not in rejected and is_difference_available(head, from_version, to_version)

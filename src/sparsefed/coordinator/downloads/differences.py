@@ -12,12 +12,18 @@ from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense
 from sparsefed.coordinator.downloads.file_cache import FileCache
 from sparsefed.coordinator.downloads.task_cache import TaskCache
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.state.records import Head, VersionRecord
 from sparsefed.coordinator.state.version_archive import read_version_history
-from sparsefed.coordinator.state.versions import read_payloads, read_snapshots
+from sparsefed.coordinator.state.versions import (
+    is_version_retained,
+    read_payloads,
+    read_snapshots,
+)
 
 SNAPSHOT_INTERVAL = 64
 
+# A longer difference is computed from snapshots.
+_MAXIMUM_COMPOSED_VERSION_COUNT = 2 * SNAPSHOT_INTERVAL
 _DIFFERENCE_CACHE_BYTES = 24 << 20
 _MOVES_CACHE_BYTES = 24 << 20
 # Just above the number of retained versions, so that a small model's caches stop growing there.
@@ -53,8 +59,7 @@ class DifferenceStore:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        # The moves of a model's first version are relative to version 0, not to its predecessor.
-        self._zero_version = max(context.model_version - 1, 0)
+        self._zero_version = _get_zero_version(context.model_version)
         self._shell_sizes = np.diff(context.manifest.shell_bounds).tolist()
         self._files = FileCache(context.cache_directory / "differences")
         self._records: LRUCache[int, VersionRecord] = LRUCache(_MAXIMUM_ENTRY_COUNT)
@@ -67,7 +72,7 @@ class DifferenceStore:
         self._records[record.version] = record
 
     async def read_difference(self, key: DifferenceKey) -> Difference:
-        """Return a difference between two retained versions."""
+        """Return a difference for which `is_difference_available` holds."""
         return await self._differences.get(key)
 
     async def read_checksum(self, shell: int, version: int) -> int:
@@ -96,7 +101,7 @@ class DifferenceStore:
     async def _compute_difference(self, key: DifferenceKey) -> bytes:
         shell, from_version, to_version = key
         from_version = from_version or self._zero_version
-        if to_version - from_version > 2 * SNAPSHOT_INTERVAL:
+        if to_version - from_version > _MAXIMUM_COMPOSED_VERSION_COUNT:
             lattice = await self._read_shell(shell, to_version)
             lattice -= await self._read_shell(shell, from_version)
             return await asyncio.to_thread(encode_dense, lattice)
@@ -131,10 +136,14 @@ class DifferenceStore:
 
     async def _read_records(self, first: int, last: int) -> list[VersionRecord]:
         versions = range(first, last + 1)
-        if missing := [version for version in versions if version not in self._records]:
-            records = await read_version_history(self._context, missing[0], last)
-            self._records.update((record.version, record) for record in records)
-        return [self._records[version] for version in versions]
+        # This call or a concurrent one can evict any record from the cache.
+        found = {
+            version: self._records[version] for version in versions if version in self._records
+        }
+        if missing := [version for version in versions if version not in found]:
+            for record in await read_version_history(self._context, missing[0], last):
+                found[record.version] = self._records[record.version] = record
+        return [found[version] for version in versions]
 
     async def _load_moves(self, version: int) -> list[_ShellMoves]:
         [record] = await self._read_records(version, version)
@@ -154,6 +163,22 @@ class DifferenceStore:
 
     def _create_shell(self, shell: int) -> Lattice:
         return np.zeros(self._shell_sizes[shell], self._context.manifest.index_dtype)
+
+
+def is_difference_available(head: Head, from_version: int, to_version: int) -> bool:
+    """Return whether the blobs from which a difference is computed are retained.
+
+    Snapshots are no substitute for deleted moves: they can give other bytes than a device has.
+    """
+    zero_version = _get_zero_version(head.model_version)
+    if from_version == 0 and to_version - zero_version <= _MAXIMUM_COMPOSED_VERSION_COUNT:
+        from_version = zero_version + 1
+    return is_version_retained(head, from_version) and is_version_retained(head, to_version)
+
+
+def _get_zero_version(model_version: int) -> int:
+    """The moves of a model's first version are relative to version 0, not to its predecessor."""
+    return max(model_version - 1, 0)
 
 
 def _add_moves(lattice: Lattice, moves: Sequence[_ShellMoves]) -> Lattice:

@@ -23,6 +23,7 @@ from sparsefed.coordinator.state.commits import RecordWrite, UpdateWrite, Write,
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
     EPOCH_KEY,
     HEAD_KEY,
     SECRETS_KEY,
@@ -149,7 +150,7 @@ class Admission:
                 return refuse_identity(read.context, read.record, header, identity).reply
             decision = decide_upload(read.context, read.record, header, payload, read.cache.screen)
             if decision.stages_update and decision.record is not None:
-                write = RecordWrite(device_number, read.revision, decision.record)
+                write = _create_write(device_number, read, decision.record)
                 head_revision = read.context.view.revisions[HEAD_KEY]
                 slot = _get_scheduled_slot(read)
                 update = UpdateWrite(write, head_revision, header, payload, slot)
@@ -164,7 +165,7 @@ class Admission:
     async def _commit_record(self, device_number: int, read: _Read, decision: Decision) -> bool:
         if decision.record is None:
             return True
-        return await self._commit_write(RecordWrite(device_number, read.revision, decision.record))
+        return await self._commit_write(_create_write(device_number, read, decision.record))
 
     async def _commit_write(self, write: Write) -> bool:
         """Return False if the request must be decided again."""
@@ -209,7 +210,7 @@ class Admission:
         if (request_time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
         context = RequestContext(
-            self._context.manifest, view.select_site(record.site), request_time
+            self._context.manifest, view.select_site(record.site), request_time, cache.rejected
         )
         return _Read(context, record, revision, cache)
 
@@ -254,6 +255,13 @@ def _decode_enrolled_record(
         raise RetryLaterError(f"{cause}, and has no devices: run 'sparsefed restore'")
     _logger.error("enrollment_lost", error=cause, remedy="enroll the device again")
     raise AuthenticationError(cause)
+
+
+def _create_write(device_number: int, read: _Read, record: DeviceRecord) -> RecordWrite:
+    view = read.context.view
+    return RecordWrite(
+        device_number, read.revision, record, view.control, view.revisions[CONTROL_KEY]
+    )
 
 
 async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memoryview]:

@@ -81,7 +81,8 @@ async def _decide_reply(
         record = query.record or record
         # The device has just synchronized, unless its verdict has waited for a whole period.
         is_repeat = ledger.is_repeat(record.ledger, check_in.transfer_number)
-        needs_transfer = is_repeat or selection.is_due(context, record)
+        is_rolled_back = check_in.shells[0].version in context.rejected
+        needs_transfer = is_repeat or is_rolled_back or selection.is_due(context, record)
         if query.reply.action == Action.UPLOAD or not needs_transfer:
             return query
     decision = await _decide_transfer(context, record, check_in, read_difference)
@@ -204,7 +205,7 @@ async def _start_transfer(
     ]
     period_slots = plan.tiers[record.tier].period_slots
     parts, current_count = await plan_download(
-        head, shells, period_slots, download_limits, read_difference
+        head, context.rejected, shells, period_slots, download_limits, read_difference
     )
     charged = ledger.charge_download(record.ledger, check_in.transfer_number, parts)
     record = replace(record, ledger=charged)
@@ -233,10 +234,11 @@ def _repeat_transfer(
     shells = check_in.shells[: context.get_shell_count(record)]
     # A repeat is free in the ledger, but the failed attempts have cost the device wire bytes.
     wire_limit = allowance.compute_wire_limit(context, record, check_in)
-    parts, current_count = resume_download(head, shells, transfer.parts, wire_limit)
+    rejected = context.rejected
+    parts, current_count = resume_download(head, rejected, shells, transfer.parts, wire_limit)
     if parts:
         record = replace(record, ledger=ledger.count_download_repeat(record.ledger))
-    if parts != resume_download(head, shells, transfer.parts, plan.daily_bytes).parts:
+    if parts != resume_download(head, rejected, shells, transfer.parts, plan.daily_bytes).parts:
         record = selection.advance_due_time(context, record, context.day_end)
         return Decision(
             context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
@@ -249,6 +251,9 @@ def _repeat_transfer(
             record, action=Action.TRAIN, parts=parts, assignment=assignment
         )
     else:
-        action = Action.WAIT if exclusion else Action.CHECK_IN
+        # The parts were chosen before any later rollback, which an excluded device needs too.
+        version = max([shells[0].version, *(p.to_version for p in parts if p.shell == 0)])
+        lacks_rollback = version < rejected.last_rollback_version
+        action = Action.WAIT if exclusion and not lacks_rollback else Action.CHECK_IN
         reply = context.create_reply(record, action=action, reason=exclusion, parts=parts)
     return Decision(reply, record)

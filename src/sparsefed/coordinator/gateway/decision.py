@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVersions
 from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
@@ -25,6 +26,7 @@ class RequestContext:
     manifest: Manifest
     view: ClusterView
     time: float
+    rejected: RejectedVersions = NONE_REJECTED
 
     @property
     def day_end(self) -> float:

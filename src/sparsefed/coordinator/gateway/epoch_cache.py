@@ -7,6 +7,7 @@ import structlog
 
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     Epoch,
@@ -15,6 +16,7 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     get_version_key,
 )
+from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
 from sparsefed.storage.metadata import Entry
 
@@ -39,19 +41,30 @@ class EpochCache:
         self._highest_lost_version = 0
         self._metadata = context.metadata
         self.newest = VersionEntry()
+        self.rejected = NONE_REJECTED
+        """By the rollbacks up to `newest`."""
 
     async def record_head(self, head: Head, entry: Entry | None) -> None:
         """Advance `newest` to `head`, before any of its versions is cached.
 
         `entry` was read with `head`. It saves a round trip if it is the record of that version.
         """
-        if head.version > self.newest.version:
-            if entry is None or entry.key != get_version_key(head.version):
-                (entry,) = await self._metadata.read([get_version_key(head.version)])
-            if head.version > self.newest.version:  # A concurrent call may have advanced it.
-                self.newest = VersionEntry(head.version, entry)
-                if entry is not None:
-                    self.differences.add_record(decode_value(VersionRecord, entry.value))
+        if head.version <= self.newest.version:
+            return
+        first_version = max(self.newest.version, head.oldest_version) + 1
+        records = await read_versions(self._metadata, first_version, head.version - 1)
+        if entry is None or entry.key != get_version_key(head.version):
+            (entry,) = await self._metadata.read([get_version_key(head.version)])
+        if head.version <= self.newest.version:  # A concurrent call has advanced it.
+            return
+        if entry is not None:
+            records.append(decode_value(VersionRecord, entry.value))
+            self.differences.add_record(records[-1])
+        self.newest = VersionEntry(head.version, entry)
+        # The first version of a model has a `rollback_target` too.
+        self.rejected = self.rejected.add_records(
+            record for record in records if record.version > head.model_version
+        )
 
     async def find_mismatch(self, head: Head, message: CheckIn | UpdateHeader) -> Identity | None:
         """Return the coordinator's identity if `message` has the fingerprint of another.

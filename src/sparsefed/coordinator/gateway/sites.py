@@ -6,11 +6,19 @@ from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_DAY
 
 
+def find_pause(context: RequestContext, record: DeviceRecord) -> Reason:
+    """Return whether the whole fleet or the site of `record` is paused, as a reason."""
+    if context.view.control.settings.paused:
+        return Reason.PAUSED
+    site = context.view.sites.get(record.site)
+    return Reason.SITE_PAUSED if site and site.paused else Reason.NONE
+
+
 def find_site_exclusion(context: RequestContext, record: DeviceRecord) -> Reason:
+    if reason := find_pause(context, record):
+        return reason
     if (site := context.view.sites.get(record.site)) is None:
         return Reason.NONE
-    if site.paused:
-        return Reason.SITE_PAUSED
     is_within_hours = site.is_within_hours(context.view.convert_to_utc(context.time))
     return Reason.NONE if is_within_hours else Reason.OUTSIDE_TRAINING_HOURS
 

@@ -8,6 +8,7 @@ from sparsefed.compression.codec import CodecError
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.quarantine import screen_update
+from sparsefed.coordinator.gateway.sites import find_pause
 from sparsefed.coordinator.state.records import DeviceRecord, Receipt
 from sparsefed.protocol.messages import Action, Reason, Reply, UpdateHeader, Verdict
 
@@ -78,6 +79,9 @@ def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateH
         return Reason.ALREADY_CONTRIBUTED
     if record.selected_version != head.version:
         return Reason.NOT_SELECTED
+    # A paused cluster keeps its version open, so an assignment would otherwise never expire.
+    if reason := find_pause(context, record):
+        return reason
     if not 1 <= header.shell_count <= context.get_shell_count(record):
         return Reason.INVALID_PAYLOAD
     if header.size > plan.shells[header.shell_count - 1].upload_bytes:

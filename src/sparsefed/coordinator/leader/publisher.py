@@ -15,8 +15,10 @@ from sparsefed.coordinator.leader.round_events import RoundEvent
 from sparsefed.coordinator.state import head_transitions
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
     HEAD_KEY,
     SNAPSHOT_PREFIX,
+    Control,
     Head,
     VersionRecord,
     encode_value,
@@ -24,7 +26,11 @@ from sparsefed.coordinator.state.records import (
     get_version_key,
 )
 from sparsefed.coordinator.state.segments import Segments, count_updates, read_segments
-from sparsefed.coordinator.state.transactions import read_record, transact_across_failovers
+from sparsefed.coordinator.state.transactions import (
+    ControlCondition,
+    read_record,
+    transact_under_control,
+)
 from sparsefed.coordinator.state.version_archive import archive_versions
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
@@ -69,8 +75,7 @@ class Publisher:
             return
         segments = await self.read_segments(head.version)
         update_count = count_updates(segments)
-        is_below_quorum = 0 < update_count < view.control.plan.quorum
-        if head.rollback and is_below_quorum and not head.rollback.allow_below_quorum:
+        if _lacks_quorum(head, update_count, view.control):
             await write_head(self._context, view, head_transitions.cancel_rollback(head))
             return
         if head.replacement and update_count == 0:
@@ -127,7 +132,8 @@ class Publisher:
             comparisons |= snapshot.lattice.blob.get_comparisons()
             puts[get_snapshot_key(version)] = encode_value(snapshot)
         expired = [(SNAPSHOT_PREFIX, get_snapshot_key(head.oldest_version))]
-        if await transact_across_failovers(context.metadata, comparisons, puts, expired):
+        condition = _create_condition(view, record.update_counts[0])
+        if await transact_under_control(context.metadata, condition, comparisons, puts, expired):
             return True
         # If an earlier attempt or leader has published the same result, no replay is needed.
         stored = await read_record(context.metadata, get_version_key(version), VersionRecord)
@@ -164,6 +170,22 @@ class Publisher:
                 await archive_versions(self._context, sealed_view.head.oldest_version)
         except (BlobUnavailableError, MetadataUnavailableError) as error:
             _logger.warning("checkpoint_failed", version=version, error=str(error))
+
+
+def _lacks_quorum(head: Head, update_count: int, control: Control) -> bool:
+    """Return whether a rollback or replacement would commit too few updates without consent."""
+    needs_quorum = head.rollback is not None and not head.rollback.allow_below_quorum
+    return needs_quorum and 0 < update_count < control.plan.quorum
+
+
+def _create_condition(view: ClusterView, update_count: int) -> ControlCondition:
+    """Return what the publication of the sealed `view.head` assumes about the settings."""
+
+    def is_met_by(control: Control) -> bool:
+        has_same_recipe = control.settings.recipe == view.control.settings.recipe
+        return has_same_recipe and not _lacks_quorum(view.head, update_count, control)
+
+    return ControlCondition(view.revisions[CONTROL_KEY], is_met_by)
 
 
 def _create_next_head(head: Head, record: VersionRecord, oldest_version: int) -> Head:

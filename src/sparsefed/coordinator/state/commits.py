@@ -1,11 +1,13 @@
 """Commits a batch of decisions in one metadata transaction."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import NamedTuple
 
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
+    Control,
     DeviceRecord,
     Segment,
     StagedUpdate,
@@ -13,7 +15,7 @@ from sparsefed.coordinator.state.records import (
     get_device_key,
     get_segment_prefix,
 )
-from sparsefed.coordinator.state.transactions import transact_across_failovers
+from sparsefed.coordinator.state.transactions import ControlCondition, transact_under_control
 from sparsefed.coordinator.state.versions import join_payloads, list_payload_offsets
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.storage.blobs import BlobPointer, BlobStore, BlobUnavailableError
@@ -27,6 +29,9 @@ class RecordWrite(NamedTuple):
     revision: int
     """Of the record on which the decision was based."""
     record: DeviceRecord
+    control: Control
+    """The control record on which the decision was based."""
+    control_revision: int
 
 
 class UpdateWrite(NamedTuple):
@@ -56,7 +61,15 @@ async def commit_writes(
 
     Return for each write whether it was committed. If not, its request is decided again.
     """
-    selected = {_get_record_write(write).device_number: write for write in writes}
+    newest = max(map(_get_record_write, writes), key=lambda write: write.control_revision)
+    condition = ControlCondition(
+        newest.control_revision, partial(_has_same_settings, newest.control)
+    )
+    selected = {
+        record.device_number: write
+        for write in writes
+        if condition.is_met_by((record := _get_record_write(write)).control)
+    }
     records = [write for write in selected.values() if isinstance(write, RecordWrite)]
     updates = [write for write in selected.values() if isinstance(write, UpdateWrite)]
     segment = None
@@ -69,13 +82,17 @@ async def commit_writes(
             records += [update.write for update in updates]
         except BlobUnavailableError as error:
             results = dict.fromkeys(map(id, updates), error)
-    for record in await _commit_records(context.metadata, records, segment):
+    for record in await _commit_records(context.metadata, condition, records, segment):
         results[id(selected[record.device_number])] = True
     return [results.get(id(write), False) for write in writes]
 
 
 def _get_record_write(write: Write) -> RecordWrite:
     return write.write if isinstance(write, UpdateWrite) else write
+
+
+def _has_same_settings(control: Control, other: Control) -> bool:
+    return (control.settings, control.sites_digest) == (other.settings, other.sites_digest)
 
 
 async def _write_segment(blobs: BlobStore, updates: Sequence[UpdateWrite]) -> _WrittenSegment:
@@ -99,7 +116,10 @@ async def _write_segment(blobs: BlobStore, updates: Sequence[UpdateWrite]) -> _W
 
 
 async def _commit_records(
-    metadata: MetadataStore, writes: list[RecordWrite], segment: _WrittenSegment | None
+    metadata: MetadataStore,
+    condition: ControlCondition,
+    writes: list[RecordWrite],
+    segment: _WrittenSegment | None,
 ) -> list[RecordWrite]:
     """Return the `writes` that were committed, together with their updates in `segment`."""
     while writes:
@@ -111,7 +131,7 @@ async def _commit_records(
             comparisons |= segment.comparisons | {key: 0}
             puts[key] = encode_value(Segment(segment.blob, staged))
         # A new decision would write the segment again, and on a slow disk cause another election.
-        if await transact_across_failovers(metadata, comparisons, puts):
+        if await transact_under_control(metadata, condition, comparisons, puts):
             break
         writes = await _drop_conflicts(metadata, writes, segment)
     return writes

@@ -1,12 +1,29 @@
-"""The compare-and-swap loop for one record."""
+"""Compare-and-swap loops."""
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
-from sparsefed.coordinator.state.records import RecordT, decode_value, encode_value
+from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
+    Control,
+    RecordT,
+    decode_value,
+    encode_value,
+)
 from sparsefed.storage.metadata import Entry, FailoverError, KeyRange, MetadataStore
 
 _FAILOVER_RETRY_COUNT = 4
+_CONTROL_ATTEMPT_COUNT = 32
+
+
+class ControlCondition(NamedTuple):
+    """What a decision has assumed about the control record."""
+
+    revision: int
+    """Of the record that the decision has read."""
+    is_met_by: Callable[[Control], bool]
+    """Whether the decision is also valid under a later record."""
 
 
 async def read_record(
@@ -50,3 +67,29 @@ async def transact_across_failovers(
         with suppress(FailoverError):
             return await metadata.transact(comparisons, puts, delete_ranges)
     return await metadata.transact(comparisons, puts, delete_ranges)
+
+
+async def transact_under_control(
+    metadata: MetadataStore,
+    condition: ControlCondition,
+    comparisons: dict[str, int],
+    puts: dict[str, bytes],
+    delete_ranges: Sequence[KeyRange] = (),
+) -> int | None:
+    """Like `transact_across_failovers`, but commit only while `condition` is met.
+
+    Each enrollment changes the control record, and must not invalidate an expensive decision.
+    """
+    control_revision = condition.revision
+    for _ in range(_CONTROL_ATTEMPT_COUNT):
+        if revision := await transact_across_failovers(
+            metadata, comparisons | {CONTROL_KEY: control_revision}, puts, delete_ranges
+        ):
+            return revision
+        (entry,) = await metadata.read([CONTROL_KEY])
+        if entry is None or entry.revision == control_revision:
+            break
+        if not condition.is_met_by(decode_value(Control, entry.value)):
+            break
+        control_revision = entry.revision
+    return None

@@ -133,9 +133,9 @@ def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
 
 
 async def write_head(context: CoordinatorContext, view: ClusterView, head: Head) -> bool:
-    """Replace the head of `view`. Return False if it has changed since."""
-    puts = {HEAD_KEY: encode_value(head)}
-    return await context.metadata.transact(view.get_comparisons(HEAD_KEY), puts) is not None
+    """Replace the head of `view`. Return False if it or the control record has changed since."""
+    comparisons, puts = view.get_comparisons(HEAD_KEY, CONTROL_KEY), {HEAD_KEY: encode_value(head)}
+    return await context.metadata.transact(comparisons, puts) is not None
 
 
 async def write_clock(context: CoordinatorContext, view: ClusterView, clock: Clock) -> bool:
