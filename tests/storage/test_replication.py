@@ -12,7 +12,13 @@ from sparsefed.storage import blob_transport, replication
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blob_nodes import LocalBlobNode, RemoteBlobNode
 from sparsefed.storage.blob_transport import BlobClient, serve_requests
-from sparsefed.storage.blobs import BlobUnavailableError, create_blob_key, get_incarnation_key
+from sparsefed.storage.blobs import (
+    BlobPointer,
+    BlobUnavailableError,
+    Replica,
+    create_blob_key,
+    get_incarnation_key,
+)
 from sparsefed.storage.repair import repair_blobs
 from sparsefed.storage.replication import Placement, ReplicatedBlobStore
 from tests.support.etcd import create_local_cluster
@@ -46,10 +52,13 @@ class BlobServer:
         await self.is_responding.wait()
         return await self.local_node.handle_request(request)
 
-    def connect(self, client, servers, tolerated_loss_count):
+    def connect(self, client, servers, tolerated_loss_count, leaving_names):
         self.remote_nodes = {other.name: RemoteBlobNode(client, other.address) for other in servers}
         placement = Placement(
-            self.remote_nodes | {self.name: self.local_node}, tolerated_loss_count
+            self.remote_nodes | {self.name: self.local_node},
+            tolerated_loss_count,
+            frozenset(leaving_names),
+            frozenset(server.name for server in servers[: 2 * tolerated_loss_count + 1]),
         )
         self.store = ReplicatedBlobStore(self.name, self.local_node, lambda: placement)
 
@@ -71,12 +80,12 @@ def config(tmp_path_factory):
 
 @pytest.fixture
 async def start_servers(config, tmp_path):
-    async def start(count, tolerated_loss_count=1):
+    async def start(count, tolerated_loss_count=1, leaving_names=()):
         servers = [BlobServer(config, f"node{i}", tmp_path / str(i), 100 + i) for i in range(count)]
         for server in servers:
             await server.start()
             stack.push_async_callback(server.stop)
-            server.connect(client, servers, tolerated_loss_count)
+            server.connect(client, servers, tolerated_loss_count, leaving_names)
         return servers
 
     with closing(BlobClient(create_blob_context(config, "node0"))) as client:
@@ -253,3 +262,37 @@ async def test_single_node_store_detects_corruption(tmp_path):
 
     with pytest.raises(BlobUnavailableError, match="corrupt"):
         await store.read(pointer)
+
+
+async def test_substitute_replica_repairs_its_copy_while_the_holders_are_stopped(start_servers):
+    *voters, first_stopped, second_stopped = await start_servers(5)
+    await first_stopped.stop()
+    await second_stopped.stop()
+    pointer = await voters[2].store.write("segment", 0, DATA)
+
+    for server in voters:
+        server.directory.get_path(pointer.key).unlink(missing_ok=True)
+        assert await server.repair([pointer]) == 0
+
+    replicas = [server for server in voters if server.name in get_replica_names(pointer)]
+    assert [server.directory.read(pointer.key) for server in replicas] == [DATA] * 2
+    corrupt_blob(replicas[0].directory, pointer)
+    assert await replicas[0].repair([pointer], verify_existing=True) == 0
+    assert replicas[0].directory.read(pointer.key) == DATA
+
+
+@pytest.mark.parametrize("leaving_names", [(), ("node6",)])
+async def test_voters_keep_a_blob_whose_replica_was_removed(start_servers, leaving_names):
+    servers = await start_servers(7, leaving_names=leaving_names)
+    for server in servers[3:]:
+        await server.stop()
+    voters, key = servers[:3], create_blob_key("segment", 0, DATA)
+    voters[0].directory.write(key, DATA)
+    replicas = (Replica("node0", 100), Replica("node6" if leaving_names else "removed", 1))
+    pointer = BlobPointer(key, len(DATA), replicas, writer_name="node3")
+
+    for server in reversed(voters):
+        server.directory.get_path(key).unlink(missing_ok=True)
+        assert await server.repair([pointer]) == 0
+
+    assert [server.directory.read(key) for server in voters] == [DATA] * 3

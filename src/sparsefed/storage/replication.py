@@ -34,6 +34,7 @@ class Placement:
     tolerated_loss_count: int
     leaving_names: frozenset[str] = frozenset()
     """Nodes that can be read but are not on the ring."""
+    voter_names: frozenset[str] = frozenset()
 
     def list_ring(self, writer_name: str) -> list[str]:
         """Return the ring, starting at `writer_name` or, if that node is gone, its successor."""
@@ -43,6 +44,18 @@ class Placement:
     def list_holders(self, writer_name: str) -> list[str]:
         """Return the nodes that keep the blobs of `writer_name`."""
         return self.list_ring(writer_name)[: 2 * self.tolerated_loss_count + 1]
+
+    def select_blob_holders(self, pointer: BlobPointer) -> set[str]:
+        """Return the nodes that must have the blob of `pointer` before they are ready.
+
+        Any number of non-voters may be stopped, so the writer's holders may never get a copy.
+        The f + 1 replicas had one. If the membership leaves fewer, the voters replace them.
+        """
+        ring_names = self.nodes.keys() - self.leaving_names
+        names = {replica.node_name for replica in pointer.replicas} & ring_names
+        if len(names) <= self.tolerated_loss_count:
+            names |= self.voter_names & ring_names
+        return names.union(self.list_holders(pointer.writer_name))
 
 
 class ReplicatedBlobStore:
@@ -90,7 +103,7 @@ class ReplicatedBlobStore:
 
     def is_holder(self, pointer: BlobPointer) -> bool:
         """Return whether this node must keep a copy."""
-        return self._node_name in self._get_placement().list_holders(pointer.writer_name)
+        return self._node_name in self._get_placement().select_blob_holders(pointer)
 
     async def repair(self, pointer: BlobPointer) -> None:
         """Fetch a copy from another node unless this node's is intact."""

@@ -83,7 +83,10 @@ def _create_replicated_stores(node: Node, blob_client: BlobClient) -> Replicated
             else RemoteBlobNode(blob_client, member.blob_address)
             for member in membership.nodes
         }
-        return Placement(nodes, membership.tolerated_loss_count, membership.leaving_names)
+        voter_names = frozenset(member.name for member in membership.voters)
+        return Placement(
+            nodes, membership.tolerated_loss_count, membership.leaving_names, voter_names
+        )
 
     def get_placement() -> Placement:
         return create_placement(node.membership.load())
