@@ -71,6 +71,16 @@ def test_repeated_enrollment_does_not_renew_the_wire_meter(cluster, tmp_path):
     assert not meter_path.exists()
 
 
+def test_existing_readable_credential_file_becomes_private(cluster, tmp_path):
+    enroll_one(cluster, tmp_path / "ap")
+    path = tmp_path / "ap" / "credential.json"
+    path.chmod(0o644)
+
+    assert enroll_one(cluster, tmp_path / "ap")[0] == 0
+
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
 def test_directory_of_another_device_is_not_overwritten(cluster, tmp_path):
     enroll_one(cluster, tmp_path / "ap")
     files = read_files(tmp_path / "ap")

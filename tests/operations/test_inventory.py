@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow, interleave_sites
 from sparsefed.operations.enrollment_directory import get_directory_name
-from sparsefed.operations.inventory import read_device_ids, read_inventory
+from sparsefed.operations.inventory import read_device_ids, read_factory_inventory, read_inventory
 
 EXPECTED_ROWS = [InventoryRow("007", "Zürich", 128), InventoryRow("ap-2", "Oslo, HQ", 512)]
 
@@ -57,6 +57,23 @@ def test_ordinary_forms_give_the_same_rows(write_inventory, content):
 def test_invalid_inventory_is_an_error_that_names_the_cause(write_inventory, content, message):
     with pytest.raises(InputError, match=message):
         read_inventory(write_inventory(content))
+
+
+@pytest.mark.parametrize(
+    ("read", "content"),
+    [
+        (read_factory_inventory, "a,x,128,{key}"),
+        (read_inventory, "a,x,128,{key}"),
+        (read_factory_inventory, "device_id,site,tier,factory_key\n{key},x,128,a"),
+        (read_inventory, "device_id,site,tier,factory_key\na,x,{key},128"),
+    ],
+)
+def test_error_quotes_no_factory_key(write_inventory, read, content):
+    key = "0123456789abcdef"
+    with pytest.raises(InputError) as error:
+        read(write_inventory(content.format(key=key)))
+
+    assert key not in str(error.value)
 
 
 @pytest.mark.parametrize("read_file", [read_inventory, read_device_ids])

@@ -111,4 +111,5 @@ def _write_device_files(
 
 def _write_private_file(path: Path, content: bytes) -> None:
     with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        os.fchmod(file.fileno(), 0o600)  # An existing file keeps its mode otherwise.
         file.write(content)

@@ -42,13 +42,19 @@ _DAMAGED_VALUE = re.compile(
     r"|nan|'\d+|=\".*\""  # pandas' missing value, and the escapes that keep a number as text.
 )
 _SPREADSHEET_DIGIT_COUNT = 15
+_MAXIMUM_QUOTED_LENGTH = 15  # Shorter than any factory key.
 
 
 def parse_tier(text: str) -> int:
     match = _TIER_PATTERN.fullmatch(text)
     if match is None or int(match[1]) not in TIERS:
-        raise InputError(f"tier {text!r} is not a memory size in MB from {TIERS}")
+        raise InputError(f"tier {_quote_cell(text)} is not a memory size in MB from {TIERS}")
     return int(match[1])
+
+
+def _quote_cell(text: str) -> str:
+    """Omit a long value, which is a factory key if the row's cells are in the wrong order."""
+    return repr(text) if len(text) <= _MAXIMUM_QUOTED_LENGTH else f"<{len(text)} characters>"
 
 
 def read_inventory(path: Path) -> list[InventoryRow]:
@@ -64,13 +70,13 @@ def read_factory_inventory(path: Path) -> tuple[list[InventoryRow], dict[str, by
         digests: dict[str, bytes] = {}
         device_ids: dict[bytes, str] = {}
         for line_number, (device_id, _, _, factory_key) in lines:
-            source = f"line {line_number}: the factory_key of {device_id[:100]!r}"
+            source = f"line {line_number}: the factory_key of {_quote_cell(device_id)}"
             check_factory_key(factory_key, source)
             digest = compute_factory_key_digest(factory_key)
             if digests.setdefault(device_id, digest) != digest:
                 raise InputError(f"{source} differs from that in an earlier line")
             if (other_id := device_ids.setdefault(digest, device_id)) != device_id:
-                raise InputError(f"{source} is also that of {other_id[:100]!r}")
+                raise InputError(f"{source} is also that of {_quote_cell(other_id)}")
         return _parse_rows(lines), digests
 
 
@@ -158,11 +164,11 @@ def _find_header(lines: list[str], columns: RequiredColumns) -> Header:
             if header := parse_header(line, line_number, required):
                 _check_id_column(header)
                 return header
-    if (first_line := next(filter(None, map(str.strip, lines)), None)) is None:
+    if not any(map(str.strip, lines)):
         raise InputError("the file is empty")
+    # The message quotes no line, because any inventory may have a column of factory keys.
     raise InputError(
-        f"no header row names the columns {', '.join(map(repr, columns))}; add or rename them. "
-        f"The file starts with {first_line[:100]!r}"
+        f"no header row names the columns {', '.join(map(repr, columns))}; add or rename them"
     )
 
 
