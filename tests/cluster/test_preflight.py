@@ -59,6 +59,20 @@ def test_readable_private_key_is_refused(cluster):
     assert "has mode 644" in read_node_error(cluster)
 
 
+def test_database_in_a_readable_directory_is_private(cluster):
+    directory = cluster.nodes["node0"].data_directory
+    directory.mkdir(parents=True)
+    directory.chmod(0o755)
+
+    for _ in range(2):
+        with cluster:
+            paths = list(directory.glob("metadata.sqlite*"))
+            assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 3
+            cluster.nodes["node0"].kill()
+        for path in paths:
+            path.chmod(0o644)  # As 0.3.0 left them.
+
+
 @pytest.mark.parametrize("truncated_pattern", ["no file", "identity.json", "*.json"])
 def test_data_directory_of_another_cluster_is_refused(cluster, tmp_path, truncated_pattern):
     owner = create_local_cluster(tmp_path / "owner", node_count=1)

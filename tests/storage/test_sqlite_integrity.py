@@ -153,6 +153,56 @@ async def test_log_without_its_last_commit_is_noticed(path, fault):
         check_database(path)
 
 
+async def write_after_lost_checkpoint(path, old_content, puts, delete_ranges=()):
+    """Return a crashed copy in which only the replaced database file had the given change."""
+    async with open_store(path) as store:
+        await store.transact({}, puts, delete_ranges)
+    async with open_store(path) as store:  # Closing the first one has made a checkpoint.
+        await store.transact({}, {"segment/0": VALUES["segment/0"]})
+        crashed_path = copy_files(path, "crashed")
+    check_database(crashed_path)
+    crashed_path.write_bytes(old_content)
+    return crashed_path
+
+
+@pytest.mark.parametrize(
+    ("puts", "delete_ranges"),
+    [
+        ({"device/0001": VALUES["device/0002"]}, []),
+        ({}, [("device/0001", "device/0002")]),
+    ],
+)
+async def test_old_database_file_with_the_current_log_is_noticed(path, puts, delete_ranges):
+    async with open_store(path) as store:
+        await store.transact({}, VALUES)
+    path = await write_after_lost_checkpoint(path, path.read_bytes(), puts, delete_ranges)
+
+    with pytest.raises(CorruptMetadataError, match=r"metadata\.sqlite is old or corrupt"):
+        check_database(path)
+
+
+async def test_migration_does_not_accept_an_old_database_file_with_a_later_log(path):
+    async with open_store(path) as store:
+        await store.transact({}, VALUES)
+    execute_script(path, "ALTER TABLE counter DROP COLUMN checksum; PRAGMA user_version = 3")
+    old_content = path.read_bytes()
+    assert await read_values(path) == VALUES
+    puts = {"device/0001": VALUES["device/0002"]}
+    path = await write_after_lost_checkpoint(path, old_content, puts)
+
+    with pytest.raises(CorruptMetadataError, match=r"metadata\.sqlite is old or corrupt"):
+        await read_values(path)
+
+
+async def test_checksum_follows_overlapping_deletions_and_rewritten_keys(path):
+    async with open_store(path) as store:
+        await store.transact({}, VALUES)
+        ranges = [("device/0001", "device/0300"), ("device/0200", "device/0400")]
+        await store.transact({}, {"device/0500": b"new", "key": b"new"}, ranges)
+
+    assert len(await read_values(path)) == len(VALUES) - 399 + 1
+
+
 @pytest.mark.parametrize("pattern", ["metadata.sqlite*", "metadata.revision"])
 async def test_lost_file_is_noticed(path, pattern):
     await read_values(path)

@@ -2,8 +2,10 @@
 
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+
+import xxhash
 
 from sparsefed.errors import InputError
 from sparsefed.storage.checksummed_store import get_content, is_damaged
@@ -11,6 +13,9 @@ from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailable
 from sparsefed.storage.revision_file import RevisionFile
 
 _FIRST_REVISION = 1
+# Every commit stores this sum in `counter`, so it ties all pages of `revisions` to the last commit.
+CHECKSUM_QUERY = "SELECT ifnull(sum(hash_row(key, revision)), 0) FROM revisions"
+_FIRST_CHECKSUM_VERSION = 4
 # Item i turns schema version i into version i + 1.
 _MIGRATIONS = (
     f"""
@@ -25,7 +30,11 @@ _MIGRATIONS = (
     INSERT INTO revisions SELECT key, revision FROM entries;
     """,
     "",  # The tables are unchanged, but 0.2.0 must refuse the values that 0.3.0 stores.
-    "",  # The same for 0.3.0 and 0.3.1.
+    # The row already has a checksum if the log is of this version, and the database file is old.
+    f"""
+    ALTER TABLE counter ADD COLUMN checksum INTEGER;
+    UPDATE counter SET checksum = ifnull(checksum, ({CHECKSUM_QUERY}));
+    """,
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 # A flipped bit can change a column's storage class.
@@ -52,6 +61,23 @@ def convert_errors(path: Path) -> Iterator[None]:
         raise CorruptMetadataError(f"{path} is corrupt ({str(error)[:80]!r})") from error
 
 
+def restrict_file_modes(path: Path) -> None:
+    """The metadata holds secrets. SQLite gives a new log the mode of the database file."""
+    path.touch(0o600)
+    for suffix in ("", "-wal", "-shm"):
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").chmod(0o600)
+
+
+def register_functions(connection: sqlite3.Connection) -> None:
+    connection.create_function("hash_row", 2, _hash_row, deterministic=True)
+
+
+def _hash_row(key: str, revision: int) -> int:
+    """Return 32 bits, so that the sum over 2**31 rows fits SQLite's integers."""
+    return xxhash.xxh3_64_intdigest(key.encode(), revision) >> 32
+
+
 def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:
     """Create or upgrade the tables. The caller holds the writers' lock."""
     schema_version = _read_schema_version(connection, path)
@@ -61,6 +87,7 @@ def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:
         connection.executescript(
             f"BEGIN IMMEDIATE; {script} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
         )
+        _compare_checksum(connection, path)
 
 
 def read_revision(connection: sqlite3.Connection, path: Path, committed_revision: int) -> int:
@@ -83,6 +110,24 @@ def check_database(path: Path) -> None:
         (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
         if result != "ok":
             raise CorruptMetadataError(f"{path} is corrupt ({result.splitlines()[-1]})")
+        _compare_checksum(connection, path)
+
+
+def verify_checksum(path: Path) -> None:
+    """Raise CorruptMetadataError if any key is older than the last commit. Writers may run."""
+    with _connect_offline(path) as connection:
+        _compare_checksum(connection, path)
+
+
+def _compare_checksum(connection: sqlite3.Connection, path: Path) -> None:
+    """SQLite accepts any database file beside its log, which has only the latest pages."""
+    if _read_schema_version(connection, path) < _FIRST_CHECKSUM_VERSION:
+        return
+    query = f"SELECT checksum = ({CHECKSUM_QUERY}) FROM counter"
+    if connection.execute(query).fetchall() != [(1,)]:
+        raise CorruptMetadataError(
+            f"{path} is old or corrupt (its keys differ from those of the last commit)"
+        )
 
 
 def read_offline_value(path: Path, key: str) -> bytes | None:
@@ -108,6 +153,7 @@ def _connect_offline(path: Path) -> Iterator[sqlite3.Connection]:
     else:
         uri = ":memory:"
     with convert_errors(path), closing(sqlite3.connect(uri, uri=True)) as connection:
+        register_functions(connection)
         yield connection
 
 

@@ -24,13 +24,17 @@ from sparsefed.storage.metadata import (
 )
 from sparsefed.storage.revision_file import RevisionFile
 from sparsefed.storage.sqlite_database import (
+    CHECKSUM_QUERY,
     VALUE_COLUMN,
     convert_errors,
     migrate_schema,
     read_revision,
+    register_functions,
+    restrict_file_modes,
 )
 
 _CHANGE_POLL_SECONDS = 0.2
+_RANGE_CONDITION = "key >= ? AND key < ?"
 
 Result = TypeVar("Result")
 
@@ -52,10 +56,12 @@ class SqliteBackend:
         self._executor = ThreadPoolExecutor(1, "sqlite")
         self._lock_file = path.with_suffix(".lock").open("wb")
         with convert_errors(path), self._lock_writers():
+            restrict_file_modes(path)
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             self._connection.execute("PRAGMA journal_mode = WAL")
             self._connection.execute("PRAGMA synchronous = FULL")
             self._connection.execute("PRAGMA cell_size_check = ON")
+            register_functions(self._connection)
             migrate_schema(self._connection, path)
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
@@ -65,7 +71,7 @@ class SqliteBackend:
 
     async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
         def select_range() -> list[Entry]:
-            condition = "key >= ? AND key < ? ORDER BY key LIMIT ?"
+            condition = f"{_RANGE_CONDITION} ORDER BY key LIMIT ?"
             return self._select(condition, (start, end, limit or -1))
 
         return await self._run(lambda: self._read_snapshot(select_range))
@@ -140,7 +146,7 @@ class SqliteBackend:
         return list(map(Entry._make, rows))
 
     def _select_keys(self, keys: Sequence[str]) -> dict[str, Entry]:
-        condition = f"key IN ({','.join('?' * len(keys))}) ORDER BY key"
+        condition = f"{_create_key_condition(keys)} ORDER BY key"
         return {entry.key: entry for entry in self._select(condition, keys)}
 
     def _commit(
@@ -166,9 +172,22 @@ class SqliteBackend:
     ) -> None:
         connection = self._connection
         connection.execute("UPDATE counter SET revision = ?", [revision])
-        for table in ("entries", "revisions"):
-            connection.executemany(f"DELETE FROM {table} WHERE key >= ? AND key < ?", delete_ranges)
+        for key_range in delete_ranges:
+            self._adjust_checksum("-", _RANGE_CONDITION, key_range)
+            for table in ("entries", "revisions"):
+                connection.execute(f"DELETE FROM {table} WHERE {_RANGE_CONDITION}", key_range)
+        keys = list(puts)
+        self._adjust_checksum("-", _create_key_condition(keys), keys)
         rows = [(key, value, revision) for key, value in puts.items()]
         connection.executemany("REPLACE INTO entries VALUES (?, ?, ?)", rows)
         revision_rows = [(key, revision) for key in puts]
         connection.executemany("REPLACE INTO revisions VALUES (?, ?)", revision_rows)
+        self._adjust_checksum("+", _create_key_condition(keys), keys)
+
+    def _adjust_checksum(self, operator: str, condition: str, parameters: Sequence[str]) -> None:
+        change = f"{operator} ({CHECKSUM_QUERY} WHERE {condition})"
+        self._connection.execute(f"UPDATE counter SET checksum = checksum {change}", parameters)
+
+
+def _create_key_condition(keys: Sequence[str]) -> str:
+    return f"key IN ({','.join('?' * len(keys))})"

@@ -1,12 +1,15 @@
 """A single node has the only copy of its data, so it does not run with a damaged one."""
 
+import asyncio
+
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
 from sparsefed.errors import InputError
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import get_blob_version
-from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailableError
-from sparsefed.storage.sqlite_database import check_database, read_offline_value
+from sparsefed.storage.metadata import CorruptMetadataError, MetadataStore, MetadataUnavailableError
+from sparsefed.storage.scrubbing import read_all_entries
+from sparsefed.storage.sqlite_database import check_database, read_offline_value, verify_checksum
 
 _REMEDY = (
     "a single node has no other copy, so start it on an empty data directory "
@@ -23,6 +26,17 @@ def refuse_corrupt_database(node: Node) -> None:
         raise InputError(f"{error}; {_REMEDY}") from error
     except MetadataUnavailableError as error:
         raise InputError(str(error)) from error
+
+
+async def scrub_database(node: Node, metadata: MetadataStore) -> int:
+    """Stop the running `node` if any entry is damaged or old. Return the number of entries."""
+    entry_count = await read_all_entries(metadata)
+    try:
+        await asyncio.to_thread(verify_checksum, node.sqlite_path)
+    except CorruptMetadataError as error:
+        report_corruption(node, error)
+        raise
+    return entry_count
 
 
 def report_corruption(node: Node, error: Exception) -> None:

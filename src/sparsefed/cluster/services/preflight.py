@@ -44,7 +44,7 @@ def prepare_node(node: Node) -> Iterator[None]:
         _check_ports(node)
         # Cached files are not synced, so a power loss may have truncated them.
         shutil.rmtree(node.cache_directory, ignore_errors=True)
-        node.cache_directory.mkdir()
+        node.cache_directory.mkdir(mode=0o700)
         yield
 
 

@@ -14,6 +14,7 @@ from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.node.current_model import load_current_model
 from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.node.single_copy import scrub_database
 from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
@@ -37,7 +38,7 @@ async def run_storage_service(node: Node) -> None:
 async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
     await read_all_entries(metadata)  # The node becomes ready only after this.
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(repeat_check(lambda: read_all_entries(metadata), node.record_scrub))
+        tasks.create_task(repeat_check(lambda: scrub_database(node, metadata), node.record_scrub))
         tasks.create_task(maintain_local_blobs(node, metadata))
 
 
