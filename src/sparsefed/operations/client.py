@@ -1,7 +1,9 @@
 """A blocking client for the operator API."""
 
 import io
-from collections.abc import Iterable, Iterator, Sequence
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -15,13 +17,21 @@ from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.state.records import (
     Control,
     DeviceRecord,
+    Epoch,
     VersionQuality,
     VersionRecord,
     Window,
 )
 from sparsefed.model.manifest import Manifest
 from sparsefed.operations.cluster_status import ClusterStatus
-from sparsefed.operations.connection import FailoverConnection, TokenSource
+from sparsefed.operations.connection import (
+    LAST_CHANGE_HEADER,
+    LAST_CHANGE_PATH,
+    FailoverConnection,
+    OutdatedRequestError,
+    TokenSource,
+    UnknownRouteError,
+)
 from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.enrollment import (
     BATCH_SIZE,
@@ -42,6 +52,8 @@ ResponseT = TypeVar("ResponseT")
 _TIMEOUT_SECONDS = 5.0
 _LONG_TIMEOUT_SECONDS = 25.0
 _SHARD_CONNECTIONS_PER_SECOND = 200
+# Queries, and steps that the ID of their backup or restore guards.
+_UNORDERED_PATHS = re.compile(r"/v1/(devices/(status|records)|(backups|restore)/\w+/\w+)")
 
 
 class OperatorClient:
@@ -63,6 +75,7 @@ class OperatorClient:
         self._connection = FailoverConnection(
             addresses, authority_certificate, token, retry_seconds
         )
+        self._change_headers: dict[str, str] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -78,6 +91,34 @@ class OperatorClient:
         index = first_node_index % len(self._addresses)
         return OperatorClient(self._addresses[index:] + self._addresses[:index], *self._options)
 
+    @contextmanager
+    def order_changes(self) -> Iterator[dict[str, str]]:
+        """Make each change in the block fail after a conflicting one since the block's start.
+
+        Yield the headers of those requests.
+        """
+        if self._change_headers is not None:
+            yield self._change_headers
+            return
+        headers = {}
+        with suppress(UnknownRouteError):  # The node has a release before 0.3.1.
+            content = self._connection.send("GET", LAST_CHANGE_PATH, None, _TIMEOUT_SECONDS)
+            headers[LAST_CHANGE_HEADER] = msgspec.json.decode(content, type=str)
+        self._change_headers = headers
+        try:
+            yield headers
+        finally:
+            self._change_headers = None
+
+    def read_in_one_epoch(self, read: Callable[[], ResponseT]) -> ResponseT:
+        """Return the result of a call of `read` that no replacement or restore has overlapped."""
+        epoch = self.request("GET", "/v1/epoch", None, Epoch)
+        while True:
+            result = read()
+            first_epoch, epoch = epoch, self.request("GET", "/v1/epoch", None, Epoch)
+            if epoch == first_epoch:
+                return result
+
     def request(
         self,
         method: str,
@@ -88,7 +129,7 @@ class OperatorClient:
     ) -> ResponseT:
         """Send `body` as JSON, unless it is None, and decode the JSON response."""
         content = None if body is None else msgspec.json.encode(body)
-        response = self._connection.send(method, path, content, timeout_seconds)
+        response = self._send(method, path, content, timeout_seconds)
         return msgspec.json.decode(response, type=response_type)
 
     def request_binary(
@@ -96,7 +137,7 @@ class OperatorClient:
     ) -> ResponseT:
         """Like `request`, in MessagePack, for bodies that may be large."""
         content = None if body is None else msgspec.msgpack.encode(body)
-        response = self._connection.send(method, path, content, _LONG_TIMEOUT_SECONDS)
+        response = self._send(method, path, content, _LONG_TIMEOUT_SECONDS)
         return msgspec.msgpack.decode(response, type=response_type)
 
     def get_status(self) -> ClusterStatus:
@@ -114,12 +155,13 @@ class OperatorClient:
 
     def update_settings(self, **changes: object) -> Control:
         """Change fields of `Settings`, and return the settings and the plan now in force."""
-        while True:
-            # The revision keeps an attempt that a paused node holds from undoing a later change.
-            revision = self.request("GET", "/v1/settings/revision", None, int)
-            path = f"/v1/settings?revision={revision}"
-            if fields := self.request("PATCH", path, changes, object):
-                return msgspec.convert(fields, Control, str_keys=True)
+        with self.order_changes():
+            while True:
+                # A node of a release before 0.3.1 checks only the revision.
+                revision = self.request("GET", "/v1/settings/revision", None, int)
+                path = f"/v1/settings?revision={revision}"
+                if fields := self.request("PATCH", path, changes, object):
+                    return msgspec.convert(fields, Control, str_keys=True)
 
     def rollback(self, version: int, force: bool = False) -> int:
         """Publish the weights of `version` again, and return the new version.
@@ -187,6 +229,10 @@ class OperatorClient:
         content = self._download("/v1/initial-weights")
         return np.load(io.BytesIO(content)) if content else None
 
+    def get_model(self) -> tuple[Manifest, NDArray[np.float32] | None]:
+        """Return the manifest and the initial weights of the same model."""
+        return self.read_in_one_epoch(lambda: (self.get_manifest(), self.get_initial_weights()))
+
     def list_versions(self, first_version: int = 0) -> list[VersionRecord]:
         """Return the records from `first_version` on. Version 0 has none."""
         path = f"/v1/versions/{first_version}"
@@ -227,6 +273,18 @@ class OperatorClient:
         for path in ("/v1/devices/status", change_path):
             for batch in batches:
                 self.request("POST", path, batch, object, _LONG_TIMEOUT_SECONDS)
+
+    def _send(self, method: str, path: str, body: bytes | None, timeout_seconds: float) -> bytes:
+        if method == "GET" or _UNORDERED_PATHS.fullmatch(path):
+            return self._connection.send(method, path, body, timeout_seconds)
+        with self.order_changes() as headers:
+            while True:
+                try:
+                    return self._connection.send(
+                        method, path, body, timeout_seconds, headers=headers
+                    )
+                except OutdatedRequestError as error:
+                    headers[LAST_CHANGE_HEADER] = error.last_change_id
 
     def _list_addresses(self) -> list[str]:
         return [node.operator_address for node in self.get_status().nodes]

@@ -4,10 +4,13 @@ import http.client
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 
 from sparsefed.errors import InputError
+
+LAST_CHANGE_HEADER = "Sparsefed-Last-Change"
+LAST_CHANGE_PATH = "/v1/last-change"
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.1
@@ -26,6 +29,18 @@ class ClusterUnavailableError(ConnectionError):
 
 class UnknownRouteError(InputError):
     """The node that answered has an earlier release, without the requested route."""
+
+
+class ChangeConflictError(InputError):
+    """A later command has changed what the request would change."""
+
+
+class OutdatedRequestError(InputError):
+    """The request has changed nothing, because its `LAST_CHANGE_HEADER` is out of date."""
+
+    def __init__(self, last_change_id: str) -> None:
+        super().__init__(f"the cluster's last change is now {last_change_id}")
+        self.last_change_id = last_change_id
 
 
 class FailoverConnection:
@@ -57,6 +72,7 @@ class FailoverConnection:
         timeout_seconds: float,
         list_addresses: Callable[[], Iterable[str]] = tuple,
         jitter_seconds: float = 0.0,
+        headers: Mapping[str, str] | None = None,
     ) -> bytes:
         """Return the body of the first successful response.
 
@@ -75,7 +91,9 @@ class FailoverConnection:
             for _ in range(len(self._connections)):
                 connection = self._connections[0]
                 try:
-                    return self._exchange(connection, method, path, body, timeout_seconds)
+                    return self._exchange(
+                        connection, method, path, body, timeout_seconds, headers or {}
+                    )
                 except (OSError, http.client.HTTPException) as error:
                     connection.close()
                     reason = getattr(error, "strerror", None) or error
@@ -121,18 +139,23 @@ class FailoverConnection:
         path: str,
         body: bytes | None,
         timeout_seconds: float,
+        headers: Mapping[str, str],
     ) -> bytes:
         if connection.sock is None:
             connection.connect()
         connection.sock.settimeout(timeout_seconds)
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
-        connection.request(method, path, body, headers)
+        common = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        connection.request(method, path, body, {**common, **headers})
         response = connection.getresponse()
         content = response.read()
         if response.status == HTTPStatus.OK:
             return content
         if response.status == HTTPStatus.UNAUTHORIZED and self._reload_token():
-            return self._exchange(connection, method, path, body, timeout_seconds)
+            return self._exchange(connection, method, path, body, timeout_seconds, headers)
+        if response.status == HTTPStatus.CONFLICT:
+            raise ChangeConflictError(content.decode())
+        if response.status == HTTPStatus.PRECONDITION_FAILED:
+            raise OutdatedRequestError(response.headers[LAST_CHANGE_HEADER])
         if response.status == HTTPStatus.NOT_FOUND:
             raise UnknownRouteError(content.decode())
         if response.status < HTTPStatus.INTERNAL_SERVER_ERROR:

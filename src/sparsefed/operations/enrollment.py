@@ -25,13 +25,14 @@ from sparsefed.coordinator.state.records import (
 )
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
+from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
 from sparsefed.operations.registry import (
     change_devices,
 )
 from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
 from sparsefed.protocol.messages import DIGEST_BYTES
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
 
 BATCH_SIZE = 1000
 """The devices that always fit one request. Each takes up to two of a transaction's writes."""
@@ -65,6 +66,14 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
         digests = self.factory_key_digests
         if len(set(digests.values())) < len(digests):
             raise ValueError("two devices have the same factory key")
+
+    def describe_devices(self) -> dict[str, object]:
+        """Return what the request asks for, by device ID."""
+        options = self.replace_revoked, self.replace_units
+        return {
+            row.device_id: (row, self.factory_key_digests.get(row.device_id), options)
+            for row in self.devices
+        }
 
 
 class IssuedSecret(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -134,11 +143,17 @@ class Registrar:
         # Every enrollment compares the control record, so concurrent ones would only conflict.
         self._lock = asyncio.Lock()
 
-    async def enroll(self, request: EnrollmentRequest) -> dict[str, IssuedSecret]:
-        """Enroll unknown devices, update the site of known ones, and return their secrets."""
+    async def enroll(
+        self, request: EnrollmentRequest, metadata: MetadataStore | None = None
+    ) -> dict[str, IssuedSecret]:
+        """Enroll unknown devices, update the site of known ones, and return their secrets.
+
+        `metadata` replaces the context's store for the transaction.
+        """
+        metadata = metadata or self._context.metadata
         rows = deduplicate_inventory(request.devices)
         async with self._lock:
-            while (issued := await self._try_enroll(rows, request)) is None:
+            while (issued := await self._try_enroll(rows, request, metadata)) is None:
                 pass
         return issued
 
@@ -149,7 +164,7 @@ class Registrar:
         )
 
     async def _try_enroll(
-        self, rows: Sequence[InventoryRow], request: EnrollmentRequest
+        self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
     ) -> dict[str, IssuedSecret] | None:
         """Return the secrets by device ID, or None after a conflict with another transaction."""
         # The view is read first, so its revision also guards the absence of the IDs.
@@ -170,11 +185,11 @@ class Registrar:
             settings = view.control.settings
             control = replan_control(self._context.manifest, view, settings, batch.device_counts)
             batch.puts[CONTROL_KEY] = encode_value(control)
-        if len(batch.puts) > MAXIMUM_OPERATION_COUNT:
+        if len(batch.puts) + GUARD_OPERATION_COUNT > MAXIMUM_OPERATION_COUNT:
             raise InputError(
                 f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
             )
-        if batch.puts and not await self._context.metadata.transact(batch.comparisons, batch.puts):
+        if batch.puts and not await metadata.transact(batch.comparisons, batch.puts):
             return None
         if batch.replaced_ids:
             _logger.info("devices_replaced", device_ids=batch.replaced_ids)

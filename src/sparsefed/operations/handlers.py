@@ -1,6 +1,8 @@
 """The JSON endpoints of the operator API. Every one is idempotent."""
 
 import io
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from typing import Any
 
 import msgspec
@@ -21,7 +23,14 @@ from sparsefed.coordinator.state.version_archive import read_version_history
 from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.model.digest import compute_model_digest
+from sparsefed.operations.change_guard import (
+    assign_devices,
+    assign_settings,
+    guard_change,
+    read_last_change,
+)
 from sparsefed.operations.cluster_status import read_cluster_status
+from sparsefed.operations.connection import LAST_CHANGE_PATH
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar
 from sparsefed.operations.fleet import FleetMonitor
@@ -42,7 +51,6 @@ from sparsefed.operations.registry import (
 )
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
-from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError
 
 _logger = structlog.get_logger()
 
@@ -61,6 +69,7 @@ class OperatorHandlers:
             web.get("/v1/status", self.get_status),
             web.get("/v1/fleet", self.get_fleet),
             web.get(r"/v1/quality/{last_version:\d{1,10}}", self.list_quality),
+            web.get(LAST_CHANGE_PATH, self.get_last_change),
             web.get("/v1/settings/revision", self.get_settings_revision),
             web.patch("/v1/settings", self.update_settings),
             web.post("/v1/rollback", self.roll_back),
@@ -88,17 +97,24 @@ class OperatorHandlers:
         last_version = int(request.match_info["last_version"])
         return create_json_response(await read_quality(self._context.metadata, last_version))
 
+    async def get_last_change(self, request: web.Request) -> web.Response:
+        change_id, _ = await read_last_change(self._context.metadata)
+        return create_json_response(change_id)
+
     async def get_settings_revision(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).revisions[CONTROL_KEY])
 
     async def update_settings(self, request: web.Request) -> web.Response:
         """Answer null if the optional query parameter `revision` is out of date."""
         changes = await read_json_body(request, dict[str, Any])
-        control = await change_settings(
-            self._context,
-            lambda settings: apply_changes(settings, changes),
-            msgspec.convert(request.query.get("revision"), int | None, strict=False),
-        )
+        async with guard_change(request, self._context.metadata, assign_settings(changes)) as guard:
+            control = await change_settings(
+                self._context.replace_metadata(guard),
+                lambda settings: apply_changes(settings, changes),
+                msgspec.convert(request.query.get("revision"), int | None, strict=False),
+                changes,
+            )
+            guard.needs_entry = False  # The settings are written, or the revision is out of date.
         if control is not None:
             _logger.info("settings_changed", changes=changes, caller=request.remote)
         return create_json_response(control)
@@ -106,13 +122,23 @@ class OperatorHandlers:
     async def roll_back(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, RollbackRequest)
         _logger.info("rollback_requested", version=body.target_version, caller=request.remote)
-        version = await roll_back(
-            self._context, body.target_version, body.observed_version, body.allow_below_quorum
-        )
+        assignments = {"model": ("rollback", body.target_version)}
+        async with guard_change(request, self._context.metadata, assignments) as guard:
+            version = await roll_back(
+                self._context.replace_metadata(guard),
+                body.target_version,
+                body.observed_version,
+                body.allow_below_quorum,
+            )
         return create_json_response(version)
 
     async def enroll_devices(self, request: web.Request) -> web.Response:
-        secrets = await self._registrar.enroll(await read_json_body(request, EnrollmentRequest))
+        body = await read_json_body(request, EnrollmentRequest)
+        assignments = assign_devices(body.describe_devices())
+        async with guard_change(
+            request, self._context.metadata, assignments, is_enrollment=True
+        ) as guard:
+            secrets = await self._registrar.enroll(body, guard)
         view = await read_view(self._context)
         _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
         response = EnrollmentResponse(
@@ -130,16 +156,16 @@ class OperatorHandlers:
 
     async def revoke_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)
-        await self._registrar.revoke(device_ids)
+        async with self._guard_devices(request, device_ids, "revoked") as context:
+            await Registrar(context).revoke(device_ids)
         _logger.info("devices_revoked", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)
 
     async def quarantine_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)
         time = (await read_view(self._context)).time
-        await change_devices(
-            self._context, device_ids, lambda record: start_quarantine(record, time)
-        )
+        async with self._guard_devices(request, device_ids, "quarantined") as context:
+            await change_devices(context, device_ids, lambda record: start_quarantine(record, time))
         _logger.info("devices_quarantined", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)
 
@@ -147,9 +173,11 @@ class OperatorHandlers:
         """The optional query parameter `exempt` also turns automatic quarantine off for them."""
         device_ids = await read_json_body(request, DeviceIds)
         is_exempt = msgspec.convert(request.query.get("exempt", False), bool, strict=False)
-        await change_devices(
-            self._context, device_ids, lambda record: end_quarantine(record, is_exempt)
-        )
+        state = "exempt" if is_exempt else "released"
+        async with self._guard_devices(request, device_ids, state) as context:
+            await change_devices(
+                context, device_ids, lambda record: end_quarantine(record, is_exempt)
+            )
         _logger.info(
             "devices_released", device_ids=device_ids, exempt=is_exempt, caller=request.remote
         )
@@ -211,15 +239,18 @@ class OperatorHandlers:
         version = (await read_view(self._context)).head.version
         staged = []
         for segment in (await read_segments(self._context.metadata, version)).values():
-            try:
-                blob = memoryview(await self._context.blobs.read(segment.blob))
-            except CorruptBlobError:
-                raise  # The single node is stopping, and must not serve a shorter list.
-            except BlobUnavailableError:
-                continue  # The audit then reports these acknowledged updates as lost.
+            blob = memoryview(await self._context.blobs.read(segment.blob))
             for update in segment.updates:
                 digest = compute_digest(blob[update.offset : update.offset + update.size])
                 staged.append(
                     StagedUpdateStatus(update.device_number, update.sequence, version, digest)
                 )
         return create_json_response(staged)
+
+    @asynccontextmanager
+    async def _guard_devices(
+        self, request: web.Request, device_ids: Sequence[str], state: str
+    ) -> AsyncIterator[CoordinatorContext]:
+        assignments = assign_devices(dict.fromkeys(device_ids, state))
+        async with guard_change(request, self._context.metadata, assignments) as guard:
+            yield self._context.replace_metadata(guard)

@@ -42,7 +42,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     rows = _read_rows(arguments)
     with connect_operator(arguments) as client:
-        manifest, initial_weights = client.get_manifest(), client.get_initial_weights()
+        manifest, initial_weights = client.get_model()
         credentials = client.enroll_devices(rows, arguments.replace_revoked)
     output_directory = arguments.output_directory
     if arguments.inventory:

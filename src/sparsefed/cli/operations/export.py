@@ -2,14 +2,18 @@
 
 import argparse
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import safetensors.numpy
+from numpy.typing import NDArray
 
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.errors import InputError
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
+from sparsefed.operations.client import OperatorClient
 from sparsefed.process.output_files import (
     check_output,
     get_message_stream,
@@ -34,11 +38,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     check_output(arguments.output)
     with connect_operator(arguments) as client:
-        manifest = client.get_manifest()
-        shell_count = _select_shell_count(manifest, arguments.width, arguments.tier)
-        version = client.get_status().version if arguments.version is None else arguments.version
-        lattice = client.download_lattice(version)[: manifest.shell_bounds[shell_count]]
-        weights = compute_weights(manifest, lattice, client.get_initial_weights())
+        manifest, version, lattice, initial_weights = client.read_in_one_epoch(
+            lambda: _download_version(client, arguments)
+        )
+    shell_count = _select_shell_count(manifest, arguments.width, arguments.tier)
+    lattice = lattice[: manifest.shell_bounds[shell_count]]
+    weights = compute_weights(manifest, lattice, initial_weights)
     width = manifest.widths[shell_count - 1]
     metadata = {"version": str(version), "width": str(width), "manifest": manifest.to_json()}
     content = safetensors.numpy.save(unflatten_slice(manifest, weights, shell_count), metadata)
@@ -48,6 +53,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         file=get_message_stream(arguments.output),
     )
     return 0
+
+
+def _download_version(
+    client: OperatorClient, arguments: argparse.Namespace
+) -> tuple[Manifest, int, NDArray[np.signedinteger[Any]], NDArray[np.float32] | None]:
+    manifest = client.get_manifest()
+    version = client.get_status().version if arguments.version is None else arguments.version
+    return manifest, version, client.download_lattice(version), client.get_initial_weights()
 
 
 def _select_shell_count(manifest: Manifest, width: float | None, tier: int | None) -> int:

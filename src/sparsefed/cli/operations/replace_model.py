@@ -3,12 +3,17 @@
 import argparse
 import sys
 
+import numpy as np
+from numpy.typing import NDArray
+
 from sparsefed.cli.cluster_options import add_model_arguments, derive_manifest, list_model_options
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.options import add_config_argument, connect_operator, format_option
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.operations.changes.requests import replace_model, undo_replacement
+from sparsefed.operations.client import OperatorClient
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,10 +35,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    changes, weights_path = get_setting_changes(arguments), arguments.initial_weights
+    changes = get_setting_changes(arguments)
     if arguments.undo and (names := list_model_options(arguments)):
         raise InputError(f"--undo defines the model, so it excludes {format_option(names[0])}")
-    with connect_operator(arguments) as client:
+    with connect_operator(arguments) as client, client.order_changes():
         status = client.get_status()
         if 0 < status.staged_update_count < status.plan.quorum and not arguments.allow_below_quorum:
             print(f"Waiting for the quorum of version {status.version}.", file=sys.stderr)
@@ -41,11 +46,12 @@ def run_command(arguments: argparse.Namespace) -> int:
             version = undo_replacement(client, changes, arguments.allow_below_quorum)
             outcome = f"now trains the previous model with the weights of version {version}"
         else:
-            manifest = derive_manifest(arguments, client.get_manifest(), status.plan.recipe)
-            weights = weights_path and read_initial_weights(weights_path, manifest)
-            is_new = replace_model(client, manifest, weights, changes, arguments.allow_below_quorum)
-            if changes and not is_new:
-                client.update_settings(**changes)
+            current = client.get_manifest()
+            manifest = derive_manifest(arguments, current, status.plan.recipe)
+            weights = _select_initial_weights(client, arguments, current, manifest)
+            is_new = replace_model(
+                client, manifest, weights, changes, arguments.allow_below_quorum, status
+            )
             outcome = f"{'now' if is_new else 'already'} trains this model"
         status = client.get_status()
     print(
@@ -56,3 +62,24 @@ def run_command(arguments: argparse.Namespace) -> int:
     if status.previous_model_version is not None:
         print(f"--undo returns to the model of version {status.previous_model_version}.")
     return 0
+
+
+def _select_initial_weights(
+    client: OperatorClient, arguments: argparse.Namespace, current: Manifest, manifest: Manifest
+) -> NDArray[np.float32] | None:
+    """Keep a pretrained version 0, unless the operator names other weights or another seed."""
+    if arguments.initial_weights:
+        return read_initial_weights(arguments.initial_weights, manifest)
+    if manifest.seed != current.seed or (weights := client.get_initial_weights()) is None:
+        return None
+    if _describe_layout(manifest) == _describe_layout(current):
+        return weights
+    problem = "the cluster's pretrained weights do not fit the new model's tensors"
+    if not list_model_options(arguments):
+        raise InputError(f"{problem}; pass --initial-weights, or --seed for random weights")
+    print(f"Training starts from random weights, because {problem}.", file=sys.stderr)
+    return None
+
+
+def _describe_layout(manifest: Manifest) -> list[tuple[object, ...]]:
+    return [(span.tensor.name, span.tensor.shape, span.stop) for span in manifest.spans]

@@ -21,6 +21,7 @@ from sparsefed.cluster.rotation.progress import (
 from sparsefed.coordinator.state.transactions import read_record, update_record
 from sparsefed.errors import InputError
 from sparsefed.operations.access.messages import CREDENTIALS_PREFIX
+from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.storage.metadata import MetadataStore
 from sparsefed.storage.watches import repeat_on_change
@@ -64,25 +65,30 @@ class NodeCertificates:
 
     async def _handle_progress(self, request: web.Request) -> web.Response:
         requested = await read_json_body(request, RotationProgress)
-        return create_json_response(await self._record_progress(requested))
+        return create_json_response(await self._record_progress(request, requested))
 
     async def _handle_update(self, request: web.Request) -> web.Response:
         """Answer whether the node runs with the certificates. If not, it restarts."""
         update = await read_json_body(request, CertificateUpdate)
-        if update.progress and await self._record_progress(update.progress) != update.progress:
+        progress = update.progress
+        if progress and await self._record_progress(request, progress) != progress:
             raise InputError("another command has advanced the rotation; repeat this one")
         save_update(self._config, self._node.name, update)
         if has_changed := self._have_files_changed():
             self._node.life_cycle.apply_event(Event.CERTIFICATES_CHANGED)
         return create_json_response(not has_changed)
 
-    async def _record_progress(self, requested: RotationProgress) -> RotationProgress:
+    async def _record_progress(
+        self, request: web.Request, requested: RotationProgress
+    ) -> RotationProgress:
         def merge_request(stored: RotationProgress) -> RotationProgress:
             # A restored cluster has no record, and the commands of 0.2.0 do not update it.
             known = max(stored, self._progress, key=lambda item: item.position)
             return merge_progress(known, requested)
 
-        return await update_record(self._metadata, PROGRESS_KEY, self._progress, merge_request)
+        assignments = {f"certificates/{requested.generation}": requested.authority_digest}
+        async with guard_change(request, self._metadata, assignments) as guard:
+            return await update_record(guard, PROGRESS_KEY, self._progress, merge_request)
 
     def _have_files_changed(self) -> bool:
         digest = compute_certificate_digest(self._config, self._node.name)

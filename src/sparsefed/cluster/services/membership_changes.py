@@ -21,9 +21,10 @@ from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.errors import InputError
+from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.storage.blobs import get_incarnation_key
-from sparsefed.storage.metadata import KeyRange, get_key_range
+from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range
 
 # A busy node can miss one status request, which must not reject an operator's change.
 PROBE_ATTEMPT_COUNT = 3
@@ -47,32 +48,45 @@ class MembershipChanges:
     async def _handle_addition(self, request: web.Request) -> web.Response:
         """Record the node, which joins etcd and fetches its blobs when it starts."""
         new_node = await read_json_body(request, NodeConfig)
+        assignments = {f"node/{new_node.name}": new_node}
+        async with guard_change(request, self._stores.metadata, assignments) as guard:
+            return create_json_response(await self._add_node(guard, new_node))
+
+    async def _add_node(self, metadata: MetadataStore, new_node: NodeConfig) -> Membership:
         while new_node not in (membership := await self._read_membership()).nodes:
             nodes = (*membership.nodes, new_node)
             check_nodes(nodes)
             if new_node.voter:
                 await self._check_write_quorum(replace(membership, nodes=nodes))
-            await self._write_membership(replace(membership, nodes=nodes))
+            await _write_membership(metadata, replace(membership, nodes=nodes))
         if new_node.name in membership.leaving_names:
             raise InputError(f"{new_node.name} is being removed; repeat 'remove-node' first")
-        return create_json_response(membership)
+        return membership
 
     async def _handle_removal(self, request: web.Request) -> web.Response:
         """Advance the removal. The caller repeats the request until no node is unrepaired."""
         name = await read_json_body(request, str)
+        async with guard_change(request, self._stores.metadata, {f"node/{name}": None}) as guard:
+            status = await self._remove_node(guard, name)
+            guard.needs_entry &= not status.unrepaired_names
+        return create_json_response(status)
+
+    async def _remove_node(self, metadata: MetadataStore, name: str) -> RemovalStatus:
         while True:
             membership = await self._read_membership()
             node = next((node for node in membership.nodes if node.name == name), None)
             if node is None:
-                return create_json_response(RemovalStatus(membership, []))
+                return RemovalStatus(membership, [])
             if name not in membership.leaving_names:
-                await self._begin_removal(membership, name)
+                await self._begin_removal(metadata, membership, name)
             elif names := await self._list_unrepaired_names(membership):
-                return create_json_response(RemovalStatus(membership, names))
+                return RemovalStatus(membership, names)
             else:
-                await self._finish_removal(membership, node)
+                await self._finish_removal(metadata, membership, node)
 
-    async def _begin_removal(self, membership: Membership, name: str) -> None:
+    async def _begin_removal(
+        self, metadata: MetadataStore, membership: Membership, name: str
+    ) -> None:
         changed = replace(membership, leaving_names=membership.leaving_names | {name})
         if sum(node.voter for node in changed.remaining_nodes) < min(VOTER_COUNTS):
             raise InputError(
@@ -82,13 +96,17 @@ class MembershipChanges:
         await self._check_voters_have_joined(changed)
         await self._check_write_quorum(changed)
         # From here on, no new pointer can count on a copy on the leaving node.
-        await self._write_membership(changed, [get_key_range(get_incarnation_key(name))])
+        await _write_membership(metadata, changed, [get_key_range(get_incarnation_key(name))])
 
-    async def _finish_removal(self, membership: Membership, node: NodeConfig) -> None:
+    async def _finish_removal(
+        self, metadata: MetadataStore, membership: Membership, node: NodeConfig
+    ) -> None:
         await etcd_members.remove_member(self._stores.etcd_client, etcd_members.get_peer_url(node))
         nodes = tuple(other for other in membership.nodes if other != node)
         leaving_names = membership.leaving_names - {node.name}
-        await self._write_membership(replace(membership, nodes=nodes, leaving_names=leaving_names))
+        await _write_membership(
+            metadata, replace(membership, nodes=nodes, leaving_names=leaving_names)
+        )
 
     async def _check_voters_have_joined(self, membership: Membership) -> None:
         """A voter that was added but has never started is no replacement."""
@@ -131,11 +149,10 @@ class MembershipChanges:
     async def _read_membership(self) -> Membership:
         return await read_membership(self._node, self._stores)
 
-    async def _write_membership(
-        self, membership: Membership, delete_ranges: Sequence[KeyRange] = ()
-    ) -> None:
-        """Write `membership`, unless the record has changed since its `revision`."""
-        puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership)}
-        await self._stores.metadata.transact(
-            {MEMBERSHIP_KEY: membership.revision}, puts, delete_ranges
-        )
+
+async def _write_membership(
+    metadata: MetadataStore, membership: Membership, delete_ranges: Sequence[KeyRange] = ()
+) -> None:
+    """Write `membership`, unless the record has changed since its `revision`."""
+    puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership)}
+    await metadata.transact({MEMBERSHIP_KEY: membership.revision}, puts, delete_ranges)

@@ -1,7 +1,7 @@
 """What a coordinator process gets from its node."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 
@@ -31,3 +31,9 @@ class CoordinatorContext:
     @cached_property
     def device_lookup(self) -> DeviceLookup:
         return DeviceLookup(self.metadata)
+
+    def replace_metadata(self, metadata: MetadataStore) -> "CoordinatorContext":
+        """Return a copy that uses `metadata`, a wrapper of the same store, and the same caches."""
+        context = replace(self, metadata=metadata)
+        vars(context)["device_lookup"] = self.device_lookup
+        return context

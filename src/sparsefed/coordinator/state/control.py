@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -32,6 +33,8 @@ from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
+
+REPLACED_MODEL_MESSAGE = "another command has replaced the model meanwhile"
 
 _POLL_SECONDS = 0.05
 
@@ -105,14 +108,25 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     return control
 
 
+def amend_replacement(head: Head, changes: Mapping[str, Any]) -> Head:
+    """Return `head` with a pending replacement that keeps these later changes of the settings."""
+    if head.rollback is None or head.replacement is None:
+        return head
+    amended = {**head.replacement.setting_changes, **changes}
+    replacement = replace(head.replacement, setting_changes=amended)
+    return replace(head, rollback=replace(head.rollback, replacement=replacement))
+
+
 async def change_settings(
     context: CoordinatorContext,
     change: Callable[[Settings], Settings],
     observed_revision: int | None = None,
+    explicit_changes: Mapping[str, Any] | None = None,
 ) -> Control | None:
     """Apply `change` to the current settings. Raise InputError if the result cannot fit.
 
     Return None, and change nothing, if the control record is no longer at `observed_revision`.
+    `explicit_changes` has the fields that `change` sets, which a pending replacement must keep.
     """
     while True:
         view = await read_view(context)
@@ -120,7 +134,9 @@ async def change_settings(
             return None
         control = apply_settings(context.manifest, view, change(view.control.settings))
         puts = {CONTROL_KEY: encode_value(control)}
-        if await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts):
+        if (head := amend_replacement(view.head, explicit_changes or {})) != view.head:
+            puts[HEAD_KEY] = encode_value(head)
+        if await context.metadata.transact(view.get_comparisons(CONTROL_KEY, HEAD_KEY), puts):
             return control
 
 
@@ -133,14 +149,22 @@ async def roll_back(
     """Have the leader publish the weights of `target_version` again. Return the new version.
 
     If that has happened since `observed_version`, this is a retry and returns that version.
+    Raise InputError after another rollback or a replacement since `observed_version`.
     """
     is_requested = False
     while True:
         view = await _wait_until_open(context)
         head = view.head
-        for record in await read_versions(context.metadata, observed_version + 1, head.version):
-            if record.rollback_target == target_version:
-                return record.version
+        if head.model_version > observed_version:
+            raise InputError(REPLACED_MODEL_MESSAGE)
+        records = await read_versions(context.metadata, observed_version + 1, head.version)
+        if rollbacks := [record for record in records if record.rollback_target is not None]:
+            if (last := rollbacks[-1]).rollback_target == target_version:
+                return last.version
+            raise InputError(
+                f"another command has meanwhile published version {last.version} with the "
+                f"weights of version {last.rollback_target}"
+            )
         if is_requested:
             raise InputError(
                 f"version {head.version} has acknowledged updates, but fewer than the quorum of "

@@ -51,6 +51,9 @@ OPERATOR_TOKEN_KEY = "cluster/operator-token"
 """Holds the token as text."""
 LAST_BACKUP_KEY = "cluster/last-backup"
 """Holds the `ConfigurationState` of the last complete backup."""
+LAST_CHANGE_KEY = "cluster/last-change"
+"""Holds the ID of the operator's last change as text: its number, a hyphen and random digits."""
+CHANGE_PREFIX = "cluster/change/"
 INCARNATION_PREFIX = get_incarnation_key("")
 """A node's incarnation is the revision of its key. The value is its `VERSION_CODE`, since 0.3.0."""
 
@@ -85,6 +88,15 @@ class Restore(Record, frozen=True):
 
     backup_id: str
     restore_id: str
+
+
+class Change(Record, frozen=True):
+    """An entry of the log that orders the operator's requests."""
+
+    previous_id: str
+    value_hashes: dict[int, int]
+    """The XXH3-64 of each value that the request has set, by that of its subject."""
+    is_enrollment: bool
 
 
 class NamedToken(Record, frozen=True):
@@ -167,6 +179,8 @@ class StoredModel(Record, frozen=True):
     initial_weights: BlobPointer | None = None
     """A .npy file."""
     previous: PreviousModel | None = None
+    is_undo: bool = False
+    """Whether an undo has published it. Always False if a node before 0.3.1 accepted that."""
 
 
 class Replacement(Record, frozen=True):
@@ -540,6 +554,10 @@ class ModelHealth(Record, frozen=True):
     """The newest version in those reports."""
     is_worse: bool
     last_good_version: int
+
+
+def get_change_key(change_number: int) -> str:
+    return f"{CHANGE_PREFIX}{change_number:012}"
 
 
 def get_device_key(device_number: int) -> str:

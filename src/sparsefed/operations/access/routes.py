@@ -9,6 +9,7 @@ from sparsefed.coordinator.state.cluster_secrets import MAXIMUM_CACHE_SECONDS, r
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import NamedToken
 from sparsefed.operations.access import messages, tokens
+from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
 _logger = structlog.get_logger()
@@ -29,13 +30,17 @@ class AccessRoutes:
 
     async def _rotate_operator_token(self, request: web.Request) -> web.Response:
         token = await read_json_body(request, messages.OperatorToken)
-        await tokens.replace_operator_token(self._context.metadata, token)
+        assignments = {tokens.OPERATOR_TOKEN_NAME: token}
+        async with guard_change(request, self._context.metadata, assignments) as guard:
+            await tokens.replace_operator_token(guard, token)
         _logger.info("operator_token_rotated")
         return create_json_response(None)
 
     async def _rotate_cluster_secret(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, messages.SecretRotation)
-        secrets = await rotate_secret(self._context, body.secret, body.overlap_seconds)
+        async with guard_change(request, self._context.metadata, {"cluster.secret": body}) as guard:
+            context = self._context.replace_metadata(guard)
+            secrets = await rotate_secret(context, body.secret, body.overlap_seconds)
         _logger.info(
             "cluster_secret_rotated",
             generation=secrets.generation,
@@ -50,12 +55,15 @@ class AccessRoutes:
     async def _add_token(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, messages.TokenRequest)
         token = NamedToken(body.role, body.digest)
-        await tokens.add_token(self._context.metadata, body.name, token)
+        assignments = {f"token/{body.name}": token}
+        async with guard_change(request, self._context.metadata, assignments) as guard:
+            await tokens.add_token(guard, body.name, token)
         _logger.info("token_created", name=body.name, role=body.role)
         return create_json_response(None)
 
     async def _revoke_token(self, request: web.Request) -> web.Response:
         name = await read_json_body(request, str)
-        await tokens.revoke_token(self._context.metadata, name)
+        async with guard_change(request, self._context.metadata, {f"token/{name}": None}) as guard:
+            await tokens.revoke_token(guard, name)
         _logger.info("token_revoked", name=name)
         return create_json_response(None)

@@ -15,7 +15,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import apply_settings
+from sparsefed.coordinator.state.control import amend_replacement, apply_settings
 from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
 from sparsefed.coordinator.state.records import (
     CLOCK_KEY,
@@ -169,6 +169,7 @@ class Restorer:
             control = apply_settings(manifest, view, settings)
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         values = {
+            HEAD_KEY: amend_replacement(view.head, request.setting_changes),
             CONTROL_KEY: control,
             CLOCK_KEY: clock,
             EPOCH_KEY: epoch,

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from typing import TypeVar
 
 import msgspec
@@ -23,6 +24,7 @@ from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
 from sparsefed.operations.backup.restore import Restorer
 from sparsefed.operations.backup.snapshot import begin_backup, read_contents
+from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
@@ -90,16 +92,20 @@ class BackupRoutes:
 
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:
         """The request has the header's `configuration` if the backup is complete."""
+        metadata = self._context.metadata
+        await delete_hold(metadata, request.match_info["id"])
         if request.can_read_body:
-            value = encode_value(await _read_request(request, ConfigurationState))
-            await self._context.metadata.transact({}, {LAST_BACKUP_KEY: value})
-        await delete_hold(self._context.metadata, request.match_info["id"])
+            state = await _read_request(request, ConfigurationState)
+            async with guard_change(request, metadata, {"last backup": state}) as guard:
+                await guard.transact({}, {LAST_BACKUP_KEY: encode_value(state)})
         return await _send_response(request, None)
 
     async def _begin_restore(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.RestoreRequest)
         _logger.info("restore_requested", backup_id=body.header.backup_id, caller=request.remote)
-        return await _send_response(request, await self._restorer.begin_restore(body))
+        async with self._guard_restore(request, body) as restorer:
+            is_needed = await restorer.begin_restore(body)
+        return await _send_response(request, is_needed)
 
     async def _write_blobs(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.BlobBatch)
@@ -113,9 +119,18 @@ class BackupRoutes:
 
     async def _finish_restore(self, request: web.Request) -> web.StreamResponse:
         body = await _read_request(request, messages.RestoreRequest)
-        await self._restorer.finish_restore(body)
+        async with self._guard_restore(request, body) as restorer:
+            await restorer.finish_restore(body)
         _logger.info("restore_finished", backup_id=body.header.backup_id)
         return await _send_response(request, None)
+
+    @contextlib.asynccontextmanager
+    async def _guard_restore(
+        self, request: web.Request, body: messages.RestoreRequest
+    ) -> AsyncIterator[Restorer]:
+        assignments = {"restore": body.restore_id}
+        async with guard_change(request, self._context.metadata, assignments) as guard:
+            yield Restorer(self._context.replace_metadata(guard), self._node)
 
     async def _check_release(self, request: web.Request) -> web.StreamResponse:
         if not await is_release_active(self._context.metadata, int(request.match_info["number"])):

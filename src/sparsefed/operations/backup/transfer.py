@@ -31,7 +31,11 @@ from sparsefed.operations.backup.messages import (
 from sparsefed.operations.backup.restore import count_devices, decode_view, merge_incarnations
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.connection import ClusterUnavailableError, UnknownRouteError
+from sparsefed.operations.connection import (
+    ChangeConflictError,
+    ClusterUnavailableError,
+    UnknownRouteError,
+)
 from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.process.output_files import STANDARD_STREAM
 
@@ -66,7 +70,8 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
         write_archive(path, parts, has_new_formats=contents.header.required_release > 0)
         saved_configuration = contents.header.configuration
     finally:
-        with contextlib.suppress(ClusterUnavailableError):  # The hold then expires by itself.
+        # The hold then expires by itself, or a later backup has recorded its configuration.
+        with contextlib.suppress(ClusterUnavailableError, ChangeConflictError):
             client.request_binary("DELETE", route, saved_configuration, object)
     return decode_view(contents.header)
 

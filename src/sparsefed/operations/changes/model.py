@@ -12,6 +12,7 @@ from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
 from sparsefed.coordinator.state.epochs import read_epoch, read_stored_model
 from sparsefed.coordinator.state.head_transitions import request_replacement
 from sparsefed.coordinator.state.records import (
@@ -39,7 +40,6 @@ from sparsefed.protocol.manifest_transfer import (
 _FORMAT_KEY = "forecaster_format"
 _WEIGHTS_BLOB_KIND = "initial_weights"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
-_CONFLICT_MESSAGE = "another command has replaced the model meanwhile"
 
 
 async def request_new_model(
@@ -58,8 +58,8 @@ async def request_new_model(
         return False
     view = await read_view(context)
     if view.head.model_version != request.observed_model_version:
-        raise InputError(_CONFLICT_MESSAGE)
-    changes = request.setting_changes
+        raise InputError(REPLACED_MODEL_MESSAGE)
+    changes = _keep_budget(view) | request.setting_changes
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
     _check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
@@ -82,20 +82,28 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
     """Seal the head for the previous model. Return False if an earlier attempt has published it."""
     view, current = await read_view(context), await read_stored_model(context.metadata)
     if current is None or current.previous is None:
-        raise InputError(_CONFLICT_MESSAGE)
+        raise InputError(REPLACED_MODEL_MESSAGE)
     if current.version != request.observed_model_version:
         records = await read_versions(context.metadata, current.version, current.version)
-        if records and records[0].rollback_target == request.previous_model_version:
+        target_version = records[0].rollback_target if records else None
+        # An ordinary replacement has the target 0 too.
+        if target_version == request.previous_model_version and (target_version or current.is_undo):
             return False
-        raise InputError(_CONFLICT_MESSAGE)
+        raise InputError(REPLACED_MODEL_MESSAGE)
     if not await is_release_active(context.metadata, RELEASE_0_3):
         raise InputError("--undo needs release 0.3.0 on every node; finish the upgrade first")
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
-    plan_new_model(manifest, view, changes, previous)
+    settings = plan_new_model(manifest, view, changes, previous).settings
+    # A budget that was automatic for the previous model too returns to its earlier value.
+    if settings.daily_bytes is None and previous.settings.daily_bytes is not None:
+        changes = _keep_budget(view) | changes
+        plan_new_model(manifest, view, changes, previous)
     if await _can_seal(context, view, request.allow_below_quorum):
         await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
-        model = StoredModel(0, previous.digest, previous.manifest, previous.initial_weights)
+        model = StoredModel(
+            0, previous.digest, previous.manifest, previous.initial_weights, is_undo=True
+        )
         replacement = Replacement(model, changes, is_undo=True)
         await _seal_head(context, replacement, request.allow_below_quorum)
     return True
@@ -121,6 +129,12 @@ async def _seal_head(
             comparisons |= blob.get_comparisons()
     head = request_replacement(view.head, replacement, allow_below_quorum)
     await context.metadata.transact(comparisons, {HEAD_KEY: encode_value(head)})
+
+
+def _keep_budget(view: ClusterView) -> dict[str, object]:
+    """Return the change that fixes an automatic budget, which would follow the model's size."""
+    is_automatic = view.control.settings.daily_bytes is None
+    return {"daily_bytes": view.control.plan.daily_bytes} if is_automatic else {}
 
 
 def _reset_recipe(settings: Settings) -> dict[str, object]:

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.budget.settings import apply_changes
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -28,11 +29,12 @@ _MAXIMUM_ABORTED_COUNT = 2
 
 def update_site(client: OperatorClient, site: str, **changes: object) -> SiteSettings:
     """Change fields of the `SiteSettings` of `site`, and return those now in force."""
-    while True:
-        revision = client.request("GET", "/v1/settings/revision", None, int)
-        fields = client.request("PATCH", SITES_PATH, SiteRequest(site, changes, revision), object)
-        if fields is not None:
-            return msgspec.convert(fields, SiteSettings)
+    with client.order_changes():
+        while True:
+            revision = client.request("GET", "/v1/settings/revision", None, int)
+            request = SiteRequest(site, changes, revision)
+            if (fields := client.request("PATCH", SITES_PATH, request, object)) is not None:
+                return msgspec.convert(fields, SiteSettings)
 
 
 def replace_model(
@@ -41,16 +43,23 @@ def replace_model(
     initial_weights: NDArray[np.float32] | None,
     setting_changes: dict[str, Any],
     allow_below_quorum: bool,
+    observed_status: ClusterStatus | None = None,
 ) -> bool:
-    """Return once the cluster trains `manifest`: True, or False if it already did."""
-    first_status = client.get_status()
+    """Return once the cluster trains `manifest`: True, or False if it already did.
+
+    `setting_changes` are in force in both cases. Pass `observed_status` if `manifest` derives from
+    the model of that status.
+    """
+    first_status = observed_status or client.get_status()
     weights = None if initial_weights is None else initial_weights.astype("<f4").tobytes()
     request = ModelRequest(
         manifest.to_json(), weights, setting_changes, allow_below_quorum, first_status.model_version
     )
-    while client.request_binary("PUT", MODEL_PATH, request, bool):
-        _wait_for_open_head(client, first_status, allow_below_quorum)
-    return client.get_status().model_version != first_status.model_version
+    with client.order_changes():
+        while client.request_binary("PUT", MODEL_PATH, request, bool):
+            _wait_for_open_head(client, first_status, allow_below_quorum)
+        status = _complete_settings(client, setting_changes)
+    return status.model_version != first_status.model_version
 
 
 def undo_replacement(
@@ -68,9 +77,19 @@ def undo_replacement(
             )
         )
     request = UndoRequest(version, setting_changes, allow_below_quorum, status.model_version)
-    while client.request("PUT", UNDO_PATH, request, bool):
-        _wait_for_open_head(client, status, allow_below_quorum)
+    with client.order_changes():
+        while client.request("PUT", UNDO_PATH, request, bool):
+            _wait_for_open_head(client, status, allow_below_quorum)
+        _complete_settings(client, setting_changes)
     return version
+
+
+def _complete_settings(client: OperatorClient, changes: dict[str, Any]) -> ClusterStatus:
+    """Apply `changes` if the model was published without them. Return the status before that."""
+    status = client.get_status()
+    if apply_changes(status.settings, changes) != status.settings:
+        client.update_settings(**changes)
+    return status
 
 
 def _wait_for_open_head(

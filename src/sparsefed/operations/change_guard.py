@@ -1,0 +1,201 @@
+"""Keeps a delayed or repeated operator request from taking effect after a later change.
+
+Each change appends an entry to a log, in the transaction that makes it. A request names the last
+entry that its client has read. After another entry, it changes nothing: the answer is 409 if that
+entry gave one of the request's subjects another value, and otherwise 412, which only a client that
+is still waiting can follow with a new attempt.
+"""
+
+import secrets
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
+
+import msgspec
+import xxhash
+from aiohttp import web
+
+from sparsefed.coordinator.state.records import (
+    CHANGE_PREFIX,
+    LAST_CHANGE_KEY,
+    Change,
+    decode_value,
+    encode_value,
+    get_change_key,
+)
+from sparsefed.operations.connection import LAST_CHANGE_HEADER
+from sparsefed.storage.metadata import (
+    ChangeHandler,
+    Entry,
+    KeyRange,
+    MetadataStore,
+    get_key_range,
+    get_prefix_end,
+)
+
+RETAINED_CHANGE_COUNT = 1024
+GUARD_OPERATION_COUNT = 3
+"""The writes that a guard adds to a transaction."""
+
+_FIRST_ID = "0-0"
+_REMEDY = "An earlier attempt may have taken effect before that. Repeat the command if you need it"
+
+Assignments = Mapping[str, object]
+"""What a request sets, by subject, such as "device/ap-1". The values must be JSON-encodable."""
+
+
+async def read_last_change(metadata: MetadataStore) -> tuple[str, int]:
+    """Return the ID of the last change, and the revision of `LAST_CHANGE_KEY`."""
+    (entry,) = await metadata.read([LAST_CHANGE_KEY])
+    return (entry.value.decode(), entry.revision) if entry else (_FIRST_ID, 0)
+
+
+def assign_settings(changes: Mapping[str, object]) -> dict[str, object]:
+    return {f"setting/{name}": value for name, value in changes.items()}
+
+
+def assign_devices(values: Mapping[str, object]) -> dict[str, object]:
+    return {f"device/{device_id}": value for device_id, value in values.items()}
+
+
+@asynccontextmanager
+async def guard_change(
+    request: web.Request,
+    metadata: MetadataStore,
+    assignments: Assignments,
+    is_enrollment: bool = False,
+) -> AsyncIterator["ChangeGuard"]:
+    """Yield the store through which the handler of `request` must write.
+
+    A request that finds its values in force is logged too, because it supersedes earlier ones.
+    """
+    guard = ChangeGuard(
+        metadata, request.headers.get(LAST_CHANGE_HEADER), assignments, is_enrollment
+    )
+    await guard.check_order()
+    yield guard
+    if guard.needs_entry:
+        await guard.transact({}, {})
+
+
+class ChangeGuard:
+    """A `MetadataStore` for one request. Its methods raise HTTP 409 or 412 after a later change."""
+
+    def __init__(
+        self,
+        metadata: MetadataStore,
+        observed_id: str | None,
+        assignments: Assignments,
+        is_enrollment: bool,
+    ) -> None:
+        self.needs_entry = bool(assignments)
+        """A handler clears it before an answer that confirms nothing."""
+        self._metadata = metadata
+        self._observed_id = observed_id
+        # A request without the header starts at its arrival, and its client does not expect 412.
+        self._has_header = observed_id is not None
+        self._is_enrollment = is_enrollment
+        self._subjects = {_hash_text(subject): subject for subject in assignments}
+        self._value_hashes = {
+            _hash_text(subject): xxhash.xxh3_64_intdigest(
+                msgspec.json.encode(value, order="sorted")
+            )
+            for subject, value in assignments.items()
+        }
+
+    async def check_order(self) -> int:
+        """Accept or refuse the entries since the last call. Return the log's revision."""
+        last_id, revision = await read_last_change(self._metadata)
+        if self._subjects and self._observed_id not in (None, last_id):
+            self._check_changes(await self._read_later_changes(last_id), last_id)
+        self._observed_id = last_id
+        return revision
+
+    async def transact(
+        self,
+        comparisons: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[KeyRange] = (),
+    ) -> int | None:
+        log_revision = await self.check_order()
+        while True:
+            change_id, log_puts, log_ranges = self._create_entry()
+            if revision := await self._metadata.transact(
+                {**comparisons, LAST_CHANGE_KEY: log_revision},
+                {**puts, **log_puts},
+                [*delete_ranges, *log_ranges],
+            ):
+                self._observed_id, self.needs_entry = change_id, False
+                return revision
+            compared_revision, log_revision = log_revision, await self.check_order()
+            if log_revision == compared_revision:
+                return None
+
+    async def read(self, keys: Sequence[str]) -> list[Entry | None]:
+        return await self._metadata.read(keys)
+
+    async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
+        return await self._metadata.read_range(start, end, limit)
+
+    async def report_changes(
+        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
+    ) -> None:
+        await self._metadata.report_changes(key_ranges, on_change)
+
+    async def close(self) -> None:
+        """The underlying store outlives the request."""
+
+    def _create_entry(self) -> tuple[str, dict[str, bytes], list[KeyRange]]:
+        """Return the last change's ID after a transaction, and that one's puts and deletions."""
+        previous_id = self._observed_id or _FIRST_ID
+        if not self.needs_entry:
+            return previous_id, {}, []
+        number = _parse_number(previous_id) + 1
+        # After a restore, the numbers start again.
+        change_id = f"{number}-{secrets.token_hex(8)}"
+        change = Change(previous_id, self._value_hashes, self._is_enrollment)
+        puts = {get_change_key(number): encode_value(change), LAST_CHANGE_KEY: change_id.encode()}
+        return change_id, puts, [get_key_range(get_change_key(number - RETAINED_CHANGE_COUNT))]
+
+    async def _read_later_changes(self, last_id: str) -> list[Change]:
+        observed_number = _parse_number(self._observed_id or _FIRST_ID)
+        changes = []
+        if 0 < (count := _parse_number(last_id) - observed_number) <= RETAINED_CHANGE_COUNT:
+            key_range = get_change_key(observed_number + 1), get_prefix_end(CHANGE_PREFIX)
+            entries = await self._metadata.read_range(*key_range, count)
+            changes = [decode_value(Change, entry.value) for entry in entries]
+        if not changes or changes[0].previous_id != self._observed_id:
+            raise web.HTTPConflict(
+                text=f"the cluster was restored or had over {RETAINED_CHANGE_COUNT:,} changes "
+                f"since this request began. {_REMEDY}"
+            )
+        return changes
+
+    def _check_changes(self, changes: Sequence[Change], last_id: str) -> None:
+        is_outdated = False
+        for change in changes:
+            shared_hashes = self._value_hashes.keys() & change.value_hashes.keys()
+            for subject_hash in shared_hashes:
+                if self._value_hashes[subject_hash] != change.value_hashes[subject_hash]:
+                    subject = self._subjects[subject_hash]
+                    raise web.HTTPConflict(
+                        text=f"another command has changed {subject!r} meanwhile. {_REMEDY}"
+                    )
+            # The batches of an inventory are sent in parallel.
+            is_independent = self._is_enrollment and change.is_enrollment and not shared_hashes
+            is_outdated |= not is_independent
+        if is_outdated and self._has_header:
+            raise web.HTTPPreconditionFailed(
+                text=f"{LAST_CHANGE_HEADER} is out of date; repeat the request with {last_id}",
+                headers={LAST_CHANGE_HEADER: last_id},
+            )
+
+
+def _hash_text(text: str) -> int:
+    return xxhash.xxh3_64_intdigest(text.encode())
+
+
+def _parse_number(change_id: str) -> int:
+    number = change_id.partition("-")[0]
+    if not number.isdecimal() or len(change_id) > len(f"{2**64}-{2**64:x}"):
+        raise web.HTTPBadRequest(text=f"{LAST_CHANGE_HEADER} {change_id[:100]!r} is no change's ID")
+    return int(number)
