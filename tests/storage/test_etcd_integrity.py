@@ -25,7 +25,14 @@ from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
 from tests.support.corruption import flip_bits, truncate_etcd_log
-from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
+from tests.support.etcd import (
+    SilentWitnesses,
+    connect_etcd,
+    create_local_cluster,
+    retry_until_available,
+)
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import skip_record_checks
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 VALUE = b"acknowledged"
@@ -223,7 +230,10 @@ async def test_member_that_skips_its_log_is_repaired(cluster, members, entry):
     await wait_for_repair(cluster, members, await members[0].read_record(entry.key))
 
 
-async def test_one_peer_refutes_a_revision_above_the_length_of_the_log(cluster, members, entry):
+async def test_one_peer_refutes_a_revision_above_the_length_of_the_log(
+    cluster, members, entry, monkeypatch, tmp_path
+):
+    inject_patch(monkeypatch, tmp_path, skip_record_checks)
     node, record = members[1].node, await members[1].read_record(entry.key)
     node.drain()
     path = node.data_directory / "etcd/member/snap/db"
@@ -250,7 +260,11 @@ async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, memb
 
         async with aclosing(node.create_etcd_client(addresses)) as client:
             scrub = scrub_member(
-                client, member.endpoint.address, sample_split_keys, has_crashed=True
+                client,
+                member.endpoint.address,
+                sample_split_keys,
+                SilentWitnesses(),
+                has_crashed=True,
             )
             with pytest.raises(CorruptMemberError, match="missing or old"):
                 await asyncio.wait_for(scrub, TIMEOUT_SECONDS)

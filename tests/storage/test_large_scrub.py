@@ -24,7 +24,12 @@ from sparsefed.storage.etcd_verification import (
 from sparsefed.storage.metadata import ALL_KEYS, MetadataUnavailableError
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.corruption import flip_bits
-from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
+from tests.support.etcd import (
+    SilentWitnesses,
+    connect_etcd,
+    create_local_cluster,
+    retry_until_available,
+)
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 LARGE_KEY_COUNT = 3_000_000
@@ -62,7 +67,7 @@ async def test_database_from_the_leader_is_scrubbed_at_once(tmp_path, monkeypatc
     path.parent.mkdir(parents=True)
     path.write_bytes(b"own")
     monkeypatch.setattr(monitor, "scrub_member", lambda *_: contents.put(path.read_bytes()))
-    member_monitor = monitor.MemberMonitor(node, None, None, has_crashed=False)
+    member_monitor = monitor.MemberMonitor(node, None, None, SilentWitnesses(), has_crashed=False)
 
     async with asyncio.timeout(TIMEOUT_SECONDS), asyncio.TaskGroup() as tasks:
         task = tasks.create_task(member_monitor._scrub_each_database(tasks))
@@ -79,7 +84,7 @@ async def test_learner_keeps_its_progress_until_its_database_is_replaced(tmp_pat
     path.parent.mkdir(parents=True)
     path.touch()
 
-    async def verify_with_faults(client, address, split_keys, progress):
+    async def verify_with_faults(client, address, split_keys, progress, *_):
         start_keys.append(progress.start_key)
         progress.start_key = b"middle"
         if len(start_keys) == 1:
@@ -89,7 +94,7 @@ async def test_learner_keeps_its_progress_until_its_database_is_replaced(tmp_pat
             (tmp_path / "received").replace(path)
 
     monkeypatch.setattr(monitor, "verify_learner", verify_with_faults)
-    member_monitor = monitor.MemberMonitor(node, None, None, has_crashed=False)
+    member_monitor = monitor.MemberMonitor(node, None, None, SilentWitnesses(), has_crashed=False)
     await retry_until_available(member_monitor._verify_database)
     assert start_keys == [b"\0", b"middle", b"\0"]
 
@@ -119,7 +124,11 @@ async def test_verification_resumes_after_faults_and_skips_no_key(cluster, monke
             nonlocal remaining_page_count
             remaining_page_count = page_count
             await verify_learner(
-                client, member.address, lambda _: asyncio.sleep(0, keys[::20]), progress
+                client,
+                member.address,
+                lambda _: asyncio.sleep(0, keys[::20]),
+                progress,
+                SilentWitnesses(),
             )
 
         monkeypatch.setattr(peer, "call", call_failing_peer)
@@ -155,6 +164,7 @@ async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(clus
                 member.endpoint.address,
                 lambda _: asyncio.sleep(0, split_keys),
                 VerificationProgress(),
+                SilentWitnesses(),
             )
 
         await retry_until_available(verify_member)

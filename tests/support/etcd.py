@@ -13,6 +13,19 @@ from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 
+class SilentWitnesses:
+    """The `Witnesses` of nodes that answer no question about their files."""
+
+    def __init__(self):
+        self.check_request = asyncio.Event()
+
+    async def list_verified_addresses(self):
+        return set()
+
+    async def check_database(self, _address):
+        return False
+
+
 def create_local_cluster(directory, node_count=3, **options):
     return LocalCluster.create(directory, node_count, MANIFEST, SETTINGS, **options)
 

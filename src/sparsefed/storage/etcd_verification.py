@@ -2,16 +2,18 @@
 
 etcd sends a joining member the leader's database file as it is, so a learner is compared before
 it gets a vote. Until then it refuses linearizable reads, so it cannot confirm a corrupt leader.
+A voter that lags behind the leader's log gets that file too. Until such a copy has been verified,
+it and its source count as one witness.
 """
 
 import asyncio
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import pairwise
-from typing import Any, NoReturn
+from typing import Any, NoReturn, Protocol
 
 import structlog
 from aetcd.rpc import rpc_pb2
@@ -23,6 +25,7 @@ from sparsefed.storage.etcd_client import (
     EtcdClient,
     EtcdEndpoint,
 )
+from sparsefed.storage.etcd_disputes import Copy, Dispute, has_only_lost_records, has_skipped_writes
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS, EtcdStore
 from sparsefed.storage.metadata import (
@@ -45,8 +48,6 @@ _logger = structlog.get_logger()
 
 # Returns ascending keys at which the pages end.
 KeySplitter = Callable[[MetadataStore], Awaitable[Sequence[str]]]
-# A member's value and revision of one key, or None if it lacks the key.
-Copy = tuple[bytes, int] | None
 
 
 class _Role(Enum):
@@ -59,31 +60,51 @@ class CorruptMemberError(Exception):
     """The member's database is wrong, and another member's is right."""
 
 
+class Witnesses(Protocol):
+    """What the members' nodes know about their database files. An address is that of a member."""
+
+    async def list_verified_addresses(self) -> Collection[str]:
+        """Return the members whose current file is known not to be an unverified copy."""
+
+    async def check_database(self, address: str) -> bool:
+        """Return True if the member's node checks its file now, and finds no damage."""
+
+
 @dataclass(slots=True)
 class VerificationProgress:
     """Valid for one database file in one run of etcd."""
 
     start_key: bytes = _UNBOUNDED
     """Every lower key has been compared, and none of them is disputed."""
+    agreeing_addresses: set[str] | None = None
+    """The members that had the same data on every compared page."""
 
 
 async def verify_learner(
-    client: EtcdClient, address: str, split_keys: KeySplitter, progress: VerificationProgress
+    client: EtcdClient,
+    address: str,
+    split_keys: KeySplitter,
+    progress: VerificationProgress,
+    witnesses: Witnesses,
+    has_vote: bool = False,
 ) -> None:
     """Return if the learner at `address` has the same data as two or more voters.
 
     Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
-    A later call with the same `progress` resumes the comparison.
+    A later call with the same `progress` resumes the comparison. `has_vote` is for a member that a
+    cold start has started empty, whose source may be the only other voter.
     """
-    await _verify_member(client, address, split_keys, _Role.LEARNER, progress)
+    role = _Role.VOTER if has_vote else _Role.LEARNER
+    await _Verification(client, address, witnesses, role).compare_keys(split_keys, progress)
 
 
 async def scrub_member(
     client: EtcdClient,
     address: str,
     split_keys: KeySplitter,
+    witnesses: Witnesses,
     has_crashed: bool = False,
-    on_scrubbed: Callable[[], None] = lambda: None,
+    on_scrubbed: Callable[[VerificationProgress], Awaitable[None]] | None = None,
 ) -> NoReturn:
     """Check the member at `address` periodically, until CorruptMemberError is raised.
 
@@ -94,15 +115,17 @@ async def scrub_member(
 
     async def check_member() -> int:
         nonlocal delay_seconds_per_key
-        key_count = await _verify_member(
-            client, address, split_keys, role, VerificationProgress(), delay_seconds_per_key
-        )
+        verification = _Verification(client, address, witnesses, role)
+        progress = VerificationProgress()
+        key_count = await verification.compare_keys(split_keys, progress, delay_seconds_per_key)
         delay_seconds_per_key = _DELAY_SECONDS_PER_KEY
         if key_count > _PAGE_SIZE:  # A smaller store is checked several times a minute.
             _logger.info("metadata_scrubbed", key_count=key_count)
+        if on_scrubbed:
+            await on_scrubbed(progress)
         return key_count
 
-    await repeat_check(check_member, on_scrubbed)
+    await repeat_check(check_member, lambda: None)
 
 
 async def replace_leader(client: EtcdClient) -> None:
@@ -125,52 +148,181 @@ async def _fetch_status(endpoint: EtcdEndpoint) -> Any:
     return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
 
 
-async def _verify_member(
-    client: EtcdClient,
-    address: str,
-    split_keys: KeySplitter,
-    role: _Role,
-    progress: VerificationProgress,
-    delay_seconds_per_key: float = 0.0,
-) -> int:
-    """Compare the keys from `progress.start_key` on, and return their number."""
-    peer_count = 2 if role is _Role.LEARNER else 1
-    endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
-    if (member := endpoints.pop(address, None)) is None:
-        raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
-    peers: Iterable[EtcdEndpoint] = endpoints.values()
-    start, ends, key_count = progress.start_key, deque([_UNBOUNDED]), 0
-    with suppress(FailoverError, CorruptMetadataError):  # The comparison may find their cause.
-        keys = map(str.encode, reversed(await split_keys(EtcdStore(client))))
-        ends.extendleft(key for key in keys if key > start)
-    disputed_keys: list[bytes] = []
-    while ends:
-        if not disputed_keys:
-            progress.start_key = start
-        # Each page has its own revision, because etcd compacts the old ones.
-        probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
-        request = rpc_pb2.RangeRequest(key=start, range_end=ends[0], limit=_PAGE_SIZE)
-        request.revision = min(probe.header.revision for probe in probes.values())
-        request.serializable = True  # A learner serves no other reads.
-        await _check_progress(member, probes, request.revision)
-        page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
-        peers = pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
-        if any(other.kvs != page.kvs for other in pages.values()):
-            disputed_keys += await _resolve_differences(client, [page, *pages.values()], role)
-        key_count += len(page.kvs)
-        start = page.kvs[-1].key + b"\0" if page.more else ends.popleft()
-        await asyncio.sleep(delay_seconds_per_key * len(page.kvs) if ends else 0)
-    if disputed_keys:
-        raise MetadataUnavailableError(f"the etcd members disagree on {disputed_keys[0]!r}")
-    if role is not _Role.LEARNER:
+class _Verification:
+    """One pass over the keys of the member at `address`."""
+
+    def __init__(self, client: EtcdClient, address: str, witnesses: Witnesses, role: _Role) -> None:
+        endpoints = {endpoint.address: endpoint for endpoint in client.list_endpoints()}
+        if (member := endpoints.pop(address, None)) is None:
+            raise MetadataUnavailableError(f"etcd at {address} is not in the membership")
+        self._client = client
+        self._member = member
+        self._peers: Collection[EtcdEndpoint] = endpoints.values()
+        self._witnesses = witnesses
+        self._role = role
+        self._disputes: list[Dispute] = []
+
+    async def compare_keys(
+        self,
+        split_keys: KeySplitter,
+        progress: VerificationProgress,
+        delay_seconds_per_key: float = 0.0,
+    ) -> int:
+        """Compare the keys from `progress.start_key` on, and return their number."""
+        member, peer_count = self._member, 2 if self._role is _Role.LEARNER else 1
+        start, ends, key_count = progress.start_key, deque([_UNBOUNDED]), 0
+        # The comparison may find the cause of these errors.
+        with suppress(FailoverError, CorruptMetadataError):
+            keys = map(str.encode, reversed(await split_keys(EtcdStore(self._client))))
+            ends.extendleft(key for key in keys if key > start)
+        while ends:
+            if not self._disputes:
+                progress.start_key = start
+            # Each page has its own revision, because etcd compacts the old ones.
+            probes = await _call_peers(self._peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
+            request = rpc_pb2.RangeRequest(key=start, range_end=ends[0], limit=_PAGE_SIZE)
+            request.revision = min(probe.header.revision for probe in probes.values())
+            request.serializable = True  # A learner serves no other reads.
+            await self._check_progress({key: item.header.revision for key, item in probes.items()})
+            page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
+            pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
+            self._peers = pages.keys()
+            addresses = {peer.address for peer, other in pages.items() if other.kvs == page.kvs}
+            if len(addresses) < len(pages):
+                await self._resolve_differences({member: page, **pages})
+            if progress.agreeing_addresses is not None:
+                addresses &= progress.agreeing_addresses
+            progress.agreeing_addresses = addresses
+            key_count += len(page.kvs)
+            start = page.kvs[-1].key + b"\0" if page.more else ends.popleft()
+            await asyncio.sleep(delay_seconds_per_key * len(page.kvs) if ends else 0)
+        if self._disputes:
+            await self._resolve_disputes(request.revision)
+        if self._role is not _Role.LEARNER:
+            await self._compare_history(request.revision, key_count)
+        return key_count
+
+    async def _compare_history(self, revision: int, key_count: int) -> None:
         with suppress(MetadataUnavailableError):
             # This reads etcd's own tables too. A bad offset then stops this etcd, not every joiner.
-            await member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
-        if await is_history_outvoted([member, *peers], request.revision, key_count):
+            await self._member.call("Hash", rpc_pb2.HashRequest(), RANGE_TIMEOUT_SECONDS)
+        if not await is_history_outvoted([self._member, *self._peers], revision, key_count):
+            return
+        addresses = await self._witnesses.list_verified_addresses()
+        peers = [peer for peer in self._peers if peer.address in addresses]
+        if await is_history_outvoted([self._member, *peers], revision, key_count):
             raise CorruptMemberError(
-                f"the history up to revision {request.revision} differs from the others'"
+                f"the history up to revision {revision} differs from the others'"
             )
-    return key_count
+
+    async def _check_progress(self, revisions: Mapping[EtcdEndpoint, int]) -> None:
+        """Wait until the member has applied the `revisions` that its peers have reached.
+
+        A flipped counter can put it ahead of the cluster, or make it skip the entries of its log.
+        """
+        member, highest_revision = self._member, max(revisions.values())
+        for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
+            if (own_revision := (await _fetch_status(member)).header.revision) >= highest_revision:
+                break
+            await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
+        else:  # A member that is only slow answers this after it has caught up, or not at all.
+            if self._role is not _Role.LEARNER or own_revision < min(revisions.values()):
+                probe = await member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
+                own_revision = probe.header.revision
+        opponents = [peer for peer, revision in revisions.items() if revision > own_revision]
+        is_behind = bool(opponents)
+        if own_revision > highest_revision:
+            probes = await _call_peers(revisions, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
+            revisions = {peer: probe.header.revision for peer, probe in probes.items()}
+            opponents = [peer for peer, revision in revisions.items() if revision < own_revision]
+        if not opponents:
+            return
+        addresses = await self._witnesses.list_verified_addresses()
+        supporters = [member, *(revisions.keys() - opponents)]
+        margin = _count_witnesses(opponents, addresses) - _count_witnesses(supporters, addresses)
+        if is_behind:
+            is_refuted = margin == 0 and await self._check_databases(opponents)
+        else:  # Each revision takes a log entry, so one peer is enough to refute a much higher one.
+            is_refuted = (
+                margin == 0 and own_revision > (await _fetch_status(opponents[0])).raftIndex
+            )
+        if margin > 0 or is_refuted:
+            raise CorruptMemberError(
+                f"its revision is {own_revision}, not {revisions[opponents[0]]}"
+            )
+
+    async def _resolve_differences(self, pages: Mapping[EtcdEndpoint, Any]) -> None:
+        """Raise CorruptMemberError if the member's page is wrong. Keep the undecided keys."""
+        for first, second in pairwise(pages[self._member].kvs):
+            if first.key >= second.key:  # A flipped key can equal another one.
+                raise CorruptMemberError(f"{second.key!r} is out of order")
+        # Requested after the pages, so that it covers a file that arrived while they were read.
+        addresses = await self._witnesses.list_verified_addresses()
+        contents = {
+            endpoint: {item.key: (item.value, item.mod_revision) for item in page.kvs}
+            for endpoint, page in pages.items()
+        }
+        # A missing or an extra key shifts the end of a page.
+        last_keys = [page.kvs[-1].key for page in pages.values() if page.more]
+        for key in set().union(*contents.values()):
+            copies = {endpoint: content.get(key) for endpoint, content in contents.items()}
+            if len(set(copies.values())) == 1:
+                continue
+            plausible = _select_plausible(key, copies)
+            if self._member not in plausible:
+                if plausible:
+                    raise CorruptMemberError(f"checksum mismatch at {key!r}")
+            elif all(key <= last_key for last_key in last_keys) and (
+                dispute := self._find_dispute(key, plausible, addresses)
+            ):
+                own_revision, other_revision = dispute.revisions
+                # A crash alone is no proof, but preferring the newer copy cannot lose a write.
+                if self._role is _Role.CRASHED_VOTER and own_revision < other_revision:
+                    raise CorruptMemberError(f"{key!r} is missing or old after a crash")
+                await _rewrite_equal_values(self._client, key, copies.values())
+                self._disputes.append(dispute)
+
+    def _find_dispute(
+        self, key: bytes, copies: Mapping[EtcdEndpoint, Copy], verified_addresses: Collection[str]
+    ) -> Dispute | None:
+        """Return None if the member's copy has the most witnesses. Raise if another one has."""
+        holders: dict[Copy, list[EtcdEndpoint]] = {}
+        for endpoint, copy in copies.items():
+            holders.setdefault(copy, []).append(endpoint)
+        own_holders = holders.pop(own_copy := copies[self._member])
+        if not holders:
+            return None
+        counts = {key: _count_witnesses(item, verified_addresses) for key, item in holders.items()}
+        other_copy = max(counts, key=counts.__getitem__)
+        margin = counts[other_copy] - _count_witnesses(own_holders, verified_addresses)
+        # A learner that differs from every voter does not even have its source's data.
+        if margin > 0 or (self._role is _Role.LEARNER and len(own_holders) == 1 < len(copies) - 1):
+            count = len(holders[other_copy])
+            raise CorruptMemberError(f"{key!r} differs from the copy of {count} other members")
+        return Dispute(key, own_copy, other_copy, holders[other_copy][0]) if margin == 0 else None
+
+    async def _resolve_disputes(self, revision: int) -> NoReturn:
+        """Raise CorruptMemberError if the member has lost records that intact files have."""
+        key, opponents = self._disputes[0].key, {dispute.opponent for dispute in self._disputes}
+        # Each check also starts the repair of a member that fails it.
+        _, are_opponents_intact = await asyncio.gather(
+            self._check_databases([self._member]), self._check_databases(opponents)
+        )
+        if are_opponents_intact and (
+            await has_skipped_writes(self._member, self._disputes[0].opponent)
+            or await has_only_lost_records(self._member, self._disputes, revision)
+        ):
+            raise CorruptMemberError(f"it lacks the last change of {key!r}")
+        raise MetadataUnavailableError(f"the etcd members disagree on {key!r}")
+
+    async def _check_databases(self, endpoints: Iterable[EtcdEndpoint]) -> bool:
+        checks = [self._witnesses.check_database(endpoint.address) for endpoint in endpoints]
+        return all(await asyncio.gather(*checks))
+
+
+def _count_witnesses(endpoints: Iterable[EtcdEndpoint], verified_addresses: Collection[str]) -> int:
+    """Count members that agree. Their unverified copies may all have one source."""
+    return max(sum(endpoint.address in verified_addresses for endpoint in endpoints), 1)
 
 
 async def _call_peers(
@@ -188,81 +340,17 @@ async def _call_peers(
     return responses
 
 
-async def _check_progress(
-    member: EtcdEndpoint, peers: Iterable[EtcdEndpoint], revision: int
-) -> None:
-    """Wait until `member` has applied `revision`, which all `peers` have reached.
-
-    A flipped counter can put it ahead of the cluster, or make it skip the entries of its log.
-    """
-    for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
-        if (own_revision := (await _fetch_status(member)).header.revision) >= revision:
-            break
-        await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
-    else:  # A member that is only slow answers this after it has caught up, or not at all.
-        probe = await member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
-        own_revision = probe.header.revision
-    if own_revision != revision:
-        probes = await _call_peers(peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
-        latest_revision = max(probe.header.revision for probe in probes.values())
-        is_outvoted = len(probes) > 1 and not revision <= own_revision <= latest_revision
-        # Each revision takes a log entry, so one peer is enough to refute a much higher one.
-        if is_outvoted or own_revision > (await _fetch_status(next(iter(probes)))).raftIndex:
-            raise CorruptMemberError(f"its revision is {own_revision}, not {latest_revision}")
-
-
-async def _resolve_differences(
-    client: EtcdClient, pages: Sequence[Any], role: _Role
-) -> list[bytes]:
-    """Raise CorruptMemberError if `pages[0]` is wrong. Return the keys that have no majority."""
-    for first, second in pairwise(pages[0].kvs):
-        if first.key >= second.key:  # A flipped key can equal another one.
-            raise CorruptMemberError(f"{second.key!r} is out of order")
-    members = [{item.key: (item.value, item.mod_revision) for item in page.kvs} for page in pages]
-    # A missing or an extra key shifts the end of a page.
-    last_keys = [page.kvs[-1].key for page in pages if page.more]
-    disputed_keys = []
-    for key in set().union(*members):
-        copies = [member.get(key) for member in members]
-        if len(set(copies)) == 1:
-            continue
-        plausible = _select_plausible(key, copies)
-        if copies[0] not in plausible:
-            if plausible:
-                raise CorruptMemberError(f"checksum mismatch at {key!r}")
-        elif all(key <= last_key for last_key in last_keys) and _is_tied(key, plausible, role):
-            own_revision, *peer_revisions = (copy[1] if copy else 0 for copy in plausible)
-            # A crash alone is no proof, but preferring the newer copy cannot lose a write.
-            if role is _Role.CRASHED_VOTER and own_revision < max(peer_revisions, default=0):
-                raise CorruptMemberError(f"{key!r} is missing or old after a crash")
-            await _rewrite_equal_values(client, key, copies)
-            disputed_keys.append(key)
-    return disputed_keys
-
-
-def _select_plausible(key: bytes, copies: Sequence[Copy]) -> list[Copy]:
+def _select_plausible(key: bytes, copies: Mapping[EtcdEndpoint, Copy]) -> dict[EtcdEndpoint, Copy]:
     """Drop the copies that a checksum refutes. If one has a checksum, none can be in format 1."""
-    intact = [copy for copy in copies if copy and get_content(key, copy[0]) is not None]
-    return [
-        copy
-        for copy in copies
+    intact = [copy for copy in copies.values() if copy and get_content(key, copy[0]) is not None]
+    return {
+        endpoint: copy
+        for endpoint, copy in copies.items()
         if copy is None or (copy in intact if intact else not is_damaged(key, copy[0]))
-    ]
+    }
 
 
-def _is_tied(key: bytes, copies: Sequence[Copy], role: _Role) -> bool:
-    """Return whether the peers leave `copies[0]` undecided. Raise if they outvote it."""
-    own_copy, *peer_copies = copies
-    votes = Counter(peer_copies)
-    supporting_count = votes.pop(own_copy, 0)
-    opposing_count = max(votes.values(), default=0)
-    if opposing_count > supporting_count + 1:
-        raise CorruptMemberError(f"{key!r} differs from the copy of {opposing_count} other members")
-    # A learner's data is a copy of the leader's, so it is no independent evidence.
-    return opposing_count >= supporting_count + (role is not _Role.LEARNER)
-
-
-async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Sequence[Copy]) -> None:
+async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Iterable[Copy]) -> None:
     """If only the revisions of `copies` differ, give all members the same new one."""
     values = {copy and copy[0] for copy in copies}
     if len(values) == 1:

@@ -1,15 +1,17 @@
 """Patches for `inject_patch` that observe a node or shorten its waits."""
 
+import asyncio
 import os
 import sys
 from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed.cluster.etcd import report_exchange, versions
+from sparsefed.cluster.etcd import database_file, monitor, report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
 from sparsefed.operations.changes import routes
+from sparsefed.storage.metadata import MetadataUnavailableError
 
 
 def capture_requests(directory):
@@ -34,6 +36,23 @@ def capture_requests(directory):
 
 def set_snapshot_interval(entry_count):
     FIXED_OPTIONS["snapshot-count"] = entry_count
+
+
+def delay_verification(path):
+    """Keep a member from verifying its copy of the data while `path` exists."""
+    verify_learner = monitor.verify_learner
+
+    async def verify_later(*arguments):
+        if await asyncio.to_thread(os.path.exists, path):
+            raise MetadataUnavailableError
+        await verify_learner(*arguments)
+
+    monitor.verify_learner = verify_later
+
+
+def skip_record_checks():
+    """Leave a damaged record to the comparison with the other members."""
+    database_file._check_record = lambda *_: None
 
 
 def report_etcd_version(text):

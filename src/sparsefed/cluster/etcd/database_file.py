@@ -1,7 +1,8 @@
 """The structure of etcd's database, which is a bbolt file: B+ trees of pages without checksums.
 
 A record that a flipped offset has put out of order is never read or compacted by a running member,
-but it crashes the next start.
+but it crashes the next start. The layout and the records are redundant enough that a member can
+find nearly every flipped bit in its own file, without another copy.
 """
 
 import mmap
@@ -16,11 +17,16 @@ from itertools import islice, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
+from aetcd.rpc import kv_pb2
+from google.protobuf.message import DecodeError
+
+from sparsefed.storage.checksummed_store import is_damaged
+
 _PAGE_HEADER = struct.Struct("<QHH4x")  # Number, flags, element count.
 _META = struct.Struct("<24xI4xQ24xQ")  # Page size, root page, transaction.
 _BRANCH_ELEMENT = struct.Struct("<IIQ")  # Key offset, key size, child page.
 _LEAF_ELEMENT = struct.Struct("<IIII")  # Is a bucket, key offset, key size, value size.
-_BRANCH_FLAG = 1
+_BRANCH_FLAG, _LEAF_FLAG = 1, 2
 REVISION_BUCKET = b"key"
 # Two revision numbers, and a mark for a deletion.
 _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
@@ -37,7 +43,7 @@ class ByteRange(NamedTuple):
 
 
 class CorruptDatabaseError(Exception):
-    """The file's trees are inconsistent."""
+    """The file's trees or records are inconsistent."""
 
 
 def get_database_path(data_directory: Path) -> Path:
@@ -69,7 +75,7 @@ def read_applied_index(data_directory: Path) -> int:
 
 
 def check_database_file(data_directory: Path) -> None:
-    """Raise CorruptDatabaseError for a damaged tree. etcd may write to the file meanwhile."""
+    """Raise CorruptDatabaseError for a damaged tree or record. etcd may write meanwhile."""
     start_key: bytes | None = b""
     with get_database_path(data_directory).open("rb", buffering=0) as file:
         while start_key is not None:
@@ -77,28 +83,52 @@ def check_database_file(data_directory: Path) -> None:
                 raise CorruptDatabaseError("the file is empty")
             with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
                 try:
-                    next_key = _check_records(data, start_key)
+                    records, next_key = _read_records(data, start_key)
                 except CorruptDatabaseError:
                     if data[: len(meta_pages)] == meta_pages:
                         raise
                 else:
                     if data[: len(meta_pages)] == meta_pages:  # A commit frees pages for reuse.
                         start_key = next_key
+                        for revision_key, value in records:
+                            _check_record(revision_key, value)
 
 
-def _check_records(data: mmap.mmap, start_key: bytes) -> bytes | None:
-    """Check some records from the page of `start_key` on. Return where to continue, if needed."""
+def _check_record(revision_key: bytes, value: bytes) -> None:
+    """Check one of etcd's KeyValue messages. That of a deletion has only a key."""
+    revision = int.from_bytes(revision_key[:8], "big")
+    try:
+        record = kv_pb2.KeyValue.FromString(value)
+    except DecodeError as error:
+        raise CorruptDatabaseError(f"a record of revision {revision} is invalid") from error
+    record.DiscardUnknownFields()
+    expected_revision = 0 if revision_key[17:] else revision
+    if record.mod_revision != expected_revision or record.ByteSize() != len(value):
+        raise CorruptDatabaseError(f"a record of revision {revision} has an invalid field")
+    if is_damaged(record.key, record.value):
+        raise CorruptDatabaseError(f"checksum mismatch at {record.key!r}")
+
+
+def _read_records(
+    data: mmap.mmap, start_key: bytes
+) -> tuple[list[tuple[bytes, bytes]], bytes | None]:
+    """Return some records from the page of `start_key` on, and where to continue, if needed."""
     spans = list(islice(_iterate_spans(data, start_key), _SPANS_PER_STEP))
-    keys = [key for _, bucket, key in spans if bucket == REVISION_BUCKET and key is not None]
+    records = [
+        (key, data[offsets.start + len(key) : offsets.stop])
+        for offsets, bucket, key in spans
+        if bucket == REVISION_BUCKET and key is not None
+    ]
+    keys = [key for key, _ in records]
     for previous_key, key in pairwise([b"", *keys]):
         if key <= previous_key or not _REVISION_PATTERN.fullmatch(key):
             raise CorruptDatabaseError(f"the record {key[:18].hex()} is out of order")
     if len(spans) < _SPANS_PER_STEP:
-        return None
+        return records, None
     # The last key has not been compared with its successor, so it could be too high.
     if len(keys) < 2 or keys[-2] <= start_key:
         raise CorruptDatabaseError("the key of a branch page is out of order")
-    return keys[-2]
+    return records[:-1], keys[-2]
 
 
 def list_spans(data: bytes) -> list[ByteRange]:
@@ -129,6 +159,12 @@ def _walk_tree(
         raise CorruptDatabaseError(f"page {page} has the number {stored_page}")
     first = page * page_size + _PAGE_HEADER.size
     elements = range(first, first + element_count * _LEAF_ELEMENT.size, _LEAF_ELEMENT.size)
+    if flags not in (_BRANCH_FLAG, _LEAF_FLAG) or (bucket and not elements):
+        raise CorruptDatabaseError(f"page {page} has an invalid header")
+    # bbolt packs the records behind the elements, so a changed count, offset or size leaves a gap.
+    next_start = elements.stop
+    if flags == _BRANCH_FLAG and first + _BRANCH_ELEMENT.unpack_from(data, first)[0] != next_start:
+        raise CorruptDatabaseError(f"page {page} has a wrong element count")
     yield ByteRange(range(page * page_size, elements.stop), bucket)
     if flags & _BRANCH_FLAG and bucket == REVISION_BUCKET:
         index = bisect_right(elements, start_key, 1, key=partial(_read_branch_key, data))
@@ -144,7 +180,9 @@ def _walk_tree(
         # Only the root tree has buckets.
         if value_start + value_size > len(data) or is_bucket != (not bucket):
             raise CorruptDatabaseError(f"a record of the bucket {bucket!r} has an invalid header")
-        key = data[key_start:value_start]
+        if key_start != next_start:
+            raise CorruptDatabaseError(f"page {page} has a wrong element count, offset or size")
+        key, next_start = data[key_start:value_start], value_start + value_size
         yield ByteRange(range(key_start, value_start + value_size), bucket, key)
         # A small bucket has no page, but lies in its value.
         if is_bucket and (root := int.from_bytes(data[value_start : value_start + 8], "little")):

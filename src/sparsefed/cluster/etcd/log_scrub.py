@@ -5,6 +5,7 @@ Otherwise damage could accumulate on several voters, and a power loss would find
 
 import asyncio
 import time
+from contextlib import suppress
 from typing import NoReturn
 
 from sparsefed.cluster.etcd.database_file import (
@@ -23,22 +24,34 @@ RECHECK_SECONDS = 2.0
 CORE_SHARE = 0.003
 
 
-async def scrub_log(node: Node) -> NoReturn:
+async def scrub_log(node: Node, check_request: asyncio.Event) -> NoReturn:
     """Raise CorruptMemberError if a problem persists, unlike one from a concurrent write."""
     previous_problem, seconds = None, RECHECK_SECONDS
     while True:
-        await asyncio.sleep(seconds)
-        problem, cpu_seconds = await asyncio.to_thread(_check_log, node)
+        if previous_problem:
+            await asyncio.sleep(RECHECK_SECONDS)
+        else:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(check_request.wait(), seconds)
+        check_request.clear()
+        problem, cpu_seconds = await asyncio.to_thread(
+            _check_log, node, node.state.etcd_commit_index
+        )
         if problem and problem == previous_problem:
             raise CorruptMemberError(problem)
         previous_problem = problem
-        regular_seconds = max(cpu_seconds / CORE_SHARE, MINIMUM_INTERVAL_SECONDS)
-        seconds = RECHECK_SECONDS if problem else regular_seconds
+        seconds = max(cpu_seconds / CORE_SHARE, MINIMUM_INTERVAL_SECONDS)
 
 
-def _check_log(node: Node) -> tuple[str | None, float]:
+async def find_damage(node: Node, commit_index: int = 0) -> str | None:
+    """Check the member's files once. `commit_index` is that of a running member."""
+    problem, _ = await asyncio.to_thread(_check_log, node, commit_index)
+    return problem
+
+
+def _check_log(node: Node, commit_index: int) -> tuple[str | None, float]:
     """Return the problem, if there is one, and the CPU time of the check."""
-    start_time, commit_index = time.thread_time(), node.state.etcd_commit_index
+    start_time = time.thread_time()
     problem = None
     try:
         applied_index = read_applied_index(node.etcd_directory) if not commit_index else 0

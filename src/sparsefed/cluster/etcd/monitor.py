@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import aclosing, suppress
 from enum import StrEnum
+from functools import partial
 
 import msgspec
 import structlog
@@ -11,7 +12,14 @@ import structlog
 from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.compaction import compact_history
+from sparsefed.cluster.etcd.data_directory import (
+    commit_replacement,
+    is_database_verified,
+    is_replacement_pending,
+    mark_database_verified,
+)
 from sparsefed.cluster.etcd.database_file import get_database_path
+from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses
 from sparsefed.cluster.etcd.history import read_history, save_vote_time
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
@@ -42,6 +50,8 @@ IDLE_REVISIONS_PER_SECOND = 2
 IDLE_POLL_SECONDS = 3.0
 # Longer than an election, so that running members stop only if they cannot recover by themselves.
 STOP_DELAY_ELECTION_TIMEOUTS = 4
+# Enough for a stopped voter to give up its vote.
+CORRUPT_STOP_TIMEOUT_SECONDS = 10.0
 
 logger = structlog.get_logger()
 
@@ -49,6 +59,7 @@ logger = structlog.get_logger()
 class StopCause(StrEnum):
     COLD_START = "cold_start"
     CORRUPTION = "corruption"
+    REMOVAL = "removal"
     STALLED_CONNECTIONS = "stalled_connections"
 
 
@@ -56,10 +67,18 @@ class MemberMonitor:
     """Watches one run of etcd, and keeps the node's unready reason current."""
 
     def __init__(
-        self, node: Node, client: EtcdClient, exchange: ReportExchange, has_crashed: bool
+        self,
+        node: Node,
+        client: EtcdClient,
+        exchange: ReportExchange,
+        witnesses: DatabaseWitnesses,
+        has_crashed: bool,
+        member_id: int | None = None,
     ) -> None:
         self.has_voted = False
         self._has_crashed = has_crashed
+        self._member_id = member_id
+        self._witnesses = witnesses
         self._revision = 0
         self._database_inode: int | None = None
         self._progress = VerificationProgress()
@@ -78,7 +97,7 @@ class MemberMonitor:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
                 jobs = (
                     self._scrub_each_database(tasks),
-                    scrub_log(self._node),
+                    scrub_log(self._node, self._witnesses.check_request),
                     compact_history(self._local_client, self._node.is_quorum_slow),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]
@@ -89,7 +108,29 @@ class MemberMonitor:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
             cause = StopCause.CORRUPTION
+        if cause is StopCause.CORRUPTION:
+            self._node.set_etcd_unready_reason("the etcd member is corrupt")
+            with suppress(MetadataUnavailableError, TimeoutError):
+                await asyncio.wait_for(self._wait_for_other_repairs(), CORRUPT_STOP_TIMEOUT_SECONDS)
+            self._exchange.withdraw_report()
         return cause
+
+    async def _wait_for_other_repairs(self) -> None:
+        """A damaged member and its copies stop one at a time, so that each finds a quorum."""
+        self._exchange.report.is_corrupt, own_name = True, self._node.name
+        while True:
+            members = await etcd_members.list_members(self._client)
+            urls = {member.peer_url for member in members if not member.is_learner}
+            reports = await self._exchange.collect_reports()
+            nodes = self._exchange.membership.voters
+            names = {node.name for node in nodes if etcd_members.get_peer_url(node) in urls}
+            if own_name not in names or not any(
+                not report.is_etcd_running or (report.is_corrupt and name < own_name)
+                for name, report in reports.items()
+                if name in names
+            ):
+                return
+            await asyncio.sleep(POLL_SECONDS)
 
     async def _scrub_each_database(self, tasks: asyncio.TaskGroup) -> None:
         """A voter that is far behind gets the leader's file, with any damage that it has."""
@@ -100,8 +141,9 @@ class MemberMonitor:
                     self._client,
                     self._address,
                     sample_split_keys,
+                    self._witnesses,
                     self._has_crashed,
-                    self._node.record_scrub,
+                    partial(self._record_scrub, self._database_inode),
                 )
             )
             try:
@@ -110,21 +152,61 @@ class MemberMonitor:
             finally:
                 scrub.cancel()
 
+    async def _record_scrub(self, inode: int | None, progress: VerificationProgress) -> None:
+        if not is_database_verified(self._node.etcd_directory):
+            await self._accept_copy(inode, progress)
+        self._node.record_scrub()
+
+    async def _accept_copy(self, inode: int | None, progress: VerificationProgress) -> None:
+        """Make a copy a witness if a member other than its source has confirmed it, or none can."""
+        if not await self._witnesses.check_own_database():
+            raise MetadataUnavailableError("the member's files have failed their check")
+        addresses = progress.agreeing_addresses or set()
+        members = await etcd_members.list_members(self._client)
+        urls = {member.peer_url for member in members if not member.is_learner}
+        urls -= {
+            etcd_members.get_peer_url(node)
+            for node in self._exchange.list_possible_voters()
+            if node.get_peer_address(PeerService.ETCD_CLIENT) in {self._address, *addresses}
+        }
+        if not urls or len(addresses & {*await self._witnesses.list_verified_addresses()}) > 1:
+            mark_database_verified(self._node.etcd_directory, inode)
+
     def _refresh_progress(self) -> VerificationProgress:
         """Return the same object until etcd replaces its database file."""
         inode = None
         with suppress(OSError):
             inode = get_database_path(self._node.etcd_directory).stat().st_ino
         if inode != self._database_inode:
+            if self._database_inode is not None:
+                self._witnesses.check_request.set()
             self._database_inode, self._progress = inode, VerificationProgress()
         return self._progress
 
-    async def _verify_database(self) -> None:
-        """Return when every key of the learner's current database file has been verified."""
+    async def _verify_database(self, has_vote: bool = False) -> None:
+        """Return when every key of the member's current database file has been verified."""
         progress = None
         while self._refresh_progress() is not progress:
             progress = self._progress
-            await verify_learner(self._client, self._address, sample_split_keys, progress)
+            await verify_learner(
+                self._client,
+                self._address,
+                sample_split_keys,
+                progress,
+                self._witnesses,
+                has_vote,
+            )
+
+    async def _complete_replacement(self, has_vote: bool) -> None:
+        """Verify the data that the member has copied, and only then delete its previous data."""
+        directory = self._node.etcd_directory
+        await self._verify_database(has_vote)
+        if not is_database_verified(directory):
+            await self._accept_copy(self._database_inode, self._progress)
+        try:
+            await asyncio.to_thread(commit_replacement, directory)
+        except OSError as error:
+            raise MetadataUnavailableError(f"cannot delete the previous data: {error}") from error
 
     async def _poll_member(self) -> StopCause:
         election_seconds = self._node.cluster_config.election_timeout_seconds
@@ -155,12 +237,20 @@ class MemberMonitor:
         self._node.set_etcd_unready_reason("waiting for a metadata quorum")
 
     async def _find_stop_cause(self) -> StopCause | None:
-        if not await self._check_quorum():
+        self._refresh_progress()
+        try:
+            members = await etcd_members.list_members(self._client)
+        except MetadataUnavailableError:
             is_cold_start_requested = await self._exchange.is_cold_start_requested()
             self._node.set_etcd_unready_reason(describe_missing_quorum(self._exchange))
             self._disconnected_names.update(self._exchange.missing_names)
             if is_cold_start_requested:
                 return StopCause.COLD_START
+        else:
+            # A member with an empty log knows no peer that could tell it of its removal.
+            if self._member_id not in {None, *(member.member_id for member in members)}:
+                return StopCause.REMOVAL
+            await self._advance_member(members)
         return StopCause.STALLED_CONNECTIONS if await self._has_stalled_connections() else None
 
     async def _has_stalled_connections(self) -> bool:
@@ -171,22 +261,26 @@ class MemberMonitor:
         names = self._disconnected_names & reports.keys()
         return any(reports[name].is_etcd_running for name in names)
 
-    async def _check_quorum(self) -> bool:
-        try:
-            members = await etcd_members.list_members(self._client)
-        except MetadataUnavailableError:
-            return False
+    async def _advance_member(self, members: list[etcd_members.EtcdMember]) -> None:
+        """Verify and promote the member, as far as it needs that, while `members` have a quorum."""
         self._exchange.excluded_names = frozenset()
         peer_url = etcd_members.get_peer_url(self._node.config)
         try:
             for member in members:
                 if member.peer_url == peer_url and member.is_learner:
-                    await self._verify_database()
-                    await etcd_members.promote_learner(self._client, member.member_id)
+                    await self._complete_replacement(has_vote=False)
+                    await self._promote_learner(member.member_id)
+            if is_replacement_pending(self._node.etcd_directory):
+                await self._complete_replacement(has_vote=True)
             await self._check_member()
         except MetadataUnavailableError:
             self._node.set_etcd_unready_reason("the etcd member is catching up")
-        return True
+
+    async def _promote_learner(self, member_id: int) -> None:
+        """remove-node marks a node as leaving before it removes the member that it finds."""
+        membership = await self._node.membership.refresh(EtcdStore(self._client))
+        if any(node.name == self._node.name for node in membership.remaining_nodes):
+            await etcd_members.promote_learner(self._client, member_id)
 
     async def _adopt_history(self) -> None:
         """Give a new cluster the membership that its voters have agreed on, and report both."""

@@ -69,6 +69,8 @@ class EtcdStart(NamedTuple):
     peer_urls: Mapping[str, str]
     token: str | None = None
     """Set to form a new cluster. etcd derives the IDs of the cluster and its members from it."""
+    member_id: int | None = None
+    """The ID with which the member runs, unless it forms a new cluster."""
 
 
 def get_quota_bytes(config: ClusterConfig) -> int:

@@ -78,7 +78,9 @@ class ReportExchange:
         record = self.stop_records.get_record(self._node_name)
         return record is not None and record == self.report.log
 
-    def publish_log(self, log: LogSummary | None, history: History | None = None) -> None:
+    def publish_log(
+        self, log: LogSummary | None, history: History | None = None, disk_error: str = ""
+    ) -> None:
         """Publish a new report. The log must not change until this node acts or withdraws."""
         self.report = Report(
             membership=self._membership.load(),
@@ -87,6 +89,7 @@ class ReportExchange:
             wall_time=time.time(),
             history=history,
             etcd_version=str(get_local_version()),
+            disk_error=disk_error,
         )
 
     def withdraw_report(self) -> None:

@@ -33,6 +33,10 @@ class Report(msgspec.Struct, kw_only=True):
     etcd_version: str = ""
     commit_index: int = 0
     """That of the running member."""
+    is_corrupt: bool = False
+    """Whether the running member has found damage, and is about to stop."""
+    disk_error: str = ""
+    """Why the disk cannot be written. The node then reports no `log`, even if it has one."""
 
 
 class WitnessRecord(msgspec.Struct, frozen=True):

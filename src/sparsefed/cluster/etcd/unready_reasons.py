@@ -1,13 +1,28 @@
 """What /readyz says while etcd has no quorum, and what an operator must do about it."""
 
+from collections.abc import Iterable
+
 from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError, list_unidentified_names
+from sparsefed.cluster.etcd.reports import HistoryConflictError, Reports, list_unidentified_names
 
 _LOST_DISKS_REMEDY = (
-    "An operator must bring back the other disks, or start all nodes with empty data directories "
-    "and run 'sparsefed restore'"
+    "An operator must bring back the other disks. If that is impossible, keep the current data "
+    "directories, start all nodes with new ones and run 'sparsefed restore'"
 )
+
+
+def describe_disk_errors(reports: Reports) -> str | None:
+    """Name the voters that cannot write. No other remedy applies while their logs are unknown."""
+    errors = {name: report.disk_error for name, report in reports.items() if report.disk_error}
+    return describe_write_failure(errors, next(iter(errors.values()))) if errors else None
+
+
+def describe_write_failure(names: Iterable[str], error: str) -> str:
+    return (
+        f"etcd cannot write to the disk of {', '.join(sorted(names))} ({error}). An operator "
+        "must free space there or repair the disk, and keep the data directory"
+    )
 
 
 def describe_missing_quorum(exchange: ReportExchange) -> str:
@@ -19,7 +34,8 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
                 f"etcd has no quorum: a disk may be from before a restore, which the release of "
                 f"{unidentified_names} cannot tell. An operator must upgrade {unidentified_names}"
             )
-        return "etcd has no quorum"
+        disk_errors = describe_disk_errors(reports)
+        return f"etcd has no quorum: {disk_errors}" if disk_errors else "etcd has no quorum"
     names = ", ".join(exchange.missing_names)
     if not exchange.membership.revision and not any(item.history for item in reports.values()):
         return (

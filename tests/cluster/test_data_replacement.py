@@ -1,0 +1,187 @@
+"""A voter keeps its metadata until it has a verified replacement, and always rejoins in the end."""
+
+import os
+import resource
+import signal
+
+import pytest
+
+from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from tests.cluster.test_disk_faults import limit_file_size
+from tests.cluster.test_etcd_recovery import list_members
+from tests.storage.test_etcd_integrity import pause_process
+from tests.support.etcd import (
+    connect_etcd,
+    create_local_cluster,
+    kill_nodes,
+    read_value,
+    retry_until_available,
+    wait_for_reason,
+    write_value,
+)
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import delay_verification
+from tests.support.polling import wait_until
+
+
+@pytest.fixture
+def node_count():
+    return 3
+
+
+@pytest.fixture
+def delay_path(tmp_path, monkeypatch):
+    """While this file exists, no member finishes the verification of its copy."""
+    inject_patch(monkeypatch, tmp_path, delay_verification, str(tmp_path / "delay"))
+    return tmp_path / "delay"
+
+
+@pytest.fixture
+def cluster(tmp_path, node_count, delay_path):
+    with create_local_cluster(tmp_path, node_count) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+async def client(cluster):
+    async with connect_etcd(cluster) as client:
+        await write_value(client, "key", b"acknowledged")
+        yield client
+
+
+def wait_for_result(function):
+    results = []
+    wait_until(lambda: results.append(function()) or results[-1])
+    return results[-1]
+
+
+def list_logged_member_ids(node):
+    """Return the member of each log that the node's disk has."""
+    try:
+        logs = [summarize_log(path) for path in node.data_directory.glob("etcd*")]
+    except (CorruptLogError, OSError):  # etcd is writing.
+        return set()
+    return {log.member_id for log in logs if log}
+
+
+def start_learner(cluster, name):
+    """Return the IDs of the node's members once it has begun to copy the data."""
+    node = cluster.nodes[name]
+    [old_id] = wait_for_result(lambda: list_logged_member_ids(node))
+    kill_nodes(cluster, name)
+    node.start()
+    [new_id] = wait_for_result(lambda: list_logged_member_ids(node) - {old_id})
+    return old_id, new_id
+
+
+async def check_recovery(cluster, client):
+    cluster.start()
+    cluster.wait_until_ready()
+    assert await read_value(client, "key") == b"acknowledged"
+    assert [item.is_learner for item in await list_members(client)] == [False] * len(cluster.nodes)
+
+
+async def test_previous_data_is_kept_until_the_copy_is_verified(cluster, client, delay_path):
+    node = cluster.nodes["node2"]
+    delay_path.touch()
+
+    old_id, new_id = start_learner(cluster, "node2")
+
+    wait_until(lambda: list_logged_member_ids(node) == {old_id, new_id})
+    delay_path.unlink()
+    await check_recovery(cluster, client)
+    assert list_logged_member_ids(node) == {new_id}
+
+
+async def test_voter_that_a_cold_start_leaves_out_keeps_its_database(cluster, client):
+    members = await list_members(client)
+    kill_nodes(cluster, "node2")
+    await write_value(client, "filler", b"")
+    cluster.nodes["node1"].snapshot_disk()
+    await write_value(client, "filler", b"")
+    cluster.stop()
+    cluster.nodes["node1"].restore_disk()
+
+    await check_recovery(cluster, client)
+
+    assert await list_members(client) == members
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+async def test_full_disks_keep_their_logs_and_are_named(cluster, client, node_count):
+    nodes = list(cluster.nodes.values())
+    member_ids = [wait_for_result(lambda n=node: list_logged_member_ids(n)) for node in nodes]
+    for node in nodes:
+        limit_file_size(node, 0)
+        wait_for_reason(cluster, node.name, "An operator must free space")
+
+    for node in nodes:
+        wait_for_reason(cluster, node.name, "node0, node1, node2")
+    assert [list_logged_member_ids(node) for node in nodes] == member_ids
+    nodes[-1].wipe_disk()
+    nodes[-1].start()
+    wait_for_reason(cluster, nodes[-1].name, "cannot write to the disk of node0, node1")
+    for node in nodes:
+        limit_file_size(node, resource.RLIM_INFINITY)
+    await check_recovery(cluster, client)
+
+
+async def test_cold_start_does_not_wait_for_a_full_disk(cluster, client):
+    limit_file_size(cluster.nodes["node0"], 0)
+    kill_nodes(cluster, "node1", "node2")
+
+    cluster.start()
+
+    cluster.wait_until_ready(names=["node1", "node2"])
+    assert await read_value(client, "key") == b"acknowledged"
+
+
+async def test_learner_that_is_removed_before_it_knows_a_peer_rejoins(cluster, client, delay_path):
+    node = cluster.nodes["node2"]
+    delay_path.touch()
+    kill_nodes(cluster, "node2")
+    old_ids = {member.member_id for member in await list_members(client)}
+    node.start()
+    etcd_id = wait_for_result(lambda: node.get_process_id("etcd"))
+    os.kill(etcd_id, signal.SIGSTOP)  # Like one with an empty log, it learns nothing from peers.
+    assert {member.member_id for member in await list_members(client)} - old_ids
+
+    peer_url = etcd_members.get_peer_url(cluster.config.get_node("node2"))
+    await retry_until_available(lambda: etcd_members.remove_member(client, peer_url))
+
+    delay_path.unlink()
+    await check_recovery(cluster, client)
+
+
+@pytest.mark.parametrize("node_count", [5])
+async def test_paused_learner_does_not_block_another_rejoin(cluster, client, delay_path):
+    delay_path.touch()
+    start_learner(cluster, "node4")
+    os.kill(cluster.nodes["node4"].get_process_id("etcd"), signal.SIGSTOP)
+    kill_nodes(cluster, "node3")
+    delay_path.unlink()
+
+    await check_recovery(cluster, client)
+
+
+async def test_incomplete_copy_is_no_log_in_a_cold_start(cluster, client, delay_path):
+    """Otherwise it could win while its source cannot start, and lack acknowledged writes."""
+    source, copying_node, _ = cluster.nodes.values()
+    peer_url = etcd_members.get_peer_url(cluster.config.get_node("node2"))
+    kill_nodes(cluster, "node2")
+    await retry_until_available(lambda: etcd_members.remove_member(client, peer_url))
+    await write_value(client, "key", b"acknowledged")
+    cluster.stop()
+    copying_node.wipe_disk()
+    delay_path.touch()
+    cluster.start()
+    wait_until(lambda: list_logged_member_ids(copying_node))
+
+    with pause_process(source, "member"):
+        copying_node.kill()
+        copying_node.start()
+        wait_until(lambda: not list_logged_member_ids(copying_node))
+
+    delay_path.unlink()
+    await check_recovery(cluster, client)

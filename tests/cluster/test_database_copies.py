@@ -1,0 +1,204 @@
+"""A copy of a database is no witness for its source, and two copies suffice for a repair."""
+
+import asyncio
+import os
+import re
+import signal
+from contextlib import ExitStack
+
+import pytest
+from aetcd.rpc import kv_pb2, rpc_pb2
+
+from sparsefed.cluster.etcd.database_file import (
+    REVISION_BUCKET,
+    CorruptDatabaseError,
+    check_database_file,
+    get_database_path,
+    list_spans,
+)
+from sparsefed.cluster.etcd.members import transfer_leadership
+from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
+from tests.storage.test_etcd_integrity import Member, pause_process
+from tests.support.corruption import flip_bits, truncate_etcd_log
+from tests.support.etcd import (
+    connect_etcd,
+    create_local_cluster,
+    kill_nodes,
+    retry_until_available,
+    write_value,
+)
+from tests.support.polling import wait_until
+
+KEY = "test/key"
+
+
+def get_path(node):
+    return get_database_path(node.data_directory / "etcd")
+
+
+async def commit_database(cluster, client):
+    """Make node0's member write all earlier transactions to its file."""
+    member = Member(cluster, client, "node0")
+    await member.read_record(KEY)
+    await retry_until_available(lambda: member.endpoint.call("Hash", rpc_pb2.HashRequest(), 10))
+
+
+async def write_and_delete_key(cluster, client):
+    await write_value(client, KEY, b"deleted")
+    await retry_until_available(lambda: EtcdStore(client).transact({}, {}, [get_key_range(KEY)]))
+    await commit_database(cluster, client)
+
+
+def hide_deletion(node):
+    """Flip a bit in the key of the deletion's record. Nothing in the file itself shows that."""
+    record = b"t" + kv_pb2.KeyValue(key=KEY.encode()).SerializeToString()
+    matches = list(re.finditer(re.escape(record), get_path(node).read_bytes()))
+    assert matches
+    for match in matches:
+        flip_bits(get_path(node), match.end() - 1)
+
+
+async def make_leader(cluster, client, name):
+    async def transfer():
+        leader_name = await asyncio.to_thread(cluster.find_etcd_leader)
+        if leader_name != name:
+            source, target = map(cluster.config.get_node, [leader_name, name])
+            await transfer_leadership(client, source, target, 2)
+            raise MetadataUnavailableError
+
+    await retry_until_available(transfer)
+
+
+async def wait_for_records(cluster, client, expected):
+    async def compare_members():
+        for name in cluster.nodes:
+            if await Member(cluster, client, name).read_record(KEY) != expected:
+                raise MetadataUnavailableError
+
+    await retry_until_available(compare_members)
+    cluster.wait_until_ready()
+
+
+def list_corrupt_names(cluster):
+    logs = {name: node.log_path.read_text() for name, node in cluster.nodes.items()}
+    return {name for name, log in logs.items() if "etcd_data_corrupt" in log}
+
+
+def resume_and_wait_for_copy(node):
+    """Resume a paused node's etcd, which is too far behind for the leader's log."""
+    inode = get_path(node).stat().st_ino
+    os.kill(node.get_process_id("etcd"), signal.SIGCONT)
+    wait_until(lambda: get_path(node).stat().st_ino != inode)
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+async def test_damaged_leader_and_its_copies_do_not_outvote_the_others(tmp_path, node_count):
+    with create_local_cluster(tmp_path, node_count) as cluster:
+        source, *others = cluster.nodes.values()
+        intact_nodes, lagging_nodes = others[: node_count // 2], others[node_count // 2 :]
+        async with connect_etcd(cluster) as client:
+            for node in lagging_nodes:
+                node.pause()
+            await truncate_etcd_log(cluster)
+            await write_and_delete_key(cluster, client)
+            source.drain()
+            hide_deletion(source)
+            source.start()
+            wait_until(lambda: source.get_process_id("etcd"))
+            with pause_process(source, "member"):  # Delays its repair.
+                with ExitStack() as stack:
+                    for node in intact_nodes:
+                        stack.enter_context(pause_process(node, "member"))
+                    await make_leader(cluster, client, source.name)
+                    for node in lagging_nodes:
+                        resume_and_wait_for_copy(node)
+                        assert await Member(cluster, client, node.name).read_record(KEY)
+                # A restart makes each of them compare its database at once.
+                for node in intact_nodes:
+                    etcd_id = node.get_process_id("etcd")
+                    os.kill(etcd_id, signal.SIGKILL)
+                    wait_until(lambda n=node, i=etcd_id: n.get_process_id("etcd") not in (None, i))
+                    cluster.wait_until_ready(names=[node.name])
+                for node in lagging_nodes:
+                    node.resume()
+
+            await wait_for_records(cluster, client, None)
+        assert list_corrupt_names(cluster).isdisjoint(node.name for node in intact_nodes)
+
+
+async def test_leader_and_its_copy_that_both_find_damage_are_repaired(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        source, _, lagging_node = cluster.nodes.values()
+        async with connect_etcd(cluster) as client:
+            lagging_node.pause()
+            await truncate_etcd_log(cluster)
+            await write_value(client, KEY, b"acknowledged")
+            with pause_process(source, "member"):
+                await make_leader(cluster, client, source.name)
+                record = await Member(cluster, client, source.name).corrupt_field(KEY, "key")
+                resume_and_wait_for_copy(lagging_node)
+                lagging_node.resume()
+
+            await wait_for_records(cluster, client, record)
+        assert list_corrupt_names(cluster) == {source.name, lagging_node.name}
+
+
+async def test_tie_is_decided_while_the_third_voter_rejoins(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client:
+            await write_and_delete_key(cluster, client)
+            kill_nodes(cluster, "node2")
+            cluster.nodes["node0"].drain()
+            hide_deletion(cluster.nodes["node0"])
+
+            cluster.start()
+
+            await wait_for_records(cluster, client, None)
+        assert "node1" not in list_corrupt_names(cluster)
+
+
+async def test_member_does_not_start_from_a_page_with_a_flipped_element_count(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        node = cluster.nodes["node0"]
+        async with connect_etcd(cluster) as client:
+            values = {f"test/{index}": bytes(index) for index in range(100)}
+            await retry_until_available(lambda: EtcdStore(client).transact({}, values))
+            await commit_database(cluster, client)
+        node.drain()
+        data = get_path(node).read_bytes()
+        spans = [span for span in list_spans(data) if span.bucket == REVISION_BUCKET]
+        index = max(index for index, span in enumerate(spans) if span.key is None)
+        check_each_flip_is_found(data, spans[index], spans[index + 1], tmp_path / "copy")
+        count_offset = spans[index].offsets.start + 10
+        flip_bits(get_path(node), count_offset, data[count_offset] & -data[count_offset])
+        log_size = node.log_path.stat().st_size
+
+        node.start()
+
+        cluster.wait_until_ready()
+        log = node.log_path.read_bytes()[log_size:]
+        assert b"etcd_rejoin" in log
+        assert b"voting" not in log.partition(b"etcd_rejoin")[0]
+
+
+def check_each_flip_is_found(data, index_span, record_span, directory):
+    """Flip each bit of a leaf's header and first element, and of a record's revision and value."""
+    path = get_database_path(directory)
+    path.parent.mkdir(parents=True)
+    path.write_bytes(data)
+    check_database_file(directory)
+    record = kv_pb2.KeyValue.FromString(data[record_span.offsets[17] : record_span.offsets.stop])
+    offsets = [
+        *index_span.offsets[:12],
+        *index_span.offsets[16:32],
+        *record_span.offsets[:9],
+        *record_span.offsets[17 : 19 + len(record.key)],
+        *record_span.offsets[-len(record.value) - 2 :][:20],
+    ]
+    for offset in offsets:
+        for bit in range(8):
+            flip_bits(path, offset, 1 << bit)
+            with pytest.raises(CorruptDatabaseError):
+                check_database_file(directory)
+            flip_bits(path, offset, 1 << bit)
