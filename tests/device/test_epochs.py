@@ -203,3 +203,88 @@ def test_restored_ledger_does_not_renew_the_budget(start_fleet, is_new_epoch):
     for device, count in zip(fleet.devices, counts, strict=True):
         assert count_acknowledgements(device) > count + 2
         assert max(device.daily_wire_bytes.values()) <= daily_bytes
+
+
+def restore_earlier_then_later_backup(fleet, restore_count, crash_countdown=None):
+    """Only the later backup holds an update whose acknowledgement is lost."""
+    [device], coordinator = fleet.devices, fleet.coordinator
+    earlier_backup = coordinator.copy_metadata()
+    pending = upload_without_reply(device)
+    later_backup = coordinator.copy_metadata()
+    coordinator.restore_metadata(earlier_backup)
+    while device.agent.updates.pending is not None:
+        device.run_step()
+    assert device.observer.verdicts[pending.sequence] is Verdict.REFUSED
+    for _ in range(restore_count):
+        fleet.run(2)
+        coordinator.restore_metadata(earlier_backup)
+    coordinator.restore_metadata(later_backup)
+    device.storage.crash_countdown = crash_countdown
+    fleet.run(4)
+    # P3 counts every update that the last history holds.
+    device.observer.verdicts[pending.sequence] = Verdict.ACKNOWLEDGED
+    device.observer.assert_mass_reconciles(device.agent.updates)
+
+
+@pytest.mark.parametrize("side", [124, 640])
+@pytest.mark.parametrize("restore_count", [0, 2])
+def test_refused_update_that_a_later_backup_holds_leaves_the_residual(
+    start_fleet, restore_count, side
+):
+    fleet = start_fleet(tiers=[512], side=side)
+    fleet.run(1)
+    restore_earlier_then_later_backup(fleet, restore_count)
+
+
+@pytest.mark.parametrize("is_write_durable", [False, True])
+def test_power_loss_at_every_write_of_a_late_acknowledgement(start_fleet, is_write_durable):
+    fleet = start_fleet(tiers=[512])
+    fleet.run(1)
+    fleet.devices[0].storage.is_write_durable = is_write_durable
+    for write_count in range(20):
+        restore_earlier_then_later_backup(fleet, 1, write_count)
+
+
+def test_update_is_refused_by_another_history_with_the_same_version_number(start_fleet):
+    fleet = start_fleet(tiers=[512])
+    [device], coordinator = fleet.devices, fleet.coordinator
+
+    def train_until_pending(base_version):
+        while getattr(device.agent.updates.pending, "base_version", None) != base_version:
+            device.run_step()
+        return device.agent.updates.pending, device.agent.model.get_identity().checksums
+
+    first_backup = coordinator.copy_metadata()
+    _, checksums = train_until_pending(3)
+    backup_with_assignment = coordinator.copy_metadata()
+    fleet.run(5)
+    coordinator.restore_metadata(first_backup)
+    fleet.run(1)
+    pending, other_checksums = train_until_pending(3)
+    assert other_checksums != checksums
+    coordinator.restore_metadata(backup_with_assignment)
+    while device.agent.updates.pending is not None:
+        device.run_step()
+    assert device.observer.verdicts[pending.sequence] is Verdict.REFUSED
+    device.observer.assert_mass_reconciles(device.agent.updates)
+
+
+@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+def test_version_does_not_decrease_when_the_epoch_file_is_lost(
+    start_fleet, is_from_earlier_release
+):
+    fleet = start_fleet(tiers=[512])
+    [device] = fleet.devices
+    backup = fleet.coordinator.copy_metadata()
+    fleet.run(4)
+    fleet.coordinator.restore_metadata(backup)
+    fleet.run(2)
+    if is_from_earlier_release:
+        device.storage.delete("version-offset")
+        device.reboot()
+        fleet.run(1)
+    version = device.agent.model.version
+    assert version > device.agent.model.published_version
+    device.storage.delete("epoch")
+    device.reboot()
+    assert device.agent.model.version == version

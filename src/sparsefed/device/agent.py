@@ -17,7 +17,7 @@ from sparsefed.device.trainer import Trainer, set_input_noise
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import FlatWeights
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_fingerprint
+from sparsefed.protocol.messages import CheckIn, Identity, Reply, UpdateHeader, compute_fingerprint
 from sparsefed.protocol.tiers import get_shell_count
 from sparsefed.version import VERSION_CODE
 
@@ -95,6 +95,11 @@ class Agent:
         """Return the message that precedes the payload of the pending update, if there is one."""
         fingerprint = compute_fingerprint(replace(self.model.get_identity(), checksums=()))
         return self.updates.pending and replace(self.updates.pending, fingerprint=fingerprint)
+
+    def receive_mismatch(self, identity: Identity, reply: Reply) -> None:
+        """Relate the updates to the history of `identity`. Raise IdentityError for a past one."""
+        self.model.check_epoch(identity)
+        self.updates.enter_history(reply.sequence if reply.is_sequence_acknowledged else None)
 
     def receive_verdict(self, reply: Reply) -> None:
         """Act on the verdict of any reply, if it has one."""

@@ -97,6 +97,7 @@ class LocalModel:
     def confirm_digest(self) -> None:
         """Record that a gateway has accepted the model's digest."""
         self._epochs.set_model_digest(self._digest)
+        self._epochs.save_offset_copy()  # The state of an earlier release has none.
 
     def get_identity(self) -> Identity:
         checksums = tuple(shell.checksum for shell in self._shells)

@@ -34,6 +34,9 @@ class Observer:
     def record_update(self, header: UpdateHeader, payload: bytes) -> None:
         """The device is about to save this pending update together with its residual."""
 
+    def record_late_acknowledgement(self, sequence: int) -> None:
+        """A restored backup holds the refused update `sequence`, which leaves the residual next."""
+
     def record_activation(
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
@@ -82,6 +85,9 @@ class LoggingObserver(Observer):
     def record_dropped_change(self, cause: str) -> None:
         _logger.warning("dropped a local change: %s", cause)
 
+    def record_late_acknowledgement(self, sequence: int) -> None:
+        _log_acknowledgement(sequence)
+
     def record_activation(
         self, version: int, shell_count: int, lattice: NDArray[np.signedinteger]
     ) -> None:
@@ -94,7 +100,7 @@ class LoggingObserver(Observer):
         self, residual: NDArray[np.int32], acknowledged_update: UpdateHeader | None
     ) -> None:
         if acknowledged_update is not None:
-            _logger.info("update %d is acknowledged (reason: none)", acknowledged_update.sequence)
+            _log_acknowledgement(acknowledged_update.sequence)
         _logger.info(
             "the model is replaced; retired its residual of %d nonzero values with the sum %d",
             np.count_nonzero(residual),
@@ -103,3 +109,7 @@ class LoggingObserver(Observer):
 
     def record_state_loss(self, name: str, cause: str) -> None:
         _logger.warning("lost the state file %r: %s", name, cause)
+
+
+def _log_acknowledgement(sequence: int) -> None:
+    _logger.info("update %d is acknowledged (reason: none)", sequence)

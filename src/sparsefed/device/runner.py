@@ -216,13 +216,13 @@ class Runner:
             raise DecodeError(f"the parts do not add up to {response.remaining_bytes} bytes")
         if reply.identity is None:
             agent.observer.record_reply(message, reply)
-        elif find_offer(agent, reply) or (
-            isinstance(message, UpdateHeader) and not agent.model.has_model(reply.identity)
-        ):
-            # The device keeps its epoch and its model until it has accepted a check-in's offer.
-            agent.model.check_epoch(reply.identity)
         else:
-            agent.model.adopt_identity(reply.identity)
+            agent.receive_mismatch(reply.identity, reply)
+            # The device keeps its epoch and its model until it has accepted a check-in's offer.
+            if not find_offer(agent, reply) and (
+                isinstance(message, CheckIn) or agent.model.has_model(reply.identity)
+            ):
+                agent.model.adopt_identity(reply.identity)
         self._schedule.adopt_regular_contact(reply)
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)

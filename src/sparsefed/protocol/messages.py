@@ -34,7 +34,7 @@ class Verdict(IntEnum):
     ACKNOWLEDGED = 1
     """The update is durable and is applied exactly once, to its base version."""
     REFUSED = 2
-    """The update is never applied. Its mass returns to the residual."""
+    """This history never applies the update. Its mass returns to the residual."""
     SUPERSEDED = 3
     """The device lost or rolled back its state. It drops its pending update and its residual, and
     continues after `Reply.sequence`. A check-in without a pending update can get this too."""
@@ -238,6 +238,8 @@ class Reply:
     """Accompanies `identity` in the reply to a check-in, if the model was ever replaced."""
     surge_threshold: int = 0
     """In the reply to a check-in: the fleet's, in units of `THRESHOLD_RESOLUTION`. 0: none."""
+    is_sequence_acknowledged: bool = False
+    """Accompanies `identity`: whether that history holds the update `sequence`."""
 
 
 @dataclass(frozen=True, slots=True)

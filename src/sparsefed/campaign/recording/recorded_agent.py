@@ -67,6 +67,10 @@ class _RecordingObserver(observer.LoggingObserver):
         )
         super().record_reply(message, reply)
 
+    def record_late_acknowledgement(self, sequence: int) -> None:
+        _write_event("late_acknowledgement", sequence=sequence, verdict="ACKNOWLEDGED")
+        super().record_late_acknowledgement(sequence)
+
     def record_activation(self, version: int, shell_count: int, lattice: Any) -> None:
         _write_event("activation", version=version, size=len(lattice), crc=zlib.crc32(lattice))
         super().record_activation(version, shell_count, lattice)

@@ -77,7 +77,8 @@ async def _decide_reply(
         verdict = Verdict.SUPERSEDED if is_superseded else None
         query = Decision(context.create_reply(record, verdict=verdict))
     else:
-        query = decide_query(context, record, check_in.pending)
+        has_base = _has_base_weights(check_in, check_in.pending)
+        query = decide_query(context, record, check_in.pending, has_base)
         record = query.record or record
         # The device has just synchronized, unless its verdict has waited for a whole period.
         is_repeat = ledger.is_repeat(record.ledger, check_in.transfer_number)
@@ -106,6 +107,16 @@ async def _decide_reply(
     return Decision(reply, changed_record)
 
 
+def _has_base_weights(check_in: CheckIn, pending: UpdateHeader) -> bool:
+    """Return whether this history's `pending.base_version` is known to be the one that was trained.
+
+    A device downloads nothing while an update is pending, so it has that version unless it has
+    dropped it as another history's. The fingerprint has confirmed the checksums of what it has.
+    """
+    shell_count = count_leading_shells(check_in.shells, pending.base_version)
+    return check_in.fingerprint is None or shell_count >= pending.shell_count
+
+
 def refuse_identity(
     context: RequestContext,
     record: DeviceRecord,
@@ -113,8 +124,13 @@ def refuse_identity(
     identity: Identity,
 ) -> Decision:
     """Answer a request that has another fingerprint than `identity`: no verdict and no charge."""
-    reason = Reason.IDENTITY_MISMATCH
-    reply = context.create_reply(record, action=Action.CHECK_IN, reason=reason, identity=identity)
+    reply = context.create_reply(
+        record,
+        action=Action.CHECK_IN,
+        reason=Reason.IDENTITY_MISMATCH,
+        identity=identity,
+        is_sequence_acknowledged=record.receipt.verdict is Verdict.ACKNOWLEDGED,
+    )
     if isinstance(message, UpdateHeader):
         return Decision(reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)

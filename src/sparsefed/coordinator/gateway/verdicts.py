@@ -42,11 +42,18 @@ def decide_upload(
     return decision._replace(stages_update=True)
 
 
-def decide_query(context: RequestContext, record: DeviceRecord, header: UpdateHeader) -> Decision:
+def decide_query(
+    context: RequestContext,
+    record: DeviceRecord,
+    header: UpdateHeader,
+    has_base_weights: bool = True,
+) -> Decision:
     """Return the verdict on a pending update, or ask for its payload if it can still be staged."""
     if decision := _find_recorded_verdict(context, record, header):
         return decision
     reason = _find_refusal(context, record, header)
+    if not reason and not has_base_weights:
+        reason = Reason.IDENTITY_MISMATCH
     if not reason and record.ledger.upload_repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
         reason = Reason.TOO_MANY_REPEATS
     if reason:

@@ -8,6 +8,9 @@ from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 
 EPOCH_FILE_NAME = "epoch"
+# A second copy of the offset, which no reply can restore. The files of a repeated enrollment
+# replace `epoch`.
+_OFFSET_FILE_NAME = "version-offset"
 
 
 class IdentityError(Exception):
@@ -24,6 +27,11 @@ class EpochRecord:
     """Added to a published version, so that the host sees no decrease after a restore."""
 
 
+@dataclass(frozen=True, slots=True)
+class _OffsetRecord:
+    version_offset: int = 0
+
+
 def write_first_epoch(storage: StateStorage, model_digest: bytes) -> None:
     """Let a newly enrolled device check its model files before its first contact."""
     write_state(storage, EPOCH_FILE_NAME, EpochRecord(model_digest))
@@ -33,15 +41,20 @@ class EpochStore:
     def __init__(self, storage: StateStorage, observer: Observer) -> None:
         self.record = EpochRecord()
         self.is_loaded = False
+        self._offset_copy = _OffsetRecord()
         self._storage = storage
         self._observer = observer
 
     def load(self) -> None:
-        """Read the file, unless that has succeeded."""
+        """Read the files, unless that has succeeded."""
         if self.is_loaded:
             return
         record = load_record(self._storage, EPOCH_FILE_NAME, EpochRecord, self._observer)
-        self.record, self.is_loaded = record or self.record, True
+        copy = load_record(self._storage, _OFFSET_FILE_NAME, _OffsetRecord, self._observer)
+        record, self._offset_copy = record or self.record, copy or self._offset_copy
+        version_offset = max(record.version_offset, self._offset_copy.version_offset)
+        self.record = dataclasses.replace(record, version_offset=version_offset)
+        self.is_loaded = True
         if self.record.epoch_id:
             self._observer.record_epoch(self.record.epoch_id)
 
@@ -73,6 +86,13 @@ class EpochStore:
 
     def set_version_offset(self, version_offset: int) -> None:
         self._save_record(dataclasses.replace(self.record, version_offset=version_offset))
+        self.save_offset_copy()
+
+    def save_offset_copy(self) -> None:
+        """Write the second copy of the version offset, unless it is current."""
+        if (copy := _OffsetRecord(self.record.version_offset)) != self._offset_copy:
+            write_state(self._storage, _OFFSET_FILE_NAME, copy)
+            self._offset_copy = copy
 
     def _save_record(self, record: EpochRecord) -> None:
         write_state(self._storage, EPOCH_FILE_NAME, record)

@@ -5,7 +5,7 @@ write moves mass between them. The small file `verdict` says what became of that
 never rewrites the residual, and a refused update is added back when the next one is created.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,7 @@ from sparsefed.compression.codec import add_payload
 from sparsefed.compression.update import compress_update
 from sparsefed.device.allocation import allocate_weights
 from sparsefed.device.observer import Observer
+from sparsefed.device.state.provisional import ProvisionalFile, ProvisionalUpdate
 from sparsefed.device.state.residual_frames import find_peak, list_chunks
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
@@ -46,6 +47,7 @@ class UpdateStore:
         self._observer = observer
         self._last_verdict = _VerdictRecord(0, Verdict.ACKNOWLEDGED)
         self._file: UpdateFile | UpdateLog = UpdateFile(storage)
+        self._provisional = ProvisionalFile(storage, observer)
         self._is_loaded = False
 
     def load(self) -> None:
@@ -56,6 +58,7 @@ class UpdateStore:
         record = load_record(self._storage, _VERDICT_FILE_NAME, _VerdictRecord, self._observer)
         self._last_verdict = record or self._last_verdict
         self._file = self._load_file()
+        self._provisional.read_updates()
         self._is_loaded = True
 
     @property
@@ -77,7 +80,7 @@ class UpdateStore:
     def read_residual(self) -> NDArray[np.int32]:
         """Return the residual, without the pending update, at the widest width trained so far."""
         residual = np.zeros(self._get_residual_size(), np.int32)
-        self._file.add_residual(residual, self._is_last_refused())
+        self._add_residual(residual, self._list_corrections())
         return residual
 
     def allocate_workspace(self, assignment: Assignment) -> NDArray[np.float32]:
@@ -94,18 +97,22 @@ class UpdateStore:
         """
         if self.pending is not None:
             raise RuntimeError(f"update {self.pending.sequence} is still pending")
+        if self._file.record is None:  # Their mass was lost or retired with the residual.
+            self._provisional.delete_updates(lambda _: True)
         size = self._manifest.shell_bounds[assignment.shell_count]
         is_usable = self._check_change(workspace[:size], assignment.norm_bound)
         residual = workspace.view(np.int32)
         for chunk in list_chunks(size):
             residual[chunk] = to_fixed_point(workspace[chunk]) if is_usable else 0
         trained_part = residual[:size]
-        entry = self._file.encode_entry(trained_part) if isinstance(self._file, UpdateLog) else None
+        entry, corrections = None, self._list_corrections()
+        if isinstance(self._file, UpdateLog) and not corrections:
+            entry = self._file.encode_entry(trained_part)
         if entry is not None:
             residual = trained_part
         sequence = self.sequence + 1
         self._observer.record_change(sequence, residual)
-        self._file.add_residual(residual, self._is_last_refused())
+        self._add_residual(residual, corrections)
         payload = compress_update(
             trained_part,
             self._manifest,
@@ -128,16 +135,55 @@ class UpdateStore:
             sequence = max(sequence, self.sequence)
         elif self.pending is None or sequence != self.pending.sequence:
             return
+        elif verdict is Verdict.ACKNOWLEDGED:
+            self._provisional.delete_updates(
+                lambda item: item.sequence == sequence or 0 < item.correction_sequence <= sequence
+            )
         record = _VerdictRecord(sequence, verdict)
         overwrite_record(self._storage, _VERDICT_FILE_NAME, record)
         self._last_verdict = record
         if verdict is Verdict.SUPERSEDED:
             self._file = UpdateFile(self._storage)
 
+    def enter_history(self, acknowledged_sequence: int | None) -> None:
+        """Prepare for verdicts from a restored cluster, which holds `acknowledged_sequence`.
+
+        Call it before the device joins the epoch. Afterwards, a new verdict replaces that receipt.
+        """
+        if (record := self._file.record) is None:
+            return
+        updates, sequence = self._provisional.read_updates(), record.header.sequence
+        is_disputed = self._is_last_refused() and sequence == acknowledged_sequence
+        if (self.pending or is_disputed) and sequence not in updates:
+            updates[sequence] = ProvisionalUpdate(sequence, self.read_payload())
+            self._provisional.save_update(updates[sequence])
+        if self.pending and sequence == acknowledged_sequence:
+            return  # The next check-in gets its verdict.
+        if (update := updates.get(acknowledged_sequence or 0)) and not update.correction_sequence:
+            self._observer.record_late_acknowledgement(update.sequence)
+            self._provisional.save_update(replace(update, correction_sequence=self.sequence + 1))
+
     def verify_update(self) -> None:
         """Read the whole update file again, and discard it if it is corrupt."""
         self._is_loaded = False
         self.load()
+
+    def _list_corrections(self) -> list[bytes]:
+        """Return the payloads that are acknowledged, but still in the saved residual."""
+        if (record := self._file.record) is None:
+            return []
+        return [
+            update.payload
+            for update in self._provisional.read_updates().values()
+            if update.correction_sequence > record.header.sequence
+            # After the loss of the file `verdict`, it is pending again, and not in the residual.
+            and not (self.pending and self.pending.sequence == update.sequence)
+        ]
+
+    def _add_residual(self, target: NDArray[np.int32], corrections: list[bytes]) -> None:
+        self._file.add_residual(target, self._is_last_refused())
+        for payload in corrections:
+            add_payload(target, payload, sign=-1)
 
     def _save_update(
         self,
