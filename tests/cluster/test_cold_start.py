@@ -1,11 +1,14 @@
 """The choice of members for a cold start, and the exchange of the reports that it is based on."""
 
 from itertools import combinations
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from sparsefed.cluster.etcd import report_exchange
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
@@ -189,6 +192,23 @@ async def test_majority_that_may_be_the_earlier_of_two_restores_does_not_start(
             assert await exchange.poll_agreement() is None
         with pytest.raises(HistoryConflictError, match=expected):
             await exchanges[0].poll_agreement()
+
+
+async def test_exclusion_ends_when_the_voter_reports_or_after_its_time(exchanges, monkeypatch):
+    exchange = exchanges[0]
+    request = SimpleNamespace()
+    monkeypatch.setattr(
+        report_exchange, "read_json_body", AsyncMock(return_value=frozenset({"node2", "absent"}))
+    )
+    await exchange._handle_exclusions(request)
+
+    await exchange.collect_reports()
+    assert exchange.excluded_names == {"absent"}
+
+    monkeypatch.setattr(report_exchange, "EXCLUSION_SECONDS", 0)
+    await exchange._handle_exclusions(request)
+    await exchange.collect_reports()
+    assert not exchange.excluded_names
 
 
 async def test_voter_that_rejoins_blocks_a_cold_start(exchanges):

@@ -50,6 +50,7 @@ def test_init_for_separate_machines(tmp_path):
         (["--node=x=a", "--node=x=b", "--node=c"], "the name x is used 2 times"),
         (["--node=a", "--node=b", "--node=c", "--voter-count=5"], "voter_count must be 3"),
         (["--node=../x=a"], "not a valid"),
+        (["--node=a", "--node=b.example.", "--node=c"], "omit the dot"),
         (["--node=a:99999"], "not a valid"),
         (["--gateway-count=0"], "gateway_count"),
         (["--device-address=balancer"], "'balancer' is not a valid HOST:PORT"),

@@ -1,13 +1,21 @@
 """No acknowledged metadata write is lost, whichever disks the voters restart with."""
 
 import asyncio
+from contextlib import ExitStack, suppress
 
 import pytest
+from aetcd.rpc import rpc_pb2
+from msgspec.structs import replace
 
 from sparsefed.cli.main import main
+from sparsefed.cluster.config.cluster_config import save_config
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.administration import start_without_voters
+from sparsefed.cluster.etcd.log import SECTOR_BYTES, summarize_log
+from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
+from tests.storage.test_etcd_integrity import Member
 from tests.support.etcd import (
     connect_etcd,
     create_local_cluster,
@@ -17,6 +25,9 @@ from tests.support.etcd import (
     wait_for_reason,
     write_value,
 )
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import delay_promotion
+from tests.support.polling import wait_until
 
 
 @pytest.fixture
@@ -95,6 +106,69 @@ async def test_power_loss_in_the_middle_of_a_rejoin(cluster, client, has_learner
         cluster.nodes["node0"].wipe_disk()
 
     await check_recovery(cluster, client, b"acknowledged")
+
+
+async def test_power_loss_while_only_the_learner_has_the_entry_after_its_promotion(
+    tmp_path, monkeypatch
+):
+    inject_patch(monkeypatch, tmp_path, delay_promotion, str(delay_path := tmp_path / "delay"))
+    value = b"uncommitted" * 200
+    # The leader must accept two proposals after it has lost its quorum.
+    config = replace(create_local_cluster(tmp_path).config, election_timeout_seconds=3.0)
+    save_config(config)
+    with LocalCluster(config) as cluster:
+        directories = {name: node.data_directory / "etcd" for name, node in cluster.nodes.items()}
+        async with connect_etcd(cluster) as client:
+            await write_value(client, "key", b"acknowledged")
+            leader_name = await asyncio.to_thread(cluster.find_etcd_leader)
+            follower_name, learner_name = cluster.nodes.keys() - {leader_name}
+            delay_path.touch()
+            kill_nodes(cluster, learner_name)
+            cluster.start()
+            previous_directory = directories[learner_name].with_suffix(".previous")
+            wait_until(previous_directory.exists)
+            wait_until(lambda: not previous_directory.exists())
+            [learner_id] = [
+                item.member_id for item in await list_members(client) if item.is_learner
+            ]
+
+            kill_nodes(cluster, follower_name)
+            endpoint = Member(cluster, client, leader_name).endpoint
+            for method, request in [
+                ("MemberPromote", rpc_pb2.MemberPromoteRequest(ID=learner_id)),
+                ("Put", rpc_pb2.PutRequest(key=b"unused", value=value)),
+            ]:
+                with suppress(MetadataUnavailableError):
+                    await endpoint.call(method, request, 0.3)
+            paths = [
+                max(directories[name].glob("member/wal/*.wal"))
+                for name in (leader_name, learner_name)
+            ]
+            wait_until(lambda: all(value in path.read_bytes() for path in paths))
+            kill_nodes(cluster, leader_name, learner_name)
+            with paths[0].open("r+b") as file:  # The leader's write is torn.
+                file.truncate(file.read().index(value) + SECTOR_BYTES)
+            logs = [summarize_log(directories[name]) for name in (leader_name, learner_name)]
+            assert logs[0].position < logs[1].position
+            assert all(learner_id in log.latest_voter_ids - log.committed_voter_ids for log in logs)
+            delay_path.unlink()
+
+            await check_recovery(cluster, client, b"acknowledged")
+
+
+async def test_failed_recovery_does_not_keep_a_new_cluster_from_forming(tmp_path):
+    cluster = create_local_cluster(tmp_path)
+    with ExitStack() as stack:
+        stack.callback(cluster.stop)
+        for name in ["node0", "node1"]:
+            cluster.nodes[name].start()
+        for name in ["node0", "node1"]:
+            wait_for_reason(cluster, name, "waiting for node2.")
+        await start_without_voters(cluster.config, ["node2"])
+
+        cluster.start()
+
+        cluster.wait_until_ready()
 
 
 async def test_cluster_stops_and_says_why_when_two_disks_are_lost(cluster, client):

@@ -170,13 +170,16 @@ def derive_cluster_from_arguments(
     )
 
 
-def parse_node(text: str, default_name: str) -> NodeConfig:
+def parse_node(text: str, default_name: str, has_peers: bool = True) -> NodeConfig:
     """Parse `NODE_METAVAR`."""
     name, _, address = text.rpartition("=")
     try:
         parts = urlsplit(f"//{address}")
         if parts.hostname is None or parts.netloc != address:
             raise ValueError("no valid host")
+        # etcd refuses a TLS handshake with such a server name.
+        if has_peers and parts.hostname.endswith("."):
+            raise ValueError("other nodes cannot connect to a host with a final dot; omit the dot")
         port = DEFAULT_PORT if parts.port is None else parts.port
         node = create_node_config(name or default_name, parts.hostname, port)
         return msgspec.convert(msgspec.to_builtins(node), NodeConfig)

@@ -37,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     texts = arguments.node or [LOOPBACK_HOST]
-    nodes = [parse_node(text, f"node{index}") for index, text in enumerate(texts)]
+    nodes = [parse_node(text, f"node{index}", len(texts) > 1) for index, text in enumerate(texts)]
     if arguments.source is None:
         config = create_cluster_from_arguments(arguments, arguments.directory, nodes)
     else:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed.cluster.etcd import database_file, monitor, report_exchange, versions
+from sparsefed.cluster.etcd import database_file, members, monitor, report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
 from sparsefed.operations.changes import routes
@@ -48,6 +48,17 @@ def delay_verification(path):
         await verify_learner(*arguments)
 
     monitor.verify_learner = verify_later
+
+
+def delay_promotion(path):
+    """Keep a verified learner from requesting its vote while `path` exists."""
+    promote_learner = members.promote_learner
+
+    async def promote_later(*arguments):
+        if not await asyncio.to_thread(os.path.exists, path):
+            await promote_learner(*arguments)
+
+    members.promote_learner = promote_later
 
 
 def skip_record_checks():

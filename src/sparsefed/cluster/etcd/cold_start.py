@@ -47,6 +47,24 @@ def plan_cold_start(logs: Logs) -> StartPlan:
     return StartPlan()
 
 
+def needs_promotion_commit(logs: Logs, name: str) -> bool:
+    """Return whether a start is possible only if `name` takes its own promotion as committed.
+
+    That is safe if its log is the highest: only such a log can win, and then commits every entry.
+    """
+    if (log := logs.get(name)) is None or plan_cold_start(logs).starter_names:
+        return False
+    is_promoted = log.member_id in log.latest_voter_ids - log.committed_voter_ids
+    is_highest = log.position == max(other.position for other in logs.values())
+    voter_log = replace(log, committed_voter_ids=log.latest_voter_ids)
+    return (
+        is_promoted
+        and is_highest
+        and _may_have_voted(log, logs)
+        and name in plan_cold_start({**logs, name: voter_log}).starter_names
+    )
+
+
 def _may_have_voted(log: LogSummary, logs: Logs) -> bool:
     """Return False for a learner, on whose acknowledgement no commit can depend.
 

@@ -4,18 +4,20 @@ etcd has no interface for this without a quorum. The formats are those of its pa
 `snappb` and `raftpb`.
 """
 
+import os
 import struct
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import google_crc32c
 import msgspec
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
+from google.protobuf.wrappers_pb2 import UInt64Value
 
 METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CHECKSUM_RECORD, SNAPSHOT_RECORD = range(1, 6)
 CONFIGURATION_ENTRY = 1
@@ -55,6 +57,17 @@ class _Log:
     snapshot_positions: list[tuple[int, int]] = field(default_factory=list)
     changes: dict[int, tuple[int, int, int]] = field(default_factory=dict)
     """The term, type and member id of each membership change, by index."""
+    end_offset: int = 0
+    """That of the last record, in the last file."""
+    checksum: int = 0
+    """That of the last record, which the next one continues."""
+
+
+class _Record(NamedTuple):
+    record_type: int
+    data: bytes
+    checksum: int
+    end_offset: int
 
 
 def summarize_log(data_directory: Path) -> LogSummary | None:
@@ -69,17 +82,47 @@ def summarize_log(data_directory: Path) -> LogSummary | None:
 
 
 def read_cluster_id(log_path: Path) -> int:
-    for record_type, data in _read_records(log_path, is_last=True):
+    for record_type, data, _, _ in _read_records(log_path, is_last=True):
         if record_type == METADATA_RECORD:
             return int(_decode_fields(data)[2])
     raise CorruptLogError(f"{log_path} has no metadata record")
 
 
-def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
+def commit_membership_changes(data_directory: Path) -> None:
+    """Make a stopped member apply every membership change of its log at its next start."""
+    paths = sorted(data_directory.glob("member/wal/*.wal"))
+    log = _read_files(paths)
+    state = _encode_numbers(*log.vote, max(log.commit_index, *log.changes))
+    record = _encode_numbers(STATE_RECORD, google_crc32c.extend(log.checksum, state))
+    record += b"\x1a%c%b" % (len(state), state)  # Field 3, with a length.
+    padding = -len(record) % FRAME_HEADER.size
+    header = FRAME_HEADER.pack(len(record) | ((0x80 | padding) << 56 if padding else 0))
+    with paths[-1].open("r+b") as file:
+        file.truncate(log.end_offset)  # A torn write may follow.
+        file.seek(log.end_offset)
+        file.write(header + record + bytes(padding))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _encode_numbers(*numbers: int) -> bytes:
+    """Return a protobuf message that has `numbers` as its first fields."""
+    # The wrapper has a tag of one byte, and omits a zero.
+    varints = [UInt64Value(value=number).SerializeToString()[1:] or b"\0" for number in numbers]
+    return b"".join(b"%c%b" % (index << 3, varint) for index, varint in enumerate(varints, 1))
+
+
+def _read_files(paths: list[Path]) -> _Log:
     log = _Log()
     for path in paths:
-        for record_type, data in _read_records(path, is_last=path == paths[-1]):
-            _apply_record(log, record_type, data)
+        for record in _read_records(path, is_last=path == paths[-1]):
+            _apply_record(log, record.record_type, record.data)
+            log.checksum, log.end_offset = record.checksum, record.end_offset
+    return log
+
+
+def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
+    log = _read_files(paths)
     snapshot_position, voter_ids, learner_ids = _read_snapshot(data_directory, log)
     changes = {
         index: change for index, change in log.changes.items() if index > snapshot_position[1]
@@ -94,7 +137,7 @@ def _summarize_files(data_directory: Path, paths: list[Path]) -> LogSummary:
     )
 
 
-def _read_records(path: Path, is_last: bool) -> Iterator[tuple[int, bytes]]:
+def _read_records(path: Path, is_last: bool) -> Iterator[_Record]:
     """Yield the records that etcd would keep: like etcd, drop a write torn by a power loss."""
     checksum = 0
     with path.open("rb") as file:
@@ -110,7 +153,7 @@ def _read_records(path: Path, is_last: bool) -> Iterator[tuple[int, bytes]]:
                 if is_last and (len(frame) < size + padding or _has_zero_sector(frame, offset)):
                     return
                 raise CorruptLogError(f"{path} at offset {offset}: {error}") from error
-            yield record_type, data
+            yield _Record(record_type, data, checksum, offset + len(frame))
 
 
 def _decode_record(frame: bytes, previous_checksum: int) -> tuple[int, int, bytes]:

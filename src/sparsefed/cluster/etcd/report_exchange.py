@@ -40,6 +40,8 @@ WITNESS_PATH = "/v1/witness"
 CLAIM_PATH = "/v1/stop-records/claim"
 # A timeout loses the record. Two of them fit in the time that the supervisor allows for a stop.
 HOLDER_TIMEOUT_SECONDS = 4.0
+# The operator accepts a loss for one start, not for one that becomes possible at any later time.
+EXCLUSION_SECONDS = 120.0
 
 
 class ReportExchange:
@@ -54,6 +56,7 @@ class ReportExchange:
         self.voter_reports: Reports = {}
         """The answers to the last poll, by node name."""
         self.stop_records = StopRecords()
+        self._exclusion_end_time = 0.0
         self._node_name = node.name
         self._membership = membership
         self._reported_voters: set[NodeConfig] = set()
@@ -188,6 +191,8 @@ class ReportExchange:
         }
         self.membership = select_membership(reports)
         voter_names = {node.name for node in self.membership.voters}
+        has_expired = time.monotonic() > self._exclusion_end_time
+        self.excluded_names = frozenset() if has_expired else self.excluded_names - {*reports}
         self.missing_names = sorted(voter_names - reports.keys() - self.excluded_names)
         self.voter_reports = {name: reports[name] for name in sorted(voter_names & reports.keys())}
         return self.voter_reports
@@ -231,4 +236,5 @@ class ReportExchange:
 
     async def _handle_exclusions(self, request: web.Request) -> web.Response:
         self.excluded_names = await read_json_body(request, frozenset[str])
+        self._exclusion_end_time = time.monotonic() + EXCLUSION_SECONDS
         return await self._handle_report(request)

@@ -1,9 +1,11 @@
 """Small JSON requests between nodes, over mutual TLS."""
 
+from functools import cache
 from typing import TypeVar
 
 import aiohttp
 import msgspec
+import structlog
 from aiohttp import hdrs
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, PeerService
@@ -43,5 +45,14 @@ async def call_peer(
             raise_for_status=True,
         ) as response:
             return msgspec.json.decode(await response.read(), type=response_type)
+    except aiohttp.ClientConnectorCertificateError as error:
+        _log_certificate_error(node.name, str(error.certificate_error))
+        return None
     except (aiohttp.ClientError, OSError):
         return None
+
+
+@cache
+def _log_certificate_error(node_name: str, message: str) -> None:
+    """Log each error once. Callers poll, and cannot tell such a peer from a stopped one."""
+    structlog.get_logger().warning("peer_certificate_refused", peer=node_name, error=message)

@@ -17,7 +17,12 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.cold_start import (
+    Logs,
+    is_new_cluster,
+    needs_promotion_commit,
+    plan_cold_start,
+)
 from sparsefed.cluster.etcd.data_directory import (
     adopt_unmarked_database,
     begin_replacement,
@@ -28,7 +33,12 @@ from sparsefed.cluster.etcd.data_directory import (
 )
 from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses
 from sparsefed.cluster.etcd.history import History, read_history
-from sparsefed.cluster.etcd.log import CorruptLogError, LogSummary, summarize_log
+from sparsefed.cluster.etcd.log import (
+    CorruptLogError,
+    LogSummary,
+    commit_membership_changes,
+    summarize_log,
+)
 from sparsefed.cluster.etcd.log_scrub import find_damage
 from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
@@ -84,7 +94,7 @@ logger = structlog.get_logger()
 
 
 class _DiskError(Exception):
-    """The disk cannot take a second data directory."""
+    """The disk cannot take what a start must write."""
 
 
 async def run_member_service(node: Node) -> None:
@@ -230,6 +240,9 @@ class MemberService:
                     logger.info("etcd_restart")
                     return await self._prepare_restart()
                 if logs is not None:
+                    if needs_promotion_commit(logs, self._node.name):
+                        await self._commit_promotion()
+                        return None
                     if start := await self._prepare_cold_start(logs):
                         positions = {name: log.position for name, log in logs.items()}
                         logger.info("etcd_cold_start", positions=positions)
@@ -263,6 +276,14 @@ class MemberService:
                 await asyncio.sleep(POLL_SECONDS)
         finally:
             quorum.cancel()
+
+    async def _commit_promotion(self) -> None:
+        logger.info("etcd_promotion_committed")
+        self._exchange.withdraw_report()
+        try:
+            await asyncio.to_thread(commit_membership_changes, self._node.etcd_directory)
+        except (CorruptLogError, OSError) as error:
+            raise _DiskError(str(error)) from error
 
     def _get_rejoin_delay_seconds(self) -> float:
         """Each rejoin changes etcd's members twice, so one that keeps failing is slowed down."""
