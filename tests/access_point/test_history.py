@@ -103,3 +103,29 @@ def test_model_with_other_columns_keeps_the_common_ones(storage):
     values = TelemetryHistory(storage, columns).add_stored_rows(rows).values
     assert np.isnan(values[:100, 0]).all()
     np.testing.assert_array_equal(values[:100, 1], TELEMETRY.values[:100, 0])
+
+
+@pytest.mark.parametrize("gap_seconds", [600, 7_200, 108_000])
+@pytest.mark.parametrize("minimum_seconds", [0, SAVE_INTERVAL_SECONDS])
+def test_gap_between_the_first_two_rows_deletes_nothing(gap_seconds, minimum_seconds):
+    storage = MemoryStorage()
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(select_rows(0, 8_000), 0)
+    first_rows = replace(select_rows(8_010, 8_012), interval_seconds=gap_seconds)
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(first_rows, minimum_seconds)
+    np.testing.assert_array_equal(restore_values(storage, 8_002), TELEMETRY.values[:8_002])
+
+
+def test_columns_of_a_replaced_model_return_with_it(storage):
+    other_columns = (TELEMETRY.columns[1], "retries")
+    other_rows = replace(select_rows(90, 130), columns=other_columns)
+    other_rows = replace(other_rows, values=other_rows.values[:, [1, 0]])
+    TelemetryHistory(storage, other_columns).save_rows(other_rows, 0)
+    expected = TELEMETRY.values[:132].copy()
+    expected[100:130, 0] = np.nan
+    np.testing.assert_array_equal(restore_values(storage, 132), expected)
+
+
+def test_rows_that_are_half_an_interval_off_stay_consecutive(storage):
+    rows = replace(select_rows(101, 103), start_time=TELEMETRY.timestamps[101] + 150)
+    values = TelemetryHistory(storage, TELEMETRY.columns).add_stored_rows(rows).values
+    np.testing.assert_array_equal(values[:100], TELEMETRY.values[:100])

@@ -174,7 +174,9 @@ def starts_with_history(directory):
 
 @pytest.mark.parametrize("is_revoked", [False, True])
 @pytest.mark.parametrize("site", ["site", "other"])
-def test_history_stays_only_at_the_same_site(cluster, tmp_path, site, is_revoked):
+def test_history_is_deleted_only_by_a_new_enrollment_at_another_site(
+    cluster, tmp_path, site, is_revoked
+):
     name = f"{site}-{is_revoked}"
     command = ["enroll", f"--device={name}", "--tier=128", f"--output-directory={tmp_path}"]
     cluster.read_output(*command, "--site=site")
@@ -182,7 +184,7 @@ def test_history_stays_only_at_the_same_site(cluster, tmp_path, site, is_revoked
     if is_revoked:
         cluster.read_output("revoke", f"--device={name}")
     cluster.read_output(*command, f"--site={site}", "--replace-revoked")
-    assert starts_with_history(tmp_path) == (site == "site")
+    assert starts_with_history(tmp_path) == (site == "site" or not is_revoked)
 
 
 def test_unit_that_repeats_its_first_boot_keeps_its_history(cluster, tmp_path):
@@ -195,6 +197,29 @@ def test_unit_that_repeats_its_first_boot_keeps_its_history(cluster, tmp_path):
     assert starts_with_history(unit)
     shutil.copy(enroll_device(cluster, tmp_path / "stranger", 512) / "credential.json", unit)
     assert not starts_with_history(unit)
+
+
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_unit_stores_its_rows_while_it_waits_for_its_enrollment(cluster, tmp_path, is_clone):
+    class RecordingHost(sparsefed.Host):
+        def __init__(self, agent):
+            self.history = TelemetryHistory(agent.storage, telemetry.columns)
+
+        def poll(self):
+            raise SystemExit
+
+        def save_state(self):
+            self.history.save_rows(telemetry, 0)
+
+    telemetry = generate_telemetry(0, 0, 0, day_count=1)
+    cluster.read_output("provision", "--image-directory", unit := tmp_path / f"waiting-{is_clone}")
+    (unit / "factory.key").write_text(unit.name * 4)
+    with pytest.raises(SystemExit), sparsefed.open_agent(unit, create_host=RecordingHost):
+        pass
+    if is_clone:
+        (unit / "factory.key").write_text("another-unit" * 2)
+    cluster.provision_unit(unit)
+    assert starts_with_history(unit) != is_clone
 
 
 def test_clone_of_a_booted_unit_enrolls_with_its_own_factory_key(cluster, tmp_path):

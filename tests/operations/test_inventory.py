@@ -152,3 +152,31 @@ def test_unambiguous_id_column_is_used(tmp_path, header):
     path = tmp_path / "inventory.csv"
     path.write_text(f"{header},Site name,Memory\nap-hall,31,Oslo,256\n")
     assert [row.device_id for row in read_inventory(path)] == read_device_ids(path) == ["ap-hall"]
+
+
+@pytest.mark.parametrize("header", ["name,hostname", "Device Name,Host Name", "device,name"])
+def test_two_possible_id_columns_are_refused(tmp_path, header):
+    (path := tmp_path / "inventory.csv").write_text(f"{header},site,ram\nap-1,OpenWrt,oslo,256\n")
+    for read in (read_inventory, read_device_ids):
+        with pytest.raises(InputError, match="may identify a device; rename the intended column"):
+            read(path)
+
+
+def test_one_name_for_several_units_is_refused(tmp_path):
+    rows = "MAC Address,site,tier\nOpenWrt,0a:01,oslo,256\nOpenWrt,0a:02,oslo,256\n"
+    (path := tmp_path / "inventory.csv").write_text("hostname," + rows)
+    with pytest.raises(InputError, match="line 3: 'OpenWrt' has another 'MAC Address'"):
+        read_inventory(path)
+    path.write_text("device_id," + rows)
+    assert read_device_ids(path) == ["OpenWrt"]
+
+
+@pytest.mark.parametrize("marker", ["# ", ""])
+def test_later_header_with_another_order_is_refused(tmp_path, marker):
+    first_part = f"{marker}device_id,site,tier\nap-1,oslo,256\n# device_id, site, tier\n"
+    (path := tmp_path / "inventory.csv").write_text(first_part)
+    assert read_device_ids(path) == ["ap-1"]
+    path.write_text(f"{first_part}{marker}site,device_id,tier\nlima,ap-2,256\n")
+    for read in (read_inventory, read_device_ids):
+        with pytest.raises(InputError, match="line 4: this header has another order of columns"):
+            read(path)

@@ -10,7 +10,7 @@ import pytest
 from sparsefed.errors import InputError
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
-from sparsefed.telemetry.reader import read_telemetry
+from sparsefed.telemetry.reader import inspect_telemetry, read_telemetry
 
 START_TIME = 1_771_574_400  # 2026-02-20T08:00:00Z
 LOADS = np.random.default_rng(0).integers(10, 90, 60).tolist()
@@ -288,8 +288,110 @@ def test_errors_name_the_cause_and_the_fix(read_lines):
     rows = format_rows("{time},{load}")
     with pytest.raises(InputError, match=r"'when,load'.*--timestamp-column"):
         read_lines("when,load", rows)
-    for encoding in ("utf-16", "utf-16-be", "utf-32"):
+    for encoding in ("utf-16", "utf-32"):
         with pytest.raises(InputError, match="line 1 is not UTF-8 text; save"):
             read_lines("time,load", rows, encoding=encoding)
+    with pytest.raises(InputError, match=r"line 1 has NUL bytes.*UTF-16, save it as CSV in UTF-8"):
+        read_lines("time,load", rows, encoding="utf-16-be")
     with pytest.raises(InputError, match=r"same timestamp.*correct their timestamps$"):
         read_lines("time,load", format_rows(f"{format_time(0)},{{load}}"))
+
+
+@pytest.mark.parametrize("first_marker", ["# ", ""])
+@pytest.mark.parametrize("delimiter", [",", ";"])
+def test_later_header_behind_a_comment_marker_applies(read_lines, first_marker, delimiter):
+    later_lines = ["# timestamp,clients,load", *format_rows("{time},4,{load}")[30:]]
+    lines = format_rows("{time},{load},4")[:30] + [x.replace(",", delimiter) for x in later_lines]
+    assert_has_loads(read_lines(first_marker + "timestamp,load,clients", lines))
+
+
+def test_comments_that_name_columns_stay_comments(read_lines):
+    rows = format_rows("{time},{load},4")
+    comments = ["# time, as set by NTP 4", "# load, clients: 2 columns"]
+    lines = ["# timestamp,clients,load", *rows[:30], *comments, *rows[30:]]
+    assert_has_loads(read_lines("timestamp,load,clients", lines))
+
+
+@pytest.mark.parametrize("interval_seconds", [None, 300])
+@pytest.mark.parametrize("guest_rows", [range(60), range(10, 20), [*range(3, 9), *range(50, 56)]])
+@pytest.mark.parametrize(("column", "keys"), [("ssid", ("staff", "guest")), ("mhz", (2412, 5180))])
+def test_intermittent_or_numbered_series_is_named(
+    read_lines, column, keys, guest_rows, interval_seconds
+):
+    guest_lines = [f"{START_TIME + 300 * row + 2},{keys[1]},{row}" for row in guest_rows]
+    header, lines = (
+        f"time,{column},load",
+        sorted(format_rows(f"{{time}},{keys[0]},{{load}}") + guest_lines),
+    )
+    with pytest.raises(InputError, match=f"row_filter.*{column}={keys[0]}"):
+        read_lines(header, lines, interval_seconds=interval_seconds)
+    assert_has_loads(read_lines(header, lines, row_filter=(f"{column}={keys[0]}",)))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_state_and_periodic_numbers_are_no_series(read_lines, seed):
+    states = np.random.default_rng(seed).choice(
+        ["busy", "idle"], 60, p=[0.04 * seed + 0.1, 0.9 - 0.04 * seed]
+    )
+    rows = zip(format_rows("{time},{load}"), states, strict=True)
+    lines = [f"{line},{state},{row % 2},{5 * (row % 12)}" for row, (line, state) in enumerate(rows)]
+    assert_has_loads(read_lines("time,load,state,parity,minute", lines))
+
+
+@pytest.mark.parametrize("name", ["rx_bytes", "load"])
+def test_signed_counter_is_read_like_an_unsigned_one(read_lines, name):
+    increases = np.random.default_rng(0).integers(6e8, 9e8, 100)
+    counter = increases.cumsum().astype(np.int32)
+    lines = [f"{START_TIME + 300 * row},{value}" for row, value in enumerate(counter)]
+    with pytest.raises(InputError, match="counter_columns"):
+        read_lines(f"time,{name}", lines, columns=[name])
+    telemetry = read_lines(f"time,{name}", lines, columns=[name], counter_columns=(name,))
+    np.testing.assert_allclose(telemetry.values[1:, 0], increases[1:], rtol=1e-6)
+
+
+def test_counter_that_saturates_at_the_signed_limit_is_missing(read_lines):
+    counter = np.minimum(30_000_000 * np.arange(100), 2**31 - 1)
+    lines = [f"{START_TIME + 300 * row},{value}" for row, value in enumerate(counter)]
+    values = read_lines("time,load", lines, counter_columns=("load",)).values[:, 0]
+    assert (set(values[1:72]), np.isnan(values[72:]).all()) == ({30_000_000}, True)
+
+
+@pytest.mark.parametrize("later_count", [14, 144])
+def test_counter_keeps_its_rows_after_a_change_to_a_longer_interval(read_lines, later_count):
+    offsets = [*range(-60 * 600, 0, 60), *range(0, 300 * later_count, 300)]
+    lines = [f"{START_TIME + offset},{10 * (offset + 50_000)}" for offset in offsets]
+    telemetry = read_lines("time,load", lines, counter_columns=("load",))
+    assert (telemetry.interval_seconds, telemetry.end_time) == (300, START_TIME + offsets[-1])
+    assert set(telemetry.values[:, 0]) == {3000}
+
+
+def test_change_to_a_shorter_interval_is_a_note(tmp_path):
+    offsets = [*range(-300 * 60, 0, 300), *range(0, 60 * 144, 60)]
+    lines = [f"{START_TIME + offset},{offset % 7}\n" for offset in offsets]
+    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
+    [note] = inspect_telemetry(path).notes
+    assert "300 s instead of 60 s" in note
+    assert "interval_seconds" in note
+
+
+@pytest.mark.parametrize("pattern", ["%y/%m/%d", "%y-%m-%d", "%y.%m.%d", "%d/%m/%y", "%m/%d/%y"])
+def test_two_digit_year_is_found_in_any_position(read_lines, pattern):
+    lines = [f"{format_time(row, pattern + ' %R', 3600)},{load}" for row, load in enumerate(LOADS)]
+    assert_has_loads(read_lines("time,load", lines), 3600)
+
+
+@pytest.mark.parametrize(("pattern", "order"), [("%y/%m/%d", "year"), ("%d/%m/%y", "day")])
+def test_one_day_with_a_two_digit_year_needs_the_date_order(read_lines, pattern, order):
+    lines = [f"{format_time(row, pattern + ' %R')},{load}" for row, load in enumerate(LOADS)]
+    with pytest.raises(InputError, match="date_order to day_first or year_first"):
+        read_lines("time,load", lines)
+    assert_has_loads(read_lines("time,load", lines, date_order=f"{order}_first"))
+
+
+def test_nul_bytes_are_named(tmp_path):
+    rows = format_rows("{time},{load}\n")
+    (path := tmp_path / "export.csv").write_text(
+        "".join(["time,load\n", *rows[:6], "\0" * 14, *rows[7:]])
+    )
+    with pytest.raises(InputError, match=r"line 8 has NUL bytes.*remove them"):
+        read_telemetry(path)

@@ -117,7 +117,7 @@ class ForecastHost(Host):
         """Count again after each day, and with the first trained version."""
         telemetry = self.source.get_telemetry()
         state = get_last_finished_day(telemetry), self._model.is_trained
-        if state != self._counted_state and telemetry.row_count:
+        if state != self._counted_state and telemetry.row_count and not self.stream.has_backlog:
             self._counted_state = state
             with self._record_errors(DeviceFault.OUTPUT, "count the surges"):
                 predict = self.stream.predict_scores
@@ -139,7 +139,10 @@ class ForecastHost(Host):
 
     def poll(self) -> None:
         if self.get_uptime() >= self._next_poll_uptime:
+            deadline = self.get_uptime() + _POLL_INTERVAL_SECONDS
             self.write_forecasts()
+            while self.stream.has_backlog and self.get_uptime() < deadline:
+                self.write_forecasts()
             self._next_poll_uptime = self.get_uptime() + _POLL_INTERVAL_SECONDS
 
     def sleep(self, seconds: float) -> None:
@@ -158,7 +161,7 @@ class ForecastHost(Host):
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
-            forecasts = self.stream.poll()
+            forecasts = self.stream.poll(self.source.pop_new_times())
             for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)

@@ -22,8 +22,7 @@ from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 
 # Without an optimized BLAS a calibration is slow, so forecasts continue between its steps.
 _CALIBRATION_STEP_ROW_COUNT = 32
-# Limits the work after a stall. Older forecasts would be about the past.
-_MAXIMUM_BACKLOG_ROW_COUNT = 64
+_MAXIMUM_POLL_ROW_COUNT = 64  # Limits the memory and the time of one poll.
 _SIGNIFICANT_DIGIT_COUNT = 6
 _GUARD_INTERVAL_ROW_COUNT = 12
 _LEVEL_CHANGE_FACTOR = 2
@@ -50,7 +49,7 @@ class Forecast:
 
 
 class ForecastStream:
-    """Forecasts once from each new row, and again from the last row after an activation."""
+    """Forecasts from each new or changed row, and again from the last one after an activation."""
 
     def __init__(
         self,
@@ -67,6 +66,7 @@ class ForecastStream:
         self._predictor = GuardedPredictor(config.target_column, model, forecaster)
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
+        self._due_times: Values = np.empty(0)
         self._last_activation = model.version, model.shell_count
         self._false_alarms_per_day = false_alarms_per_day
         self._upper_factor: float | None = None
@@ -74,11 +74,20 @@ class ForecastStream:
         self._rows_until_guard = self._rows_until_calibration = 0
         self._calibration_steps: Iterator[bool] = iter(())
 
-    def poll(self) -> list[Forecast]:
-        """Return the forecasts that have become due since the last call."""
+    @property
+    def has_backlog(self) -> bool:
+        """Whether the last `poll` has left due forecasts for the next one."""
+        return len(self._due_times) > 0
+
+    def poll(self, new_times: Values | None = None) -> list[Forecast]:
+        """Return the oldest of the due forecasts.
+
+        `new_times` has the timestamps of the rows that are new or have changed since the last
+        call. By default, those are the newest rows after the last one that it has seen.
+        """
         telemetry = self._get_telemetry()
         target = self._get_target(telemetry)
-        rows = self._select_rows(telemetry, np.flatnonzero(~np.isnan(target)))
+        rows = self._select_rows(telemetry, np.flatnonzero(~np.isnan(target)), new_times)
         if len(rows) == 0:
             return []
         # A forecast during training sets the peak of memory, so no calibration may add to it.
@@ -153,22 +162,32 @@ class ForecastStream:
         self._calibration_steps = iter(())
         self._rows_until_guard = self._rows_until_calibration = 0
 
-    def _select_rows(self, telemetry: Telemetry, observed_rows: Rows) -> Rows:
+    def _select_rows(
+        self, telemetry: Telemetry, observed_rows: Rows, new_times: Values | None
+    ) -> Rows:
+        due_times, self._due_times = self._due_times, np.empty(0)
         if len(observed_rows) == 0:
             return observed_rows
         previous_time, previous_activation = self._last_time, self._last_activation
-        times = telemetry.timestamps[observed_rows[-_MAXIMUM_BACKLOG_ROW_COUNT:]]
-        self._last_time = float(times[-1])
+        self._last_time = float(telemetry.timestamps[observed_rows[-1]])
         if self._model.training_slice is None:
             self._last_activation = self._model.version, self._model.shell_count
-        # The grid of a jittered file shifts a little with each row. A firmware clock can go back.
-        tolerance = telemetry.interval_seconds / 2
-        if previous_time is None or self._last_time < previous_time - tolerance:
-            return observed_rows[-1:]
-        row_count = int(np.count_nonzero(times > previous_time + tolerance))
-        if self._last_activation != previous_activation:
-            row_count, self._rows_until_guard = max(row_count, 1), 0
-        return observed_rows[len(observed_rows) - row_count :]
+        # The grid of a jittered file shifts a little with each row.
+        previous_row = telemetry.find_nearest_rows(
+            self._last_time if previous_time is None else previous_time
+        )
+        if new_times is None:
+            new_rows = observed_rows[observed_rows > previous_row]
+            new_times = telemetry.timestamps[new_rows[-_MAXIMUM_POLL_ROW_COUNT:]]
+        due_rows = telemetry.find_nearest_rows(np.append(due_times, new_times))
+        is_due = np.isin(observed_rows, due_rows)
+        # The last row is due at the start, and after a firmware clock has gone back.
+        is_due[-1] |= previous_time is None or observed_rows[-1] != previous_row
+        if previous_time is not None and self._last_activation != previous_activation:
+            is_due[-1], self._rows_until_guard = True, 0
+        rows, later_rows = np.split(observed_rows[is_due], [_MAXIMUM_POLL_ROW_COUNT])
+        self._due_times = telemetry.timestamps[later_rows]
+        return rows
 
     def _generate_calibration_steps(self, telemetry: Telemetry) -> Iterator[bool]:
         # The errors of a short history change quickly.

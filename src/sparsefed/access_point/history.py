@@ -1,19 +1,22 @@
 """A copy of recent telemetry on flash, for firmware that keeps its file in memory.
 
-The state file is a log of rows in the order of their arrival. Rows expire by count and not by date,
-so a wrong clock cannot erase them.
+The state file is a log of rows in the order of their arrival, with the columns of every model that
+has used it. A row expires only by both its date and the number of later rows, so a wrong clock
+cannot erase it.
 """
 
 import logging
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.device.state.state_files import append_frame, read_state, write_state
 from sparsefed.device.state.storage import StateStorage
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows
 from sparsefed.protocol.binary import DecodeError
+from sparsefed.telemetry import time_grid
 from sparsefed.telemetry.follower import FOLLOWED_SECONDS
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.units import SECONDS_PER_HOUR
@@ -24,6 +27,9 @@ SAVE_INTERVAL_SECONDS = SECONDS_PER_HOUR
 _COMPACTION_FACTOR = 1.25
 # Resampling changes old rows slightly when the grid moves. That is no reason to write them again.
 _RELATIVE_TOLERANCE = 0.02
+_INTERVAL_ROW_COUNT = 100
+
+_StoredRows = NDArray[np.void]
 
 _logger = logging.getLogger(__name__)
 
@@ -38,61 +44,73 @@ class TelemetryHistory:
 
     def __init__(self, storage: StateStorage, columns: tuple[str, ...]) -> None:
         self._storage = storage
-        self._columns = columns
-        self._rows: NDArray[np.void] = np.empty(0, _create_row_type(len(columns)))
+        self._columns = self._stored_columns = columns
+        self._rows: _StoredRows = np.empty(0, _create_row_type(len(columns)))
         self._is_loaded = self._can_append = self._has_failed = False
 
-    def add_stored_rows(self, telemetry: Telemetry) -> Telemetry:
-        """Return `telemetry` with the stored rows that it lacks, up to its last row."""
+    def estimate_interval(self) -> float | None:
+        """Return the interval of the newest stored rows, if enough of them confirm it."""
         self._load_rows()
-        missing_count = _get_capacity(telemetry) - telemetry.row_count
+        return _estimate_interval(self._rows["time"][-_INTERVAL_ROW_COUNT:])
+
+    def add_stored_rows(self, telemetry: Telemetry) -> Telemetry:
+        """Return `telemetry` with the stored values that it lacks, up to its last row."""
+        self._load_rows()
+        missing_count = _get_capacity(telemetry.interval_seconds) - telemetry.row_count
         if telemetry.row_count == 0 or len(self._rows) == 0:
             return telemetry
         values = self._align_rows(telemetry, max(missing_count, 0))
         added_count = len(values) - telemetry.row_count
-        np.copyto(values[added_count:], telemetry.values, where=_has_value(telemetry)[:, None])
+        np.copyto(values[added_count:], telemetry.values, where=~np.isnan(telemetry.values))
         if np.array_equal(values, telemetry.values, equal_nan=True):
             return telemetry  # The smallest tier has no room for a copy.
         start_time = telemetry.start_time - added_count * telemetry.interval_seconds
         return replace(telemetry, start_time=start_time, values=values)
 
+    def find_new_rows(self, telemetry: Telemetry) -> Rows:
+        """Return the rows of `telemetry` that have a value which is not stored."""
+        self._load_rows()
+        values = telemetry.values
+        is_stored = np.isclose(self._align_rows(telemetry, 0), values, _RELATIVE_TOLERANCE)
+        return np.flatnonzero(~(is_stored | np.isnan(values)).all(axis=1))
+
     def save_rows(self, telemetry: Telemetry, minimum_seconds: float) -> None:
         """Store the new rows of `telemetry`, if they cover at least `minimum_seconds`."""
-        self._load_rows()
-        is_stored = np.isclose(
-            self._align_rows(telemetry, 0), telemetry.values, _RELATIVE_TOLERANCE, equal_nan=True
-        )
-        indices = np.flatnonzero(_has_value(telemetry) & ~is_stored.all(axis=1))
+        indices = self.find_new_rows(telemetry)
         is_due = len(indices) >= max(minimum_seconds / telemetry.interval_seconds, 1)
         if not (self._is_loaded and is_due):
             return
-        new_rows = np.empty(len(indices), self._rows.dtype)
-        new_rows["time"] = telemetry.timestamps[indices]
-        new_rows["values"] = telemetry.values[indices]
+        times, values = telemetry.timestamps[indices], telemetry.values[indices]
         try:
-            self._write_rows(new_rows, _get_capacity(telemetry))
+            self._write_rows(_create_rows(times, values, self._columns, self._stored_columns))
         except OSError as error:
             self._report_failure(error)
 
     def _align_rows(self, telemetry: Telemetry, maximum_earlier_count: int) -> Floats:
         """Return the stored values on the grid of `telemetry`, extended to earlier stored rows."""
-        offsets = np.rint((self._rows["time"] - telemetry.start_time) / telemetry.interval_seconds)
+        offsets = telemetry.find_nearest_rows(self._rows["time"])
         is_inside = (offsets >= -maximum_earlier_count) & (offsets < telemetry.row_count)
-        indices = offsets[is_inside].astype(np.intp)
-        first_index = indices.min(initial=0)
-        shape = telemetry.row_count - first_index, len(self._columns)
+        first_offset = offsets.min(initial=0, where=is_inside)
+        shape = telemetry.row_count - first_offset, len(self._columns)
         values = np.full(shape, np.nan, np.float32)
-        values[indices - first_index] = self._rows["values"][is_inside]
+        for index, name in enumerate(self._columns):
+            column = self._rows["values"][:, self._stored_columns.index(name)]
+            is_used = is_inside & ~np.isnan(column)
+            values[offsets[is_used] - first_offset, index] = column[is_used]
         return values
 
-    def _write_rows(self, new_rows: NDArray[np.void], capacity: int) -> None:
+    def _write_rows(self, new_rows: _StoredRows) -> None:
         rows = np.concatenate([self._rows, new_rows])
+        is_current = _find_current_rows(rows["time"])
+        is_small = len(rows) <= _COMPACTION_FACTOR * is_current.sum()
         # A failed append can leave part of a frame, which would hide all later ones.
         can_append, self._can_append = self._can_append, False
-        if can_append and len(rows) <= _COMPACTION_FACTOR * capacity and self._has_file():
+        if can_append and is_small and self._has_file():
             append_frame(self._storage, HISTORY_FILE_NAME, new_rows.tobytes())
         else:
-            rows, record = rows[-capacity:], _HistoryRecord(self._columns)
+            rows = _merge_equal_times(rows)
+            rows = rows[_find_current_rows(rows["time"])]
+            record = _HistoryRecord(self._stored_columns)
             write_state(self._storage, HISTORY_FILE_NAME, record, [rows.tobytes()])
         self._rows, self._can_append, self._has_failed = rows, True, False
 
@@ -104,12 +122,12 @@ class TelemetryHistory:
     def _load_rows(self) -> None:
         if self._is_loaded:
             return
-        record, data = None, bytearray()
+        record, data, is_intact = None, bytearray(), False
         try:
             record, frames = read_state(self._storage, HISTORY_FILE_NAME, _HistoryRecord)
             for frame in frames:
                 data += frame
-            self._can_append = record == _HistoryRecord(self._columns)
+            is_intact = True
         except DecodeError as error:
             _logger.warning("lost the end of the state file %r: %s", HISTORY_FILE_NAME, error)
         except OSError as error:
@@ -117,13 +135,12 @@ class TelemetryHistory:
             return
         self._is_loaded = True
         if record is not None:
-            stored_rows = np.frombuffer(data, _create_row_type(len(record.columns)))
-            self._rows = np.empty(len(stored_rows), self._rows.dtype)
-            self._rows["time"] = stored_rows["time"]
-            # A new model can read other columns.
-            stored_columns = dict(zip(record.columns, stored_rows["values"].T, strict=True))
-            for index, name in enumerate(self._columns):
-                self._rows["values"][:, index] = stored_columns.get(name, np.nan)
+            rows = np.frombuffer(data, _create_row_type(len(record.columns)))
+            # Another model's column stays until its last value has expired.
+            names = compress(record.columns, ~np.isnan(rows["values"]).all(axis=0))
+            self._stored_columns = columns = tuple(dict.fromkeys([*names, *self._columns]))
+            self._rows = _create_rows(rows["time"], rows["values"], record.columns, columns)
+            self._can_append = is_intact and columns == record.columns
 
     def _report_failure(self, error: OSError) -> None:
         if not self._has_failed:
@@ -135,9 +152,44 @@ def _create_row_type(column_count: int) -> np.dtype[np.void]:
     return np.dtype([("time", "<f8"), ("values", "<f4", (column_count,))])
 
 
-def _get_capacity(telemetry: Telemetry) -> int:
-    return min(int(FOLLOWED_SECONDS / telemetry.interval_seconds) + 1, HISTORY_ROW_COUNT)
+def _create_rows(
+    times: NDArray[np.float64], values: Floats, columns: tuple[str, ...], names: tuple[str, ...]
+) -> _StoredRows:
+    """Return rows with the columns `names`, from `values` with `columns`."""
+    rows = np.empty(len(times), _create_row_type(len(names)))
+    rows["time"] = times
+    for index, name in enumerate(names):
+        rows["values"][:, index] = values[:, columns.index(name)] if name in columns else np.nan
+    return rows
 
 
-def _has_value(telemetry: Telemetry) -> NDArray[np.bool_]:
-    return np.asarray(~np.isnan(telemetry.values).all(axis=1))
+def _merge_equal_times(rows: _StoredRows) -> _StoredRows:
+    """Keep the first row of each time, with the newest value of each column."""
+    _, firsts, groups = np.unique(rows["time"], return_index=True, return_inverse=True)
+    merged = rows.copy()
+    for merged_column, column in zip(merged["values"].T, rows["values"].T, strict=True):
+        merged_column[firsts[groups[~np.isnan(column)]]] = column[~np.isnan(column)]
+    return merged[np.sort(firsts)]
+
+
+def _find_current_rows(times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return which of the logged `times` have not expired."""
+    is_current = np.asarray(np.abs(times[-1] - times) <= FOLLOWED_SECONDS)
+    interval = _estimate_interval(times)
+    is_current[-_get_capacity(interval) if interval else 0 :] = True
+    is_current[:-HISTORY_ROW_COUNT] = False
+    return is_current
+
+
+def _estimate_interval(times: NDArray[np.float64]) -> float | None:
+    times = np.sort(times)
+    times = times[np.diff(times, prepend=-np.inf).round(3) > 0]
+    if len(times) > 1 and time_grid.is_confirmed(
+        times, estimate := time_grid.estimate_interval(times)
+    ):
+        return estimate
+    return None
+
+
+def _get_capacity(interval_seconds: float) -> int:
+    return min(int(FOLLOWED_SECONDS / interval_seconds) + 1, HISTORY_ROW_COUNT)

@@ -10,8 +10,9 @@ from datetime import datetime
 import numpy as np
 
 from sparsefed.access_point.forecast_stream import Forecast
+from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.state_files import load_record, write_state
+from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows, compute_target_scale
@@ -27,8 +28,10 @@ from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
 _FILE_NAME = "surges"
 _MINIMUM_GAIN_DAYS = 0.5  # A gain from a few rows would stand for a whole day.
+_STORED_DAY_COUNT = 2 * REPORT_DAY_COUNT  # A wrong clock adds days of its own.
+_STORED_ORIGIN_COUNT = 64  # The record must fit one block.
 
-Outputs = tuple[bool, tuple[float, float] | None]
+Outputs = tuple[bool, tuple[float, ...] | None]
 """A row's flag, and the forecasts of the device and of its regression, if they are known."""
 
 _logger = logging.getLogger(__name__)
@@ -46,12 +49,20 @@ class _DayCounts:
 
 
 @dataclass(frozen=True, slots=True)
+class _PendingOutputs:
+    origin_time: float
+    flag: bool
+    forecasts: tuple[float, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class _CountsRecord:
     days: tuple[_DayCounts, ...]
+    pending: tuple[_PendingOutputs, ...] = ()
 
 
 class SurgeCounter:
-    """A row counts toward the UTC day of its outcome. A power loss costs the open day's counts."""
+    """A row counts toward the UTC day of its outcome. A power loss costs under an hour of rows."""
 
     def __init__(
         self, config: ForecasterConfig, false_alarms_per_day: float, storage: StateStorage | None
@@ -60,10 +71,13 @@ class SurgeCounter:
         self._false_alarms_per_day = false_alarms_per_day
         self._pending_outputs: dict[float, Outputs] = {}
         self._days: dict[int, _DayCounts] = {}
-        self._storage = None
+        self._storage, self._unsaved_seconds, self._is_starting = None, 0.0, True
         with contextlib.suppress(OSError):  # An unreadable file is never overwritten.
             if storage and (record := load_record(storage, _FILE_NAME, _CountsRecord, Observer())):
                 self._days = {counts.day: counts for counts in record.days}
+                self._pending_outputs = {
+                    x.origin_time: (x.flag, x.forecasts) for x in record.pending
+                }
             self._storage = storage
 
     def record_forecasts(self, telemetry: Telemetry, forecasts: list[Forecast]) -> None:
@@ -71,19 +85,28 @@ class SurgeCounter:
         for line in forecasts:
             time = datetime.fromisoformat(line.origin_timestamp).timestamp()
             outputs[time] = line.surge, (line.forecast, line.regression_forecast)
+        if self._is_starting and max(outputs) < min(self._pending_outputs, default=-math.inf):
+            outputs = {}  # The file has lost its newest rows, and its last one is counted.
+        self._is_starting = False
         self.record_outputs(telemetry, outputs)
 
     def record_outputs(self, telemetry: Telemetry, outputs: dict[float, Outputs]) -> None:
         """Add `outputs`, by origin time, and count all whose outcome `telemetry` has."""
-        start, interval = telemetry.start_time, telemetry.interval_seconds
-        pairs = (self._pending_outputs | outputs).items()
-        row_outputs = {round((time - start) / interval): output for time, output in pairs}
-        open_rows = range(telemetry.row_count - self._config.horizon_steps, telemetry.row_count)
-        self._pending_outputs = {
-            start + row * interval: output
-            for row, output in row_outputs.items()
-            if row in open_rows
-        }
+        interval, pending = telemetry.interval_seconds, self._pending_outputs | outputs
+        origin_rows = telemetry.find_nearest_rows(list(pending)).tolist()
+        # More samples may yet change the newest row, so it is no outcome.
+        closed_rows = range(telemetry.row_count - self._config.horizon_steps - 1)
+        row_outputs, self._pending_outputs = {}, {}
+        for row, (time, output) in zip(origin_rows, pending.items(), strict=True):
+            if row in closed_rows:
+                row_outputs[row] = output
+            else:  # Also a row outside `telemetry`, which returns when the clock is set.
+                self._pending_outputs[time] = output
+        self._pending_outputs = dict(
+            list(self._pending_outputs.items())[
+                -self._config.horizon_steps - _STORED_ORIGIN_COUNT :
+            ]
+        )
         rows, days, is_onset = self._label_rows(telemetry)
         target = telemetry.get_column(self._config.target_column)
         scale = self._config.design.target_scale or compute_target_scale(target)
@@ -100,6 +123,9 @@ class SurgeCounter:
                 counts.flagged_onset_count += flag
             else:
                 counts.false_alarm_count += flag
+            self._unsaved_seconds += interval
+        if self._unsaved_seconds >= SAVE_INTERVAL_SECONDS:
+            self.save_counts()
 
     def create_counts(
         self, telemetry: Telemetry, predict_scores: Callable[[Rows], Floats | None]
@@ -127,17 +153,20 @@ class SurgeCounter:
         )
 
     def save_counts(self) -> None:
+        self._unsaved_seconds = 0.0
+        pairs = list(self._pending_outputs.items())[-_STORED_ORIGIN_COUNT:]
+        pending = (_PendingOutputs(time, flag, values or ()) for time, (flag, values) in pairs)
+        record = _CountsRecord(tuple(self._days.values()), tuple(pending))
         try:
-            if self._storage and self._days:
-                write_state(self._storage, _FILE_NAME, _CountsRecord(tuple(self._days.values())))
+            if self._storage and (record.days or record.pending):
+                overwrite_record(self._storage, _FILE_NAME, record)
         except OSError as error:
             _logger.warning("cannot write the state file %r: %s", _FILE_NAME, error)
 
     def _open_day(self, day: int) -> _DayCounts:
         if day not in self._days:
-            # By insertion order, so that a clock that is wrong for a while deletes only one day.
-            self._days = dict(list(self._days.items())[-REPORT_DAY_COUNT:])
-            self.save_counts()
+            # By insertion order, so that a wrong clock cannot delete all days.
+            self._days = dict(list(self._days.items())[-_STORED_DAY_COUNT:])
         return self._days.setdefault(day, _DayCounts(day))
 
     def _label_rows(self, telemetry: Telemetry) -> tuple[Rows, Rows, Mask]:

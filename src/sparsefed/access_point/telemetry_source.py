@@ -3,6 +3,9 @@
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.freshness import FreshnessMonitor
 from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
@@ -15,6 +18,7 @@ from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.units import SECONDS_PER_DAY
 
 _FILE_FAULT_KINDS = {
     FileFault.WRONG_DATES: DeviceFault.WRONG_DATES,
@@ -44,7 +48,10 @@ class TelemetrySource:
         self._follower = TelemetryFollower(path, columns, read_options)
         self._history = TelemetryHistory(storage, columns)
         self.freshness = FreshnessMonitor(host)
-        self._adopt_rows(self._follower.start())
+        self._follower.known_interval = self._history.estimate_interval()
+        self._new_times: NDArray[np.float64] = np.empty(0)
+        self._recent_rows = _select_newest_rows(rows := self._follower.start(), HISTORY_ROW_COUNT)
+        self._adopt_rows(rows)
 
     def get_telemetry(self) -> Telemetry:
         """Return the same rows until the next `poll`, so that all readers agree on row indices."""
@@ -54,9 +61,17 @@ class TelemetrySource:
         """Return the target with the rows that `row_limit` excludes. A weekly job needs them."""
         return self._whole_target
 
+    def pop_new_times(self) -> NDArray[np.float64]:
+        """Return the timestamps of the rows that were added or changed since the last call."""
+        new_times, self._new_times = self._new_times, np.empty(0)
+        return new_times
+
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""
         if (rows := self._follower.poll()) is not self._file_rows:
+            # The first content of a device's first file is its past, like that at the start.
+            if self._file_rows.row_count or self._follower.known_interval:
+                self._record_new_rows(_select_newest_rows(rows, HISTORY_ROW_COUNT))
             self._adopt_rows(rows)
         for file_fault, message in self._follower.faults.items():
             kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
@@ -86,11 +101,25 @@ class TelemetrySource:
 
     def save_history(self) -> None:
         """Store the rows that are not yet due for it, before a shutdown."""
-        self._history.save_rows(self._recent_rows, minimum_seconds=0)
+        self._save_departing_rows(rows := self._follower.poll())
+        self._history.save_rows(_select_newest_rows(rows, HISTORY_ROW_COUNT), minimum_seconds=0)
+
+    def _record_new_rows(self, rows: Telemetry) -> None:
+        """A row that the history has is not new, although the file may have gained it only now."""
+        times = self._follower.new_times
+        is_new = np.isin(rows.find_nearest_rows(times), self._history.find_new_rows(rows))
+        self._new_times = np.append(self._new_times, times[is_new])
+
+    def _save_departing_rows(self, rows: Telemetry) -> None:
+        """After a long step of the clock, the follower may drop the earlier rows as misdated."""
+        earlier = self._recent_rows
+        if rows.end_time < earlier.start_time or rows.end_time > earlier.end_time + SECONDS_PER_DAY:
+            self._history.save_rows(earlier, minimum_seconds=0)
 
     def _adopt_rows(self, rows: Telemetry) -> None:
         self._file_rows = rows
         self.freshness.record_telemetry(rows)
+        self._save_departing_rows(rows)
         self._recent_rows = rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
         all_rows = self._history.add_stored_rows(rows)
         self._cleaned = clean_telemetry(_select_newest_rows(all_rows, self._row_limit))
@@ -100,6 +129,7 @@ class TelemetrySource:
         self._whole_target = target.values[:, 0]
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)
+        self._follower.known_interval = self._history.estimate_interval()
 
 
 def _select_newest_rows(rows: Telemetry, row_count: int) -> Telemetry:

@@ -53,3 +53,6 @@ class Host:
 
     def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
+
+    def save_state(self) -> None:
+        """Store what the host has buffered. A first boot calls this before it drops its host."""

@@ -17,6 +17,7 @@ from sparsefed.device.enrollment.ownership import (
     EnrollmentChanged,
     claim_credential,
     discard_foreign_state,
+    open_first_boot_storage,
 )
 from sparsefed.device.enrollment.renewal import open_renewal
 from sparsefed.device.host import Host
@@ -25,7 +26,7 @@ from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.runner import Runner
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.device.state.origin import discard_copied_meter
-from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.device.trainer import Trainer
 from sparsefed.device.transport import Transport, create_ssl_context
 from sparsefed.device.weights_file import WeightsFile
@@ -173,11 +174,15 @@ def _enroll_at_first_boot(
     proxy: Proxy | None,
 ) -> None:
     first_boot, host = FirstBoot(directory, observer, proxy), Host()
+    storage = open_first_boot_storage(directory, observer)
     if create_host is not None:
         manifest = Manifest.from_json(read_text(directory / MANIFEST_FILE_NAME))
-        host = create_host(Agent(first_boot.bootstrap, manifest, MemoryStorage()))
-    for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
-        _wait_until(host, uptime)
+        host = create_host(Agent(first_boot.bootstrap, manifest, storage))
+    try:
+        for uptime in _generate_steps(lambda: first_boot.enroll_device(host), host):
+            _wait_until(host, uptime)
+    finally:
+        host.save_state()
 
 
 def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> Iterator[float]:

@@ -14,6 +14,7 @@ from sparsefed.telemetry.tables import (
     Header,
     RequiredColumns,
     describe_binary_line,
+    find_column,
     normalize_name,
     parse_header,
     read_blocks,
@@ -31,6 +32,7 @@ _ALL_COLUMNS: RequiredColumns = {
 }
 _FACTORY_COLUMNS: RequiredColumns = {**_ALL_COLUMNS, "factory_key": ()}
 _DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
+_HARDWARE_ID = re.compile(r"mac(?:_?addr(?:ess)?)?|serial(?:_?n(?:o|umber))?")
 _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
@@ -115,13 +117,30 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
     if header is None:
         raise InputError("the file is empty")
     indices = [header.columns.index(name) for name in columns]
+    # A name, unlike an ID, can be a default that several units share.
+    has_names = find_column(list(map(normalize_name, header.cells)), "device_id") is None
+    hardware_values: dict[int, dict[str, str]] = {
+        index: {}
+        for index, name in enumerate(header.columns)
+        if has_names and _HARDWARE_ID.fullmatch(name)
+    }
     rows = []
     for line_number, row in header.parse_rows(lines[header.line_number :], header.line_number + 1):
         if isinstance(row, str):
             raise InputError(row)
+        if row[0].startswith("# ") or row[0] in header.cells:
+            with _prefix_errors(f"line {line_number}"):
+                if _is_repeated_header(header, lines[line_number - 1], columns):
+                    continue
         cells = [row[index] for index in indices]
         with _prefix_errors(f"line {line_number}"):
             _check_cells(columns, cells)
+            for index, values in hardware_values.items():
+                if row[index] and values.setdefault(cells[0], row[index]) != row[index]:
+                    raise InputError(
+                        f"{_quote_cell(cells[0])} has another {header.cells[index]!r} in an "
+                        "earlier line; rename the column that identifies a device to device_id"
+                    )
             if row[0].startswith(_COMMENT_MARKERS):
                 raise InputError(
                     "the first cell may be a value or a comment; start a comment with '# ', "
@@ -134,6 +153,18 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
     for index, name in enumerate(columns):
         _check_long_numbers(name, [cells[index] for _, cells in rows])
     return rows
+
+
+def _is_repeated_header(header: Header, line: str, columns: RequiredColumns) -> bool:
+    """Return whether to skip `line`, which may be a header. Refuse one that moves `columns`."""
+    if (later := parse_header(line, 0, columns)) is None:
+        return line.lstrip().startswith("# ")
+    if any(later.columns.index(name) != header.columns.index(name) for name in columns):
+        raise InputError(
+            f"this header has another order of columns than that in line {header.line_number}; "
+            "split the file there, or remove the line if it is a comment"
+        )
+    return True
 
 
 def _check_cells(columns: RequiredColumns, cells: list[str]) -> None:
@@ -176,8 +207,13 @@ def _check_id_column(header: Header) -> None:
     """Refuse to choose: `id` may be the exporting system's row key, and `name` any other name."""
     other_cells = list(header.cells)
     id_cell = other_cells.pop(header.columns.index("device_id"))
-    names = [cell for cell in other_cells if _DEVICE_NAME.fullmatch(normalize_name(cell))]
-    if normalize_name(id_cell) in _AMBIGUOUS_ID_ALIASES and names:
+    id_name, names = normalize_name(id_cell), []
+    if id_name in _AMBIGUOUS_ID_ALIASES:
+        names = [cell for cell in other_cells if _DEVICE_NAME.fullmatch(normalize_name(cell))]
+    elif find_column([id_name], "device_id") is None:
+        aliases = {alias.replace("_", "") for alias in _ID_COLUMN["device_id"]} - {"id"}
+        names = [cell for cell in other_cells if normalize_name(cell).replace("_", "") in aliases]
+    if names:
         raise InputError(
             f"line {header.line_number}: both {id_cell!r} and {names[0]!r} may identify a device; "
             "rename the intended column to device_id"

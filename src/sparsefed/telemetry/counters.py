@@ -12,6 +12,7 @@ _MINIMUM_CHANGE_COUNT = 24
 _MINIMUM_RISING_SHARE = 0.9
 _MAXIMUM_WRAP_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
+_LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
 _NEIGHBOR_COUNT = 6  # On each side.
 
 _Floats = NDArray[np.float64]
@@ -23,6 +24,7 @@ def resembles_counter(values: _Floats) -> bool:
     if (change_count := np.count_nonzero(changes)) < _MINIMUM_CHANGE_COUNT:
         return False
     # A 32-bit counter that wraps every few rows is spread evenly over its range.
+    values = values + 2**31 * _is_signed(values)
     spans_range = 0 <= values.min() < 0.1 * 2**32 and 0.9 * 2**32 < values.max() < 2**32
     fills_range = spans_range and 0.35 < np.mean(values < 2**31) < 0.65
     return bool(fills_range or np.sum(changes > 0) >= _MINIMUM_RISING_SHARE * change_count)
@@ -33,6 +35,7 @@ def counts_traffic(name: str, values: _Floats) -> bool:
 
     The increases of a traffic counter fluctuate, and it decreases only to restart near zero.
     """
+    values = values + 2**31 * _is_signed(values)
     changes = np.diff(values)
     increases = changes[changes > 0]
     is_jump = np.abs(np.diff(increases)) > np.maximum(0.1 * increases[1:], 1)
@@ -47,6 +50,8 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     A decrease is a wrap at 32 or 64 bits only if neighboring samples reach the rate that it
     implies. In doubt it is a reset: a missing value does less harm than an invented surge.
     """
+    is_failed = np.isin(counter, _LIMITS)
+    counter = counter % 2**32 if _is_signed(counter) else counter
     increases, seconds = np.diff(counter), np.diff(times)
     rows = np.flatnonzero(increases < 0)
     neighbors = rows[:, None] + np.arange(-_NEIGHBOR_COUNT, _NEIGHBOR_COUNT + 1)
@@ -60,13 +65,18 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     # Near a wrap, a failed poll looks like traffic. But no counter stops exactly on its limit.
-    is_failed = np.isin(counter, (2.0**32 - 1, 2.0**64 - 1))
+    is_failed |= np.isin(counter, _LIMITS)
     runs = np.cumsum(np.diff(counter, prepend=counter[:1]) != 0)
     reach = _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows]
     is_near_wrap = wrapped <= reach * (np.bincount(runs)[runs[rows + 1]] + 1)
     is_failed |= (counter <= 0) & np.isin(runs, runs[rows[is_near_wrap] + 1])
     increases[is_failed[:-1] | is_failed[1:]] = np.nan
     return increases
+
+
+def _is_signed(values: _Floats) -> bool:
+    """Return whether `values` print a 32-bit counter as signed. An error code is nearer to 0."""
+    return bool(len(values) and -(2**31) <= values.min() < -(2**16) and values.max() < 2**31)
 
 
 def _find_false_increases(counter: _Floats, is_reset: NDArray[np.bool_]) -> NDArray[np.bool_]:

@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from sparsefed.errors import InputError
 from sparsefed.telemetry.chronology import is_newest_first
@@ -35,6 +36,10 @@ class TelemetryFollower:
     ) -> None:
         self.faults: FileFaults = {}
         """What is wrong with the file as a whole, or with the lines that were read last."""
+        self.known_interval: float | None = None
+        """The interval of rows from before the file. It applies until the file confirms its own."""
+        self.new_times: NDArray[np.float64] = np.empty(0)
+        """The timestamps of the rows that the last poll has added or changed."""
         self._path, self._lines = path, LineFollower(path)
         self._parser = SampleParser(columns, options)
         self._telemetry = TelemetryFile(self._parser).telemetry
@@ -58,7 +63,7 @@ class TelemetryFollower:
 
     def poll(self) -> Telemetry:
         """Read new lines and return the telemetry, which is empty until the interval is known."""
-        read_faults = {}
+        read_faults, self.new_times = {}, np.empty(0)
         try:
             self._read_lines(self._lines)
         except OSError as error:
@@ -87,10 +92,14 @@ class TelemetryFollower:
 
     def _update_telemetry(self) -> None:
         self._has_new_lines = False
-        file = TelemetryFile(self._parser, FOLLOWED_SECONDS, MAXIMUM_FOLLOWED_ROW_COUNT)
+        file = TelemetryFile(
+            self._parser, FOLLOWED_SECONDS, MAXIMUM_FOLLOWED_ROW_COUNT, self.known_interval
+        )
         self._clear_line_faults()
         if file.telemetry.row_count:
-            self._telemetry = file.telemetry
+            self._telemetry, self.new_times = file.telemetry, file.new_times
+            for samples in self._parser.batches:
+                samples["is_new"] = False
             self._discard_expired_samples(file.row_count)
         # Rows with wrong dates can stay in memory, so they are a fault only when they change.
         message = file.faults.pop(FileFault.WRONG_DATES, file.misdated_note)

@@ -6,9 +6,10 @@ from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from sparsefed.errors import InputError
+from sparsefed.telemetry.time_grid import round_to_rows
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +42,10 @@ class Telemetry:
         # The tolerance keeps a row's own timestamp inclusive with a fractional interval.
         last_row = math.floor((time - self.start_time + 1e-6) / self.interval_seconds)
         return min(max(last_row + 1, 0), self.row_count)
+
+    def find_nearest_rows(self, times: ArrayLike) -> NDArray[np.int64]:
+        """Return the nearest grid row of each of `times`, also before or after the rows."""
+        return round_to_rows(np.asarray(times) - self.start_time, self.interval_seconds)
 
     def select_rows_until(self, time: float) -> "Telemetry":
         """Return a view of the rows whose timestamp is at most `time`."""

@@ -8,7 +8,7 @@ from typing import Literal
 from sparsefed.errors import InputError
 from sparsefed.telemetry.numeric_timestamps import NAMED_FORMATS, is_valid_format
 
-DateOrder = Literal["day_first", "month_first"]
+DateOrder = Literal["day_first", "month_first", "year_first"]
 DecimalSeparator = Literal[".", ","]
 
 

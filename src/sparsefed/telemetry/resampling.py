@@ -21,10 +21,17 @@ _MINIMUM_CONFIRMING_ROW_COUNT = 12
 
 
 class TelemetryFile(Diagnostics):
-    """The lines that `parser` has seen, as telemetry that is limited to its most recent rows."""
+    """The lines that `parser` has seen, as telemetry that is limited to its most recent rows.
+
+    `known_interval` is that of earlier rows. It applies until the file confirms its own.
+    """
 
     def __init__(
-        self, parser: SampleParser, limit_seconds: float = math.inf, row_limit: float = math.inf
+        self,
+        parser: SampleParser,
+        limit_seconds: float = math.inf,
+        row_limit: float = math.inf,
+        known_interval: float | None = None,
     ) -> None:
         super().__init__(dict(parser.diagnostics.faults), set(parser.diagnostics.notes))
         self.header, self._columns, self._options = parser.header, parser.columns, parser.options
@@ -32,15 +39,17 @@ class TelemetryFile(Diagnostics):
         self.telemetry = Telemetry(0, interval or 1, parser.columns, no_values.astype(np.float32))
         self.row_count = self.repeated_row_count = 0
         self.misdated_note: str | None = None
+        self.new_times: NDArray[np.float64] = np.empty(0)
+        """The timestamps of the rows that a sample with `is_new` has created or completed."""
         if not parser.batches:
             return
         ordered = self._order_rows(parser, self._select_series(parser), limit_seconds)
         all_samples = self._drop_isolated_rows(ordered)
         samples = _select_last_seconds(all_samples, limit_seconds)
         self.row_count = len(samples)
-        if interval or len(all_samples) > 1:
-            reference_times = _select_reference_times(samples if len(samples) > 1 else all_samples)
-            interval = interval or self._estimate_interval(reference_times)
+        if interval or known_interval or len(all_samples) > 1:
+            reference = _select_reference_samples(samples if len(samples) > 1 else all_samples)
+            interval = interval or self._estimate_interval(reference, known_interval)
             samples = _select_last_seconds(samples, interval * (row_limit - 1))
             is_usable = not _describe_oversized_grid(samples, interval)
             # A device can continue with its recent rows, but reports what the reader refuses.
@@ -141,8 +150,22 @@ class TelemetryFile(Diagnostics):
             self.report_fault(message, FileFault.WRONG_DATES if is_clock else FileFault.AMBIGUOUS)
         return np.delete(samples, later[is_copy])
 
-    def _estimate_interval(self, times: NDArray[np.float64]) -> float:
-        interval = time_grid.estimate_interval(times)
+    def _estimate_interval(self, samples: Samples, known_interval: float | None) -> float:
+        times = samples["time"]
+        interval = time_grid.estimate_interval(times) if len(times) > 1 else 0.0
+        if known_interval and not time_grid.is_confirmed(times, interval):
+            return known_interval
+        if runs := time_grid.find_longer_intervals(times, interval):
+            first, last = runs[-1]
+            other_interval = time_grid.estimate_interval(times[first : last + 1])
+            note = (
+                f"From {_describe_row(samples, first)} to {_describe_row(samples, last)} the "
+                f"interval is {other_interval:g} s instead of {interval:g} s."
+            )
+            # If an earlier run has ended, the device only logs less often while it is idle.
+            if len(runs) == 1 and last == len(times) - 1:
+                times, interval = times[first:], other_interval
+            self.notes.add(f"{note} All rows are read at {interval:g} s (interval_seconds).")
         if not time_grid.is_regular(times, interval):
             self.report_fault(
                 f"the timestamps have no regular interval (the best fit is {interval:g} s); "
@@ -154,7 +177,7 @@ class TelemetryFile(Diagnostics):
     def _build_telemetry(self, samples: Samples, interval: float) -> Telemetry:
         """Move each of the sorted `samples` to the nearest grid row, and average them there."""
         columns, options = self._columns, self._options
-        phase = time_grid.estimate_phase(_select_reference_times(samples), interval)
+        phase = time_grid.estimate_phase(_select_reference_samples(samples)["time"], interval)
         start_time, all_rows = time_grid.assign_rows(samples["time"], interval, phase)
         counter_indices = {find_column(columns, name) for name in options.counter_columns}
         gauge_indices = {find_column(columns, name) for name in options.gauge_columns}
@@ -173,6 +196,9 @@ class TelemetryFile(Diagnostics):
                 self._report_counter(columns[index], values)
             totals = np.bincount(rows, weights, len(grid))
             grid[:, index] = np.bincount(rows, values, len(grid)) / np.where(totals, totals, np.nan)
+        # Another column's late sample matters only while its row is among the newest.
+        is_relevant = ~np.isnan(samples["values"][:, 0]) | (all_rows >= len(grid) - 2)
+        self.new_times = start_time + interval * all_rows[samples["is_new"] & is_relevant]
         return Telemetry(start_time, interval, columns, grid)
 
     def _report_counter(self, name: str, values: NDArray[np.float64]) -> None:
@@ -188,10 +214,11 @@ def _select_last_seconds(samples: Samples, seconds: float) -> Samples:
     return samples[int(samples["time"].searchsorted(samples["time"][-1] - seconds)) :]
 
 
-def _select_reference_times(samples: Samples) -> NDArray[np.float64]:
-    """Return the times of the most complete column: joined columns have rows of their own."""
+def _select_reference_samples(samples: Samples) -> Samples:
+    """Return the samples of the most complete column: joined columns have rows of their own."""
     is_observed = max(~np.isnan(samples["values"].T), key=np.count_nonzero)
-    return samples["time"].compress(is_observed) if is_observed.sum() > 2 else samples["time"]
+    times = samples[["line_number", "time"]]
+    return times if is_observed.all() or is_observed.sum() <= 2 else times[is_observed]
 
 
 def _describe_row(samples: Samples, row: int | np.integer) -> str:

@@ -17,7 +17,8 @@ from sparsefed.telemetry.tables import Header, normalize_name
 from sparsefed.telemetry.timestamp_parser import TimestampParser
 
 Samples = NDArray[np.void]
-"""Rows with the fields `line_number`, `time`, `values` (64-bit, for counters) and `labels`."""
+"""Rows with the fields `line_number`, `time`, `values` (64-bit, for counters), `labels` and
+`is_new`, which stays true until a follower clears it."""
 _Cells = Sequence[Sequence[str]]  # By column, then by row.
 
 _MAXIMUM_PENDING_CELL_COUNT = 32_768
@@ -75,12 +76,13 @@ class SampleParser:
         for line_number, cells in self._split_rows(first_line_number, lines):
             time_cell = cells[self._time_indices[0]] if isinstance(cells, list) else ""
             if not _TIMESTAMP_START.match(time_cell):
-                next_header = self._parse_header(
-                    line_number, lines[line_number - first_line_number]
-                )
-                if next_header and not ((rows or self.batches) and _is_torn(next_header)):
+                line = lines[line_number - first_line_number]
+                next_header = self._parse_header(line_number, line)
+                if next_header and self._is_new_header(next_header, bool(rows or self.batches)):
                     break
                 next_header = None
+                if line.startswith("# "):
+                    continue
                 if _SUMMARY_LABEL.match(time_cell) or not _DIGIT.search("".join(cells)):
                     continue  # A title, or a row of totals, names or units.
             if isinstance(cells, list):
@@ -93,6 +95,12 @@ class SampleParser:
             return len(lines)
         self._apply_header(next_header)
         return next_header.line_number - first_line_number + 1
+
+    def _is_new_header(self, header: Header, has_rows: bool) -> bool:
+        if has_rows:
+            return not _is_torn(header)
+        # Right below a plain header, one behind a comment marker is disabled or a description.
+        return self.header is None or self.header.is_commented or not header.is_commented
 
     def _split_rows(self, first_line_number: int, lines: list[str]) -> Iterable[tables.Row]:
         if self.header is None:
@@ -155,7 +163,7 @@ class SampleParser:
         self._conditions = [(self._find_column(header, name), value) for name, value in conditions]
         for name in (*options.counter_columns, *options.gauge_columns):
             self._find_column(header, name)
-        self.labels = LabelEncoder(names, text_indices)
+        self.labels = LabelEncoder(names, text_indices, indices)
         self.timestamps = TimestampParser(options, diagnostics)
         self._numbers = NumberParser(header.delimiter, options.decimal_separator, diagnostics)
         self._bound_header, self._pending = header, None
@@ -204,7 +212,8 @@ class SampleParser:
             name: empty_cells if i is None else cells[i] for name, i in self._indices.items()
         }
         vectors = [("values", "f8", (len(columns),)), ("labels", "u1", (LABEL_COLUMN_COUNT,))]
-        samples = np.empty(len(line_numbers), [("line_number", "i8"), ("time", "f8"), *vectors])
+        scalars = [("line_number", "i8"), ("time", "f8"), ("is_new", "?")]
+        samples = np.ones(len(line_numbers), [*scalars, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
         samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)
         samples["values"] = self._numbers.parse_columns(columns, line_numbers)

@@ -12,6 +12,8 @@ LABEL_COLUMN_COUNT = 8
 _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
 _MINIMUM_COVERAGE = 0.75
+_CHANCE_ROW_COUNT = 4
+_MAXIMUM_NUMBER_COUNT = 32
 _KEY_NAME = re.compile(
     r"(?:id|index|key|name|item|metric|field|measurement|sensor|host|instance|device"
     r"|interface|iface|port|radio|band|channel|vlan)$"
@@ -21,11 +23,14 @@ _Times = NDArray[np.float64]
 
 
 class LabelEncoder:
-    """Numbers the values of the columns that may name a series: keys and `other_indices`."""
+    """Numbers the values of the columns that may name a series: keys, texts and numbers."""
 
-    def __init__(self, columns: Sequence[str], other_indices: Sequence[int]) -> None:
+    def __init__(
+        self, columns: Sequence[str], text_indices: Sequence[int], value_indices: Sequence[int]
+    ) -> None:
         key_indices = [index for index, name in enumerate(columns) if _KEY_NAME.search(name)]
-        indices = list(dict.fromkeys([*key_indices, *other_indices]))[:LABEL_COLUMN_COUNT]
+        self._named_indices = [*key_indices, *text_indices]
+        indices = list(dict.fromkeys([*self._named_indices, *value_indices]))[:LABEL_COLUMN_COUNT]
         self._columns = columns
         self._labels: dict[int, dict[str, int]] = {index: {} for index in indices}
 
@@ -33,6 +38,8 @@ class LabelEncoder:
         """Return `labels[row, column]`. Values are numbered in order of appearance."""
         encoded = np.zeros((len(cells[0]), LABEL_COLUMN_COUNT), np.uint8)
         for column, (index, labels) in enumerate(self._labels.items()):
+            if self._is_measurement(index):
+                continue
             for cell in list(dict.fromkeys(cells[index]))[: _OTHER_LABEL - len(labels)]:
                 labels.setdefault(cell, len(labels))
             if len(labels) > 1:
@@ -45,6 +52,8 @@ class LabelEncoder:
         """For each column that separates series, map `COLUMN=VALUE` of the first to its rows."""
         series = {}
         for column, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
+            if self._is_measurement(index):
+                continue
             counts = np.bincount(column)[:_OTHER_LABEL]
             if np.sum(counts >= _MINIMUM_ROW_COUNT) < 2:
                 continue
@@ -52,21 +61,47 @@ class LabelEncoder:
             name = self._columns[index]
             # A text that recurs at most daily is part of the date, such as a weekday or an hour.
             interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
-            if _are_concurrent(times[column == first], times[column == second], interval_limit):
-                series[f"{name}={list(labels)[first]}"] = column == first
+            pair = times[column == first], times[column == second]
+            # A periodic number, such as the minute, also recurs at its own interval.
+            is_key = index in self._named_indices or any(_are_grouped(rows, times) for rows in pair)
+            if is_key and _are_concurrent(pair, interval_limit):
+                # A device continues with this series, so it must not be an intermittent one.
+                label = second if counts[first] < _MINIMUM_COVERAGE * counts[second] else first
+                series[f"{name}={list(labels)[label]}"] = column == label
         return series
 
+    def _is_measurement(self, index: int) -> bool:
+        """A numeric key has few values, and no missing one."""
+        labels = self._labels[index]
+        return index not in self._named_indices and (
+            len(labels) > _MAXIMUM_NUMBER_COUNT or not all(label[-1:].isdigit() for label in labels)
+        )
 
-def _are_concurrent(first: _Times, second: _Times, interval_limit: float) -> bool:
-    """Return whether each of two series covers their common period at its own interval."""
-    start, end = max(first.min(), second.min()), min(first.max(), second.max())
-    merged_gaps = np.diff(np.sort(np.concatenate([first, second]).clip(start, end)))
-    coverages, intervals = [], []
-    for times in (first, second):
-        gaps = np.diff(np.sort(times.clip(start, end)))
-        if len(gaps := np.sort(gaps[gaps > 0])) < _MINIMUM_ROW_COUNT - 1:
-            return False
-        intervals.append(gaps[len(gaps) // 2])
-        coverages.append(gaps[np.abs(gaps / intervals[-1] - 1) <= 0.25].sum())
-    period = merged_gaps[merged_gaps <= 1.25 * max(intervals)].sum()  # Without shared outages.
-    return bool(min(coverages) >= _MINIMUM_COVERAGE * period and min(intervals) < interval_limit)
+
+def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
+    """Return whether regular rows of one series lie between consecutive rows of the other.
+
+    In a single series with a changing label, a row instead replaces one of the other label.
+    """
+    rare, frequent = sorted(map(np.unique, pair), key=lambda times: (len(times), -times[0]))
+    first, last = rare.searchsorted(frequent[[0, -1]])
+    rare = rare[first : last + 1]
+    if min(len(rare), len(frequent)) < _MINIMUM_ROW_COUNT:
+        return False
+    rare_gaps, gaps = np.diff(rare), np.diff(frequent)
+    interval, rare_interval = (np.sort(each)[len(each) // 2] for each in (gaps, rare_gaps))
+    is_single = np.abs(gaps - interval) <= interval / 4
+    is_inside = is_single[frequent.searchsorted(rare[:-1], "right") - 1]
+    steps = rare_gaps / rare_interval
+    count = np.sum(is_inside & (np.abs(steps - steps.round().clip(min=1)) <= 0.25))
+    # A few rows match by chance, so nearly all of a short series must.
+    minimum_count = min(0.4 * len(steps) + _CHANCE_ROW_COUNT, _MINIMUM_COVERAGE * len(steps))
+    return bool(count >= minimum_count and min(interval, rare_interval) < interval_limit)
+
+
+def _are_grouped(rows: _Times, times: _Times) -> bool:
+    """Return whether most of `rows` have another of `times` much closer on one side."""
+    times = np.sort(times)
+    indices, gaps = times.searchsorted(rows).clip(1, len(times) - 2), np.diff(times)
+    neighbor_gaps = np.sort([gaps[indices - 1], gaps[indices]], axis=0)
+    return bool(np.mean(3 * neighbor_gaps[0] < neighbor_gaps[1]) >= _MINIMUM_COVERAGE)

@@ -19,6 +19,7 @@ RequiredColumns = Mapping[str, Sequence[str]]
 """Maps the name of each required column to its aliases, in order of preference."""
 
 _SEPARATORS = re.compile(r"[\W_]+")
+_ANY_DELIMITER = re.compile("|".join(map(re.escape, DELIMITERS)))
 _ROW_NUMBER = re.compile(r"\d{1,7}")
 
 
@@ -46,8 +47,13 @@ def describe_binary_line(first_line_number: int, lines: list[str]) -> str | None
     text = "".join(lines)
     if "\ufffd" in text or "\0" in text or max(map(len, lines), default=0) > MAXIMUM_LINE_LENGTH:
         for number, line in enumerate(lines, first_line_number):
-            if "\ufffd" in line or "\0" in line:
+            if "\ufffd" in line:
                 return f"line {number} is not UTF-8 text; save the file as CSV in UTF-8"
+            if "\0" in line:
+                return (
+                    f"line {number} has NUL bytes, as after a power loss or a truncation; remove "
+                    "them or, if the file is in UTF-16, save it as CSV in UTF-8"
+                )
             if len(line) > MAXIMUM_LINE_LENGTH:
                 return f"line {number} exceeds {MAXIMUM_LINE_LENGTH} characters"
     return None
@@ -70,8 +76,15 @@ class Header:
     cells: list[str]
     """The header as the file spells it."""
 
+    @property
+    def is_commented(self) -> bool:
+        return self.cells[0].startswith("# ")
+
     def parse_rows(self, lines: Sequence[str], first_line_number: int) -> Iterator[Row]:
-        """Yield the rows of `lines`, without empty rows, comments and repeated headers."""
+        """Yield the rows of `lines`, without empty rows, comments and repeated headers.
+
+        A changed header is a row, also behind a comment marker.
+        """
         index, column_count = 0, len(self.columns)
         while (start := index) < len(lines):
             unread = (lines[index] + "\n" for index in range(start, len(lines)))
@@ -82,7 +95,8 @@ class Header:
                         raise csv.Error("a quoted cell contains the following rows")
                     number, index = first_line_number + index, start + rows.line_num
                     cells = list(map(str.strip, row))
-                    if any(cells) and cells != self.cells and not _is_comment(cells):
+                    is_comment = any(cells) and self._is_comment(cells)
+                    if any(cells) and cells != self.cells and not is_comment:
                         is_complete = len(cells) == column_count
                         yield number, cells if is_complete else self._resize_row(number, cells)
             except csv.Error as error:
@@ -99,6 +113,13 @@ class Header:
 
     def is_index_column(self, name: str) -> bool:
         return normalize_name(self.cells[self.columns.index(name)]) in ("", INDEX_COLUMN)
+
+    def _is_comment(self, cells: list[str]) -> bool:
+        """Tell a comment from a changed header, and from a row that starts with such as `#12`."""
+        if not (cells[0].startswith("#") and (cells[0].startswith("# ") or not any(cells[1:]))):
+            return False
+        names = set(map(normalize_name, _ANY_DELIMITER.split(self.delimiter.join(cells))))
+        return len(names & set(map(normalize_name, self.cells)) - {""}) < 2
 
     def _resembles_row(self, line: str) -> bool:
         has_all_cells = line.count(self.delimiter) == len(self.columns) - 1
@@ -148,8 +169,3 @@ def _name_columns(cells: list[str], required_columns: RequiredColumns) -> tuple[
             return None
         columns[index] = name
     return tuple(columns)
-
-
-def _is_comment(cells: list[str]) -> bool:
-    """Tell a comment from a row whose first value is such as `#12` or `#N/A`."""
-    return cells[0].startswith("#") and (cells[0].startswith("# ") or not any(cells[1:]))

@@ -6,6 +6,8 @@ from numpy.typing import NDArray
 _ROUND_SECONDS = (3600.0, 60.0, 10.0, 1.0, 0.1)
 _INTERVAL_TOLERANCE = 0.02
 _MINIMUM_REGULARITY_SAMPLE = 50
+_CONFIRMING_GAP_COUNT = 12
+_GAP_TOLERANCE = 0.25  # In intervals.
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
 
 _Times = NDArray[np.float64]
@@ -18,6 +20,9 @@ def estimate_interval(times: _Times) -> float:
         return float(gaps.min())
     # A low quantile, because a gap with missing rows spans several intervals.
     interval = float(np.quantile(gaps, 0.2, method="lower"))
+    median = float(np.quantile(gaps, 0.5, method="lower"))
+    if np.sum(gaps <= 1.5 * interval) == 1 < np.sum(gaps == median):
+        interval = median  # One stray row among the first ones.
     for _ in range(3):
         single_gaps = gaps[np.abs(gaps - interval) <= interval / 2]
         interval = float(single_gaps.mean())
@@ -28,6 +33,30 @@ def estimate_interval(times: _Times) -> float:
     return _round_within(interval, tolerance, _ROUND_SECONDS) or interval
 
 
+def is_confirmed(times: _Times, interval: float) -> bool:
+    """Return whether enough gaps have `interval` to rule out a reboot or a step of the clock."""
+    return bool(np.sum(np.abs(np.diff(times) - interval) <= interval / 2) >= _CONFIRMING_GAP_COUNT)
+
+
+def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int]]:
+    """Return the first and last index of each run of `times` with another, longer interval.
+
+    A stray or a missing row does not end such a run. Three gaps of `interval` do.
+    """
+    gaps = np.diff(times)
+    is_short = gaps <= 1.5 * interval
+    triples = np.flatnonzero(is_short[:-2] & is_short[1:-1] & is_short[2:])
+    firsts, lasts = np.append(0, triples + 3), np.append(triples, len(gaps))
+    is_long = lasts - firsts >= _CONFIRMING_GAP_COUNT
+    runs = []
+    for first, last in zip(firsts[is_long].tolist(), lasts[is_long].tolist(), strict=True):
+        ratios = gaps[first:last] / estimate_interval(times[first : last + 1])
+        is_single = (np.abs(ratios - 1) <= _GAP_TOLERANCE) & ~is_short[first:last]
+        if is_single.sum() >= max(_CONFIRMING_GAP_COUNT, 0.75 * len(ratios)):
+            runs.append((first, last))
+    return runs
+
+
 def is_regular(times: _Times, interval: float) -> bool:
     """Return whether the gaps between `times` are near multiples of `interval`."""
     steps = np.diff(times) / interval
@@ -35,9 +64,14 @@ def is_regular(times: _Times, interval: float) -> bool:
     return len(steps) < _MINIMUM_REGULARITY_SAMPLE or bool(deviation <= _MAXIMUM_MEAN_DEVIATION)
 
 
+def round_to_rows(offsets: _Times, interval: float) -> NDArray[np.int64]:
+    """Round halves up: rounding them to even would leave every other row empty."""
+    return np.floor(offsets / interval + 0.5).astype(np.int64)
+
+
 def assign_rows(times: _Times, interval: float, phase: float) -> tuple[float, NDArray[np.intp]]:
     """Return the grid's start time and the nearest grid row of each of `times`."""
-    rows = np.floor((times - phase) / interval + 0.5)
+    rows = round_to_rows(times - phase, interval)
     return round(float(phase + rows[0] * interval), 6), (rows - rows[0]).astype(np.intp)
 
 

@@ -201,7 +201,8 @@ def _needs_date_order(fields: tuple[str, ...]) -> bool:
 def _parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
     if len(fields) != 3:
         raise ValueError("expected a date, then optionally hours:minutes and a numeric offset")
-    if len(fields[0]) == 4 and fields[0].isdecimal():
+    is_year_first = date_order == "year_first" and len(fields[2]) <= 2
+    if fields[0].isdecimal() and (len(fields[0]) == 4 or is_year_first):
         year, month, day = fields
     elif fields[0].isalpha() or (date_order == "month_first" and fields[1].isdecimal()):
         month, day, year = fields
@@ -216,25 +217,32 @@ def _parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
 
 
 def _infer_date_order(cells: Sequence[str]) -> DateOrder | None:
-    """Return the order with more valid dates, or else more consecutive days, if one is needed."""
+    """Return the order with more consecutive days, or else more valid dates or fewer years."""
     cells = [cell[:_MAXIMUM_CELL_LENGTH] for cell in cells]
     if not any(_needs_date_order(_split_date(cell)) for cell in cells[:3]):
         return None
     dates = set(filter(_needs_date_order, set(map(_split_date, cells))))
+    # A year has two digits, and the forms that start with it pad the month and the day too.
+    is_padded = all(len(field) == 2 for fields in dates for field in fields)
     scores = {}
-    for order in get_args(DateOrder):
+    for order in get_args(DateOrder)[: 2 + is_padded]:
         days = set()
         for fields in dates:
             with suppress(ValueError, OverflowError):
-                days.add(_parse_date(fields, order).toordinal())
-        scores[order] = len(days), sum(day + 1 in days for day in days)
-    if scores["day_first"] != scores["month_first"]:
-        return "day_first" if scores["day_first"] > scores["month_first"] else "month_first"
-    if not days:
+                days.add(_parse_date(fields, order))
+        ordinals = {day.toordinal() for day in days}
+        consecutive_count = sum(ordinal + 1 in ordinals for ordinal in ordinals)
+        scores[order] = consecutive_count, len(days), -len({day.year for day in days})
+    best_score = max(scores.values())
+    orders: list[DateOrder] = [order for order, score in scores.items() if score == best_score]
+    if best_score[1] == 0:
         return None  # Each of these cells is reported as invalid.
-    if re.match(r"\d+\.\s?\d+\.", cells[0]):
-        return "day_first"  # No locale writes month.day.year.
+    if len(orders) == 1:
+        return orders[0]
+    if "day_first" in orders and re.match(r"\d+\.\s?\d+\.", cells[0]):
+        return "day_first"  # The locales that use points start with the day.
+    subject = "day, month and year" if "year_first" in orders else "day and month"
     raise AmbiguityError(
-        f"the order of day and month in {cells[0]!r} is ambiguous; "
-        "set date_order to day_first or month_first"
+        f"the order of {subject} in {cells[0]!r} is ambiguous; "
+        f"set date_order to {' or '.join(orders)}"
     )

@@ -9,7 +9,7 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
 from sparsefed.device.state.origin import ORIGIN_FILE_NAME
 from sparsefed.device.state.state_files import check_format, load_record, write_state
-from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
 from sparsefed.errors import InputError
 from sparsefed.protocol import credentials
 from sparsefed.protocol.messages import compute_digest
@@ -45,14 +45,11 @@ class _OwnerRecord:
 
     def select_foreign_names(self, names: set[str], successor: "_OwnerRecord") -> set[str]:
         """Return the state files that `successor` must not read."""
-        is_same_location = is_same_enrollment = self.is_same_enrollment(successor)
-        if self.location_digest and successor.location_digest:
-            is_same_location = self.location_digest == successor.location_digest
-        return {
-            name
-            for name in names - _KEPT_FILE_NAMES
-            if not (is_same_location if name in _TELEMETRY_FILE_NAMES else is_same_enrollment)
-        }
+        if self.is_same_enrollment(successor):  # Also if its site has been renamed.
+            return set()
+        if self.location_digest == successor.location_digest != b"":
+            names = names - _TELEMETRY_FILE_NAMES
+        return names - _KEPT_FILE_NAMES
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +64,7 @@ def discard_foreign_state(
     observer: Observer,
     is_in_use: bool,
 ) -> None:
-    """Delete the state of an earlier enrollment, and the telemetry of another location.
+    """Delete the state of an earlier enrollment, and its telemetry unless the location is equal.
 
     With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
     """
@@ -87,6 +84,32 @@ def discard_foreign_state(
         write_state(storage, _OWNER_FILE_NAME, owner)
 
 
+def open_first_boot_storage(directory: Path, observer: Observer) -> StateStorage:
+    """Return the storage for the telemetry of a unit that waits for its enrollment.
+
+    It is in memory if the state has an owner, which only the enrollment can confirm or replace.
+    """
+    storage = DirectoryStorage(directory / credentials.STATE_DIRECTORY_NAME)
+    owner_paths = storage.directory / _OWNER_FILE_NAME, directory / credentials.CREDENTIAL_FILE_NAME
+    with contextlib.suppress(OSError):
+        if not any(path.exists() for path in owner_paths):
+            unit_storage = DirectoryStorage(directory)
+            unit = _UnitRecord(b"", _read_factory_key_digest(directory))
+            stored_unit = load_record(unit_storage, _UNIT_FILE_NAME, _UnitRecord, observer)
+            if stored_unit and stored_unit.factory_key_digest != unit.factory_key_digest:
+                for name in _TELEMETRY_FILE_NAMES:  # A clone of an image that was booted.
+                    (storage.directory / name).unlink(missing_ok=True)
+            if stored_unit != unit:
+                write_state(unit_storage, _UNIT_FILE_NAME, unit)
+            return storage
+    return MemoryStorage()
+
+
+def _read_factory_key_digest(directory: Path) -> bytes:
+    factory_key = credentials.read_factory_key(directory / credentials.FACTORY_KEY_FILE_NAME)
+    return credentials.compute_factory_key_digest(factory_key)
+
+
 def claim_credential(directory: Path, observer: Observer, is_new: bool = False) -> bool:
     """Bind the credential to the factory key. Return False if it is absent or another key's.
 
@@ -97,10 +120,9 @@ def claim_credential(directory: Path, observer: Observer, is_new: bool = False) 
     # A unit that could not enroll by itself keeps the credential that it has.
     with contextlib.suppress(OSError, InputError):
         credentials.load_bootstrap(directory)
-        factory_key = credentials.read_factory_key(directory / credentials.FACTORY_KEY_FILE_NAME)
         unit = _UnitRecord(
             compute_digest(credentials.load_credential(directory).secret),
-            credentials.compute_factory_key_digest(factory_key),
+            _read_factory_key_digest(directory),
         )
         storage = DirectoryStorage(directory)
         stored_unit = load_record(storage, _UNIT_FILE_NAME, _UnitRecord, observer)

@@ -139,7 +139,7 @@ def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
 
 
 def _is_dense(column: Floats) -> bool:
-    return bool(np.count_nonzero(column) > _DENSE_SHARE * len(column))
+    return bool(np.sum(np.abs(column) > 0) > _DENSE_SHARE * np.sum(~np.isnan(column)))
 
 
 def _select_nonzero(column: Floats) -> tuple[Rows, Floats]:

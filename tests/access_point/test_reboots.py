@@ -1,0 +1,234 @@
+"""One series reaches an agent through reboots, an emptied file, clock steps and partial rows."""
+
+import io
+import json
+from collections import Counter
+from datetime import datetime
+
+import numpy as np
+import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.device.agent import Agent
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.read_options import ReadOptions
+
+CREDENTIAL = Credential("device", 0, 256, b"", (), "", 0, 100_000)
+CONFIG = ForecasterConfig(15_000, "load", ("load",))
+MANIFEST = create_manifest(CONFIG)
+INTERVAL = 300
+HORIZON = CONFIG.horizon_steps * INTERVAL
+START_TIME = 20_800 * 86_400
+FIRMWARE_TIME = 19_000 * 86_400
+
+
+class AccessPoint:
+    """A collector and an agent on a simulated clock. `loads` has each rightly dated row."""
+
+    def __init__(self, directory, row_count=200, interval_seconds=None):
+        self.path, self.storage = directory / "telemetry.csv", MemoryStorage()
+        self.time, self.uptime, self.loads, self.origins = START_TIME, 0, {}, set()
+        self._options = ReadOptions(interval_seconds=interval_seconds)
+        self._generator = np.random.default_rng(0)
+        self.empty_file()
+        for _ in range(row_count):
+            self.write_row()
+        self.start_agent()
+
+    def empty_file(self):
+        self.path.write_text("timestamp,load\n")
+
+    def start_agent(self):
+        class SimulatedClockHost(ForecastHost):
+            get_uptime = lambda _: self.uptime  # noqa: E731
+            get_wall_time = lambda _: self.time  # noqa: E731
+
+        agent, self._output = Agent(CREDENTIAL, MANIFEST, self.storage), io.StringIO()
+        self.host = SimulatedClockHost(agent, self.path, self._options, self._output)
+        return self.poll()
+
+    def write_sample(self, time, load):
+        with self.path.open("a") as file:
+            print(time, load, sep=",", file=file)
+
+    def write_row(self):
+        self.time += INTERVAL
+        self.loads[self.time] = load = int(self._generator.integers(20, 40))
+        self.write_sample(self.time, load)
+
+    def poll(self):
+        """Return the origin time of each new line."""
+        self.uptime += 1
+        self._output.seek(0)
+        self._output.truncate()
+        self.host.poll()
+        assert not self.host.get_faults() & DeviceFault.OUTPUT
+        self.lines = [json.loads(line) for line in self._output.getvalue().splitlines()]
+        origins = [parse_time(line["origin_timestamp"]) for line in self.lines]
+        targets = [parse_time(line["timestamp"]) for line in self.lines]
+        assert targets == [origin + HORIZON for origin in origins]
+        self.origins.update(origins)
+        return origins
+
+    def add_rows(self, row_count):
+        for _ in range(row_count):
+            self.write_row()
+        return self.poll()
+
+    def get_counts(self):
+        """Skip a day, and return the counts that a check-in would carry."""
+        self.time += 86_400
+        self.add_rows(1)
+        return self.host.get_surge_counts()
+
+
+def parse_time(text):
+    return datetime.fromisoformat(text).timestamp()
+
+
+EVENTS = st.one_of(
+    st.tuples(st.just("rows"), st.sampled_from([1, 2, 5, 100, 200])),
+    st.tuples(st.just("restart"), st.booleans()),
+    st.tuples(st.just("outage"), st.sampled_from([1, 24, 360])),
+    st.tuples(st.just("unset_clock"), st.integers(1, 3)),
+    st.tuples(st.just("shift"), st.sampled_from([40, 100, 150])),
+)
+
+
+@settings(max_examples=40, deadline=None, derandomize=True)
+@given(st.lists(EVENTS, max_size=6))
+@example([("restart", True), ("rows", 1), ("outage", 360), ("rows", 1)])
+@example([("unset_clock", 2), ("restart", False)])
+@example([("rows", 2), ("unset_clock", 1), ("restart", True), ("rows", 100)])
+@example([("shift", 150), ("rows", 5), ("shift", 40)])
+def test_each_row_is_forecast_once_counted_once_and_kept(tmp_path_factory, events):
+    device, phase_shift = AccessPoint(tmp_path_factory.mktemp("series")), 0
+    # Each row's index on the grid of the newest rows, relative to which all others are kept.
+    indices = {time: index for index, time in enumerate(device.loads)}
+    forecast_indices, next_index = {199}, 200
+    for kind, argument in [*events, ("rows", 2)]:
+        if kind == "rows":
+            origins = device.add_rows(argument)
+            times = list(device.loads)[-argument:]
+            assert origins == times
+            new_indices = range(next_index, next_index := next_index + argument)
+            indices.update(zip(times, new_indices, strict=True))
+            forecast_indices.update(new_indices)
+        elif kind == "outage":
+            device.time += argument * INTERVAL
+            next_index += argument
+        elif kind == "unset_clock":
+            for _ in range(argument):
+                device.time += INTERVAL
+                next_index += 1
+                device.write_sample(FIRMWARE_TIME + device.time - START_TIME, 30)
+                assert len(device.poll()) == 1
+        elif kind == "restart" or not phase_shift:
+            device.host.save_state()
+            if argument:
+                device.empty_file()
+            if kind == "shift":
+                phase_shift = argument
+                device.time -= argument % 150 or -150
+                next_index += argument == 150
+            assert len(device.start_agent()) <= 1
+    if phase_shift == 150:  # Half an interval moves the earlier rows to the next grid row.
+        indices = {time: index + (time % INTERVAL == 0) for time, index in indices.items()}
+    telemetry = device.host.source.get_telemetry()
+    values = telemetry.values[[index - next_index for index in indices.values()], 0]
+    assert values.tolist() == list(device.loads.values())
+    rows = set(indices.values())
+    origins = [indices[time] for time in device.loads if time in device.origins]
+    expected_count = sum(row + CONFIG.horizon_steps in rows for row in origins)
+    # The rows with an unset clock lie outside the reported days.
+    assert device.get_counts().minute_count == 5 * expected_count
+
+
+@pytest.mark.parametrize("lead_seconds", [40, 100])
+def test_row_at_boot_changes_neither_the_horizon_nor_the_source(tmp_path, lead_seconds):
+    device = AccessPoint(tmp_path)
+    device.empty_file()
+    device.start_agent()
+    device.write_sample(device.time + INTERVAL - lead_seconds, 30)
+    device.poll()
+    for _ in range(8):
+        assert device.add_rows(1) == [device.time]
+        assert device.lines[0]["source"] == "regression"
+
+
+def test_new_interval_of_an_emptied_file_is_followed(tmp_path):
+    device = AccessPoint(tmp_path)
+    device.empty_file()
+    device.start_agent()
+    for row in range(20):
+        device.write_sample(device.time + 60 * (row + 1), 20 + row % 7)
+    device.host.source.poll()
+    assert device.host.source.get_telemetry().interval_seconds == 60
+
+
+def test_partial_row_is_forecast_again_and_scored_once_it_is_complete(tmp_path):
+    def run_agent(name, sample_counts):
+        (directory := tmp_path / name).mkdir()
+        device, lines, line_counts = (
+            AccessPoint(directory, interval_seconds=INTERVAL),
+            {},
+            Counter(),
+        )
+        for row in range(1, 25):
+            # Each eighth row is a surge that begins in its second minute.
+            samples = [
+                (minute, 600 if row % 8 == 0 and minute > -2 else 30 + 4 * minute)
+                for minute in range(-2, 3)
+            ]
+            for index, (minute, load) in enumerate(samples, 1):
+                device.write_sample(device.time + INTERVAL * row + 60 * minute, load)
+                if index in sample_counts:
+                    line_counts.update(device.poll())
+                    lines |= {line["origin_timestamp"]: line for line in device.lines}
+        assert set(line_counts.values()) == {len(sample_counts)}
+        counts = device.get_counts()
+        return [line["regression_forecast"] for line in lines.values()], counts.onset_count
+
+    forecasts, onset_count = run_agent("partial", [1, 5])
+    expected_forecasts, expected_onset_count = run_agent("whole", [5])
+    assert onset_count == expected_onset_count == 3
+    assert forecasts == pytest.approx(expected_forecasts)
+
+
+def test_power_loss_costs_less_than_an_hour_of_counts(tmp_path):
+    device = AccessPoint(tmp_path, row_count=20)
+    for _ in range(100):
+        device.add_rows(1)
+    device.start_agent()
+    assert 5 * 97 - 60 <= device.get_counts().minute_count <= 5 * 98
+
+
+def test_rewritten_file_repeats_no_line(tmp_path):
+    device = AccessPoint(tmp_path)
+    device.empty_file()
+    for time, load in list(device.loads.items())[50:]:
+        device.write_sample(time, load)
+    assert device.add_rows(1) == [device.time]
+
+
+def test_first_load_after_idle_rows_and_an_outage_is_forecast(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0)
+    for row in range(12):
+        device.write_sample(START_TIME + INTERVAL * (row - 300), 0)
+    device.poll()
+    assert device.add_rows(1) == [device.time]
+    assert not device.host.get_faults() & DeviceFault.SPIKE
+
+
+def test_file_that_is_restored_after_the_start_repeats_only_its_last_line(tmp_path):
+    device = AccessPoint(tmp_path)
+    content = device.path.read_text()
+    device.empty_file()
+    device.start_agent()
+    device.path.write_text(content)
+    assert device.poll() == [device.time]
