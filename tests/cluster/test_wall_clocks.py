@@ -15,11 +15,11 @@ TOLERANCE_SECONDS = 600
 
 
 class ShiftedCluster:
-    """Its correct time starts at noon, so that no true midnight falls into a test."""
+    """Its correct time starts at `start_seconds` of a day. No test runs from noon to midnight."""
 
-    def __init__(self, directory, monkeypatch, node_count):
+    def __init__(self, directory, monkeypatch, node_count, start_seconds=SECONDS_PER_DAY / 2):
         self._directory, self._monkeypatch = directory, monkeypatch
-        self._base_seconds = SECONDS_PER_DAY / 2 - time.time() % SECONDS_PER_DAY
+        self._base_seconds = start_seconds - time.time() % SECONDS_PER_DAY
         manifest = create_manifest(ForecasterConfig(15_000))
         self.cluster = LocalCluster.create(directory / "nodes", node_count, manifest, EVERY_SECOND)
         self.client = self.cluster.create_operator_client()
@@ -83,7 +83,7 @@ def test_slow_minority_clock_moves_no_schedule_while_another_node_restarts(tmp_p
         shifted.wait_for_versions()
 
 
-def test_training_goes_on_through_jumps_and_the_day_ends_at_midnight(tmp_path, monkeypatch):
+def test_training_goes_on_through_jumps_that_renew_no_budget(tmp_path, monkeypatch):
     with ShiftedCluster(tmp_path, monkeypatch, 1).run_training() as shifted:
         day = shifted.client.get_status().day
         for hours in (8, -8, 365 * 24, -365 * 24, 0):
@@ -100,6 +100,16 @@ def test_training_goes_on_through_jumps_and_the_day_ends_at_midnight(tmp_path, m
 
         midnight = (day + 1) * SECONDS_PER_DAY
         shifted.set_error(midnight - 8 - shifted.get_time())
+        wait_until(lambda: shifted.client.get_status().time > midnight + 4)
+        shifted.wait_for_versions(2)
+        assert shifted.client.get_status().day == day
+
+
+def test_day_ends_at_midnight(tmp_path, monkeypatch):
+    shifted = ShiftedCluster(tmp_path, monkeypatch, 1, start_seconds=SECONDS_PER_DAY - 20)
+    day = round(shifted.get_time() / SECONDS_PER_DAY) - 1
+    midnight = (day + 1) * SECONDS_PER_DAY
+    with shifted.run_training():
         wait_until(lambda: shifted.client.get_status().day > day)
         status = shifted.client.get_status()
         assert status.day == day + 1

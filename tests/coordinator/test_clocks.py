@@ -108,7 +108,7 @@ def test_corrected_jump_of_all_clocks_leaves_no_trace(seconds, names):
 @example(0, 60, 24)
 @example(0, 61, 24)
 @given(st.integers(0, 23), st.integers(-(10**8), 10**8), st.integers(0, 60))
-def test_jump_of_any_duration_adds_at_most_one_day_and_days_return_to_midnight(
+def test_jump_of_any_duration_renews_no_budget_early_and_days_return_to_midnight(
     hour, seconds, duration_hours
 ):
     machines = Machines(hour=hour)
@@ -116,11 +116,53 @@ def test_jump_of_any_duration_adds_at_most_one_day_and_days_return_to_midnight(
     machines.run_for(duration_hours * HOUR)
     machines.set_error("abc", 0)
     correction_time = machines.time
-    machines.run_for(3 * DAY)
-    assert machines.clock.day - machines.time // DAY in (0, 1)
+    machines.run_for(6 * DAY)
+    assert machines.clock.day - machines.time // DAY in (-1, 0)
     later_times = [time for time in machines.renewal_times if time > correction_time]
-    assert {time % DAY for time in later_times[1:]} == {0}
-    assert max(b - a for a, b in itertools.pairwise(machines.renewal_times)) <= DAY + 60
+    assert {time % DAY for time in later_times[3:]} == {0}
+    for start, end in itertools.pairwise([FIRST_DAY * DAY, *machines.renewal_times]):
+        assert DAY - 60 <= end - start <= 2 * DAY + 60
+
+
+@pytest.mark.parametrize("seconds", JUMPS)
+def test_jump_that_is_corrected_within_a_day_moves_no_renewal(seconds):
+    machines = Machines()
+    machines.set_error("abc", seconds + 100)
+    machines.run_for(DAY)
+    machines.set_error("abc", 0)
+    machines.run_for(2 * DAY)
+    expected_times = [(FIRST_DAY + index) * DAY for index in (1, 2, 3)]
+    assert machines.renewal_times == pytest.approx(expected_times, abs=60)
+
+
+def test_small_step_forward_is_spread_over_several_days():
+    machines = Machines()
+    machines.set_error("abc", 150)
+    machines.run_for(4 * DAY)
+    assert [DAY - time % DAY for time in machines.renewal_times] == [60, 120, 150, 150]
+
+
+@pytest.mark.parametrize(
+    ("names", "wrong_names", "unreachable"), [("abcde", "ab", "de"), ("abc", "a", "bc")]
+)
+def test_wrong_minority_renews_nothing_after_a_reboot(names, wrong_names, unreachable):
+    machines = Machines(names)
+    machines.unreachable = unreachable
+    machines.time += HOUR
+    machines.boot_times = dict.fromkeys(names, machines.time)
+    machines.set_error(wrong_names, DAY)
+    machines.unreachable = ""
+    machines.synchronize()
+    assert machines.clock.day == FIRST_DAY
+    assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
+
+
+@pytest.mark.parametrize("error_seconds", [-2 * HOUR, -FIRST_DAY * DAY])
+def test_downtime_that_the_clocks_learn_later_belongs_to_the_day(error_seconds):
+    machines = Machines()
+    machines.reboot_all(2 * HOUR, error_seconds)
+    machines.set_error("abc", 0)
+    assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
 
 
 def test_small_step_back_extends_the_day():
@@ -147,7 +189,7 @@ def test_boot_with_wrong_clocks_never_moves_the_cluster_time_back(seconds):
     assert boot_time >= earlier_time
     assert boot_time + machines.clock.utc_offset == machines.time
     machines.run_for(2 * DAY)
-    assert (get_day_start(machines.clock) + machines.clock.utc_offset) % DAY == 0
+    assert (get_day_end(machines.clock) + machines.clock.utc_offset) % DAY == 0
     assert len(machines.renewal_times) <= 3
 
 

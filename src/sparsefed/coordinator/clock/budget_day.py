@@ -1,7 +1,8 @@
 """Keeps the budget day in step with UTC, as a majority of the nodes' wall clocks has it.
 
-A day ends when those clocks run through midnight, or after 24 hours of cluster time. A step of the
-clocks therefore never renews a budget by itself, and never delays a renewal.
+A day lasts at least 24 hours of cluster time, so wrong wall clocks cannot renew a budget early. If
+a day does not start at their midnight, it is extended until one. Only after a reboot of all
+machines, whose downtime the cluster time may lack, can a day be shorter.
 """
 
 from collections.abc import Sequence
@@ -15,8 +16,10 @@ from sparsefed.units import SECONDS_PER_DAY
 TOLERANCE_SECONDS = 2.0
 """Smaller differences are within the error of reading clocks over the network."""
 
-# A step back by less than this extends a day, instead of adding one that lasts only seconds.
-_MINIMUM_DAY_SECONDS = 60.0
+# A regular day follows a step of the wall clocks by up to this much, in either direction.
+_DAY_TOLERANCE_SECONDS = 60.0
+# A step forward by up to this much is spread over several days, instead of costing a day's budget.
+_MAXIMUM_SPREAD_SECONDS = 900.0
 
 
 def advance_budget_day(
@@ -24,22 +27,42 @@ def advance_budget_day(
 ) -> Clock:
     """Return the clock at the cluster time `now`. `wall_times` are those of the reachable nodes."""
     utc_offset = _find_utc_offset(clock.utc_offset, [time - now for time in wall_times], node_count)
+    if now < get_day_end(clock) and utc_offset == clock.utc_offset:
+        return clock
     utc_day = int((now + utc_offset) // SECONDS_PER_DAY)
     midnight = utc_day * SECONDS_PER_DAY - utc_offset
+    # A step may soon be corrected, so it does not extend a day that was regular.
+    is_extensible = clock.day_seconds >= SECONDS_PER_DAY + _DAY_TOLERANCE_SECONDS
     if now >= get_day_end(clock):
-        # The index counts days of cluster time, so a wrong date leaves no trace in it.
-        skipped_count = int((now - get_day_end(clock)) // SECONDS_PER_DAY)
-        day = clock.day + 1 + skipped_count
-        day_start = max(get_day_end(clock) + skipped_count * SECONDS_PER_DAY, midnight)
-        clock = replace(clock, day=day, day_offset=day_start - day * SECONDS_PER_DAY)
-    elif utc_offset == clock.utc_offset:
-        return clock
-    day_seconds = midnight + SECONDS_PER_DAY - get_day_start(clock)
-    if day_seconds < _MINIMUM_DAY_SECONDS:
-        day_seconds += SECONDS_PER_DAY
-    elif day_seconds >= SECONDS_PER_DAY + _MINIMUM_DAY_SECONDS:
-        day_seconds = SECONDS_PER_DAY
-    return replace(clock, utc_offset=utc_offset, day_seconds=day_seconds)
+        clock, is_extensible = _start_day(clock, now, midnight), True
+    clock = replace(clock, utc_offset=utc_offset)
+    day_seconds = _compute_day_seconds(clock, midnight + SECONDS_PER_DAY)
+    maximum_seconds = (2 if is_extensible else 1) * SECONDS_PER_DAY
+    if day_seconds >= maximum_seconds + _DAY_TOLERANCE_SECONDS:
+        day_seconds = maximum_seconds
+    return replace(clock, day_seconds=day_seconds)
+
+
+def _start_day(clock: Clock, now: float, last_midnight: float) -> Clock:
+    # The index counts days of cluster time, so a wrong date leaves no trace in it.
+    skipped_count = int((now - get_day_end(clock)) // SECONDS_PER_DAY)
+    day = clock.day + 1 + skipped_count
+    day_start = max(get_day_end(clock) + skipped_count * SECONDS_PER_DAY, last_midnight)
+    # The renewal at a reboot precedes the correction of the clocks.
+    if max(day_start - last_midnight, now - day_start) < _DAY_TOLERANCE_SECONDS:
+        clock = replace(clock, reboot_utc_offset=None)
+    return replace(clock, day=day, day_offset=day_start - day * SECONDS_PER_DAY)
+
+
+def _compute_day_seconds(clock: Clock, next_midnight: float) -> float:
+    """Return the time from the day's start to the first midnight at which it may end."""
+    seconds = next_midnight - get_day_start(clock)
+    if clock.reboot_utc_offset is not None and clock.utc_offset > clock.reboot_utc_offset:
+        # The step is taken for downtime, which belongs to the day.
+        return seconds if seconds >= _DAY_TOLERANCE_SECONDS else seconds + SECONDS_PER_DAY
+    if seconds < SECONDS_PER_DAY - _MAXIMUM_SPREAD_SECONDS:
+        return seconds + SECONDS_PER_DAY
+    return max(seconds, SECONDS_PER_DAY - _DAY_TOLERANCE_SECONDS)
 
 
 def _find_utc_offset(current_offset: float, offsets: list[float], node_count: int) -> float:

@@ -93,9 +93,15 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
         return clock
     times = {name: find_node_time(clock, name, reading) for name, reading in reachable.items()}
     wall_times = [reading.wall_time for reading in reachable.values()]
-    now = _find_agreed_time(
-        clock, [time for time in times.values() if time is not None], wall_times
-    )
+    # An uptime falls behind while a virtual machine is suspended.
+    lower_bound = get_earliest_time(clock) - TOLERANCE_SECONDS
+    if current_times := [t for t in times.values() if t is not None and t >= lower_bound]:
+        now = statistics.median_low(current_times)
+    elif clock.boots:
+        now = _find_time_after_reboot(clock, wall_times, len(readings) // 2 + 1)
+        clock = replace(clock, reboot_utc_offset=clock.utc_offset)
+    else:  # A new cluster has no budget that could be renewed, and must start near UTC.
+        now = _find_time_after_reboot(clock, wall_times, len(wall_times) // 2 + 1)
     boots = {name: boot for name, boot in clock.boots.items() if name in readings}
     for name, time in times.items():
         if time is None or abs(time - now) > TOLERANCE_SECONDS:
@@ -105,13 +111,13 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
     return advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
 
 
-def _find_agreed_time(clock: Clock, node_times: list[float], wall_times: list[float]) -> float:
+def _find_time_after_reboot(clock: Clock, wall_times: list[float], required_count: int) -> float:
+    """Count the downtime that `required_count` wall clocks confirm: no uptime can tell it."""
     earliest_time = get_earliest_time(clock)
-    # An uptime falls behind while a virtual machine is suspended.
-    if current_times := [time for time in node_times if time >= earliest_time - TOLERANCE_SECONDS]:
-        return statistics.median_low(current_times)
-    # Every machine has rebooted, so only wall clocks can tell the downtime. The reboot may or may
-    # not have corrected them, and the shorter downtime cannot renew a budget early.
-    wall_time = statistics.median_low(wall_times)
+    if len(wall_times) < required_count:
+        return earliest_time
+    wall_time = sorted(wall_times)[-required_count]
+    # The reboot may or may not have corrected the clocks, and the shorter downtime cannot renew a
+    # budget early.
     candidates = (wall_time, wall_time - clock.utc_offset)
     return min((time for time in candidates if time >= earliest_time), default=earliest_time)

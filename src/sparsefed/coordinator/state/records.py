@@ -290,6 +290,8 @@ class Clock(Record, frozen=True):
     """The length of `day`. It differs from 24 hours only after the wall clocks have jumped."""
     reached_time: float = 0.0
     """A recent cluster time, and so a lower bound after all machines have rebooted."""
+    reboot_utc_offset: float | None = None
+    """`utc_offset` when all machines last rebooted, until a day has started at midnight."""
 
 
 class Lease(Record, frozen=True):
