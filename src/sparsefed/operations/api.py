@@ -33,7 +33,7 @@ def create_operator_application(
 ) -> web.Application:
     """Return the application. Routes that the caller adds also require a token."""
     fleet = FleetMonitor(context, leader.fleet)
-    authenticator = Authenticator(context.metadata, node.get_unready_reason)
+    authenticator = Authenticator(context.metadata, node)
     exporter = MetricsExporter(context, leader, node, fleet, authenticator.rejection_counts)
 
     async def check_liveness(_request: web.Request) -> web.Response:
@@ -45,10 +45,12 @@ def create_operator_application(
         await read_view(context)
         return web.Response(text="ready")
 
-    async def run_quality_recorder(_application: web.Application) -> AsyncIterator[None]:
-        task = asyncio.create_task(fleet.record_quality(lambda: leader.is_leading))
+    async def run_background_tasks(_application: web.Application) -> AsyncIterator[None]:
+        recorder = asyncio.create_task(fleet.record_quality(lambda: leader.is_leading))
+        watcher = asyncio.create_task(authenticator.watch_tokens())
         yield
-        task.cancel()
+        recorder.cancel()
+        watcher.cancel()
 
     application = web.Application(middlewares=[authenticator.check_request, _translate_errors])
     application.add_routes(
@@ -63,7 +65,7 @@ def create_operator_application(
             *list_change_routes(context, node),
         ]
     )
-    application.cleanup_ctx.append(run_quality_recorder)
+    application.cleanup_ctx.append(run_background_tasks)
     return application
 
 

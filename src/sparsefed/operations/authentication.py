@@ -4,14 +4,13 @@ import asyncio
 import base64
 import contextlib
 from collections import Counter
-from collections.abc import Callable
-from functools import partial
 from http import HTTPStatus
 
 import structlog
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, TOKENS_KEY
 from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.operations.access.messages import CREDENTIALS_PREFIX
 from sparsefed.operations.access.tokens import (
@@ -19,7 +18,9 @@ from sparsefed.operations.access.tokens import (
     compute_token_digest,
     read_callers,
 )
+from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
+from sparsefed.storage.watches import repeat_on_change
 
 PUBLIC_PATHS = frozenset({"/healthz", "/readyz"})
 """Load balancers probe these. They reveal no model or device data."""
@@ -40,13 +41,17 @@ _logger = structlog.get_logger()
 class Authenticator:
     """Denies every path outside `PUBLIC_PATHS` to a caller without a token for it."""
 
-    def __init__(
-        self, metadata: MetadataStore, get_unready_reason: Callable[[], str | None]
-    ) -> None:
+    def __init__(self, metadata: MetadataStore, node: NodeInterface) -> None:
         self.rejection_counts = Counter(invalid_token=0, insufficient_role=0)
-        self._get_unready_reason = get_unready_reason
+        self._metadata = metadata
+        self._node = node
         self._callers: dict[bytes, Caller] = {}
-        self._stored_callers = SharedRead(partial(read_callers, metadata))
+        self._stored_callers = SharedRead(self._read_callers)
+
+    async def watch_tokens(self) -> None:
+        """Keep the tokens current that monitoring may use after the loss of the quorum."""
+        keys = [OPERATOR_TOKEN_KEY, TOKENS_KEY]
+        await repeat_on_change(self._metadata, keys, self._stored_callers.read)
 
     @web.middleware
     async def check_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -92,15 +97,22 @@ class Authenticator:
         )
 
     async def _refresh_callers(self, request: web.Request, digest: bytes) -> None:
-        """Monitoring must work without a quorum, so it may use the tokens that were read last."""
-        needs_read = request.path.startswith(_API_PREFIX) or digest not in self._callers
+        """Monitoring must work without a quorum, so it may then use the tokens that were read last.
+
+        A slow read is no sign of that: a busy node waits for it.
+        """
+        is_monitoring = not request.path.startswith(_API_PREFIX) and digest in self._callers
+        has_timeout = is_monitoring and self._node.lacks_quorum()
         try:
-            async with asyncio.timeout(None if needs_read else _MONITORING_TIMEOUT_SECONDS):
-                self._callers = await self._stored_callers.read()
+            async with asyncio.timeout(_MONITORING_TIMEOUT_SECONDS if has_timeout else None):
+                await self._stored_callers.read()
         except (MetadataUnavailableError, TimeoutError) as error:
-            if needs_read:
-                text = f"no metadata quorum: {self._get_unready_reason() or error}"
+            if not has_timeout and not (is_monitoring and self._node.lacks_quorum()):
+                text = f"no metadata quorum: {self._node.get_unready_reason() or error}"
                 raise web.HTTPServiceUnavailable(text=text, headers={"Refresh": "5"}) from error
+
+    async def _read_callers(self) -> None:
+        self._callers = await read_callers(self._metadata)
 
 
 def _parse_token(request: web.Request) -> str | None:

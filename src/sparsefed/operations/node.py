@@ -50,3 +50,4 @@ class NodeInterface:
     """The .npy file of a pretrained version 0."""
     rotated_device_authorities: tuple[str, ...] = ()
     """All authorities whose devices the gateways serve, from the first rotation on."""
+    lacks_quorum: Callable[[], bool] = bool

@@ -1,0 +1,72 @@
+"""Monitoring may use cached tokens only without a quorum, and that cache follows revocations."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
+
+from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
+from sparsefed.operations import authentication
+from sparsefed.operations.access.tokens import add_token, compute_token_digest, revoke_token
+from sparsefed.storage.metadata import MetadataUnavailableError
+from tests.support.coordinator_harness import CoordinatorHarness
+
+
+@pytest.fixture
+async def node(tmp_path):
+    """A node that has served the dashboard to the token "vera"."""
+    metadata = (await CoordinatorHarness.create(tmp_path)).context.metadata
+    await metadata.transact({}, {OPERATOR_TOKEN_KEY: b"operator"})
+    await add_token(metadata, "vera", NamedToken("viewer", compute_token_digest("vera")))
+    node = SimpleNamespace(metadata=metadata, lacks_quorum=bool, get_unready_reason=lambda: None)
+    node.authenticator = authentication.Authenticator(metadata, node)
+    assert await request_dashboard(node, "vera") == 200
+    yield node
+    await metadata.close()
+
+
+async def request_dashboard(node, token):
+    async def send_page(_request):
+        return web.Response()
+
+    request = make_mocked_request("GET", "/", {"Authorization": f"Bearer {token}"})
+    try:
+        return (await node.authenticator.check_request(request, send_page)).status
+    except web.HTTPException as error:
+        return error.status
+
+
+async def fail_read(_keys):
+    raise MetadataUnavailableError
+
+
+async def test_slow_or_failed_read_does_not_admit_a_revoked_token(node, monkeypatch):
+    await revoke_token(node.metadata, "vera")
+    monkeypatch.setattr(authentication, "_MONITORING_TIMEOUT_SECONDS", 0)  # Every read is slow.
+    with monkeypatch.context() as patch:
+        patch.setattr(node.metadata, "read", fail_read)
+        assert await request_dashboard(node, "vera") == 503
+    assert await request_dashboard(node, "vera") == 401
+
+
+async def test_revocation_before_the_loss_of_the_quorum_holds(node, monkeypatch):
+    read_keys, has_read_revocation = node.metadata.read, asyncio.Event()
+
+    async def read_and_report(keys):
+        entries = await read_keys(keys)
+        if OPERATOR_TOKEN_KEY in keys and b"vera" not in entries[-1].value:
+            has_read_revocation.set()
+        return entries
+
+    monkeypatch.setattr(node.metadata, "read", read_and_report)
+    watcher = asyncio.create_task(node.authenticator.watch_tokens())
+    await revoke_token(node.metadata, "vera")
+    await has_read_revocation.wait()
+    watcher.cancel()
+    monkeypatch.setattr(node.metadata, "read", fail_read)
+    node.lacks_quorum = lambda: True
+
+    assert await request_dashboard(node, "vera") == 503
+    assert await request_dashboard(node, "operator") == 200
