@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
@@ -43,6 +44,7 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
+from sparsefed.operations.revocations import REVOCATIONS_PATH
 from sparsefed.protocol.credentials import Credential, compute_location_digest
 
 ItemT = TypeVar("ItemT")
@@ -181,9 +183,18 @@ class OperatorClient:
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
-        for batch in _split_batches(interleave_sites(inventory)):
-            credentials.update(self._enroll_batch(EnrollmentRequest(batch, replace_revoked)))
+        batches = _split_batches(interleave_sites(inventory))
+        requests = [EnrollmentRequest(batch, replace_revoked) for batch in batches]
+        self.check_enrollments(requests)
+        for request in requests:
+            credentials.update(self._enroll_batch(request))
         return [credentials[row.device_id] for row in inventory if row.device_id in credentials]
+
+    def check_enrollments(self, requests: Sequence[EnrollmentRequest]) -> None:
+        """Raise the error of any of `requests` before the first of them changes a device."""
+        if len(requests) > 1 and self.get_status().device_count:
+            for request in requests:
+                self.send_enrollment(replace(request, is_dry_run=True))
 
     def send_enrollment(self, body: EnrollmentRequest) -> EnrollmentResponse:
         path = "/v1/devices/enroll"
@@ -192,6 +203,12 @@ class OperatorClient:
     def revoke_devices(self, device_ids: Iterable[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
         self._change_devices("/v1/devices/revoke", device_ids)
+
+    def list_revocation_pages(self) -> list[bytes]:
+        """Return the pages of `operations.revocations`. A node before 0.3.1 has none."""
+        with suppress(UnknownRouteError):
+            return self.request("GET", REVOCATIONS_PATH, None, list[bytes], _LONG_TIMEOUT_SECONDS)
+        return []
 
     def quarantine_devices(self, device_ids: Iterable[str]) -> None:
         """Stop selecting `device_ids` until they are released."""

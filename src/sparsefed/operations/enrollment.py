@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -29,6 +29,7 @@ from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
 from sparsefed.operations.registry import (
     change_devices,
 )
+from sparsefed.operations.revocations import create_revocation_puts
 from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
 from sparsefed.protocol.messages import DIGEST_BYTES
 from sparsefed.protocol.tiers import TIERS
@@ -61,6 +62,10 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """By device ID."""
     replace_units: bool = False
     """Whether a device that does not have its factory key yet is revoked and enrolled anew."""
+    revoked_key_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
+    """The devices that were revoked with their key of this request, maybe before a restore."""
+    is_dry_run: bool = False
+    """Whether the rows are only checked. A node of a release before 0.3.1 applies them."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -68,11 +73,12 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
             raise ValueError("two devices have the same factory key")
 
     def describe_devices(self) -> dict[str, object]:
-        """Return what the request asks for, by device ID."""
+        """Return what the request changes, by device ID."""
         options = self.replace_revoked, self.replace_units
         return {
             row.device_id: (row, self.factory_key_digests.get(row.device_id), options)
             for row in self.devices
+            if not self.is_dry_run
         }
 
 
@@ -91,6 +97,13 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     site_daily_bytes: dict[str, int] = {}
     """Of the sites that have their own budget."""
     accepts_large_batches: bool = False
+    reused_key_ids: list[str] = []
+    """The devices that the request has given the factory key of a revoked one."""
+
+
+class _EnrollmentResult(NamedTuple):
+    secrets: dict[str, IssuedSecret]
+    reused_key_ids: list[str]
 
 
 def check_name(column: str, text: str) -> None:
@@ -144,18 +157,24 @@ class Registrar:
         self._lock = asyncio.Lock()
 
     async def enroll(
-        self, request: EnrollmentRequest, metadata: MetadataStore | None = None
+        self,
+        request: EnrollmentRequest,
+        metadata: MetadataStore | None = None,
+        report_reused_key: Callable[[str], object] = str,
     ) -> dict[str, IssuedSecret]:
         """Enroll unknown devices, update the site of known ones, and return their secrets.
 
-        `metadata` replaces the context's store for the transaction.
+        `metadata` replaces the context's store for the transaction. `report_reused_key` gets the ID
+        of each device that now has the factory key of a revoked one.
         """
         metadata = metadata or self._context.metadata
         rows = deduplicate_inventory(request.devices)
         async with self._lock:
-            while (issued := await self._try_enroll(rows, request, metadata)) is None:
+            while (result := await self._try_enroll(rows, request, metadata)) is None:
                 pass
-        return issued
+        for device_id in result.reused_key_ids:
+            report_reused_key(device_id)
+        return result.secrets
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
@@ -165,17 +184,20 @@ class Registrar:
 
     async def _try_enroll(
         self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
-    ) -> dict[str, IssuedSecret] | None:
-        """Return the secrets by device ID, or None after a conflict with another transaction."""
+    ) -> _EnrollmentResult | None:
+        """Return None after a conflict with another transaction."""
         # The view is read first, so its revision also guards the absence of the IDs.
         view, (secrets,) = await read_view_with(self._context, [SECRETS_KEY])
         lookup = self._context.device_lookup
-        known, _ = await asyncio.gather(
+        known, revoked_digests = await asyncio.gather(
             lookup.find_by_ids([row.device_id for row in rows]), self._check_key_holders(request)
         )
-        batch = _EnrollmentBatch(view, decode_secrets(secrets))
+        batch = _EnrollmentBatch(view, decode_secrets(secrets), revoked_digests)
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
+        if request.is_dry_run:
+            return _EnrollmentResult({}, [])
+        batch.puts |= create_revocation_puts(batch.replaced_records)
         if batch.indexed_numbers:
             device_count = sum(view.control.device_counts.values())
             comparisons, puts = await lookup.create_writes(batch.indexed_numbers, device_count)
@@ -191,28 +213,40 @@ class Registrar:
             )
         if batch.puts and not await metadata.transact(batch.comparisons, batch.puts):
             return None
-        if batch.replaced_ids:
-            _logger.info("devices_replaced", device_ids=batch.replaced_ids)
-        return batch.secrets
+        if replaced_ids := [record.device_id for record in batch.replaced_records.values()]:
+            _logger.info("devices_replaced", device_ids=replaced_ids)
+        return _EnrollmentResult(batch.secrets, batch.reused_key_ids)
 
-    async def _check_key_holders(self, request: EnrollmentRequest) -> None:
-        """Raise InputError if a factory key of `request` belongs to another, unrevoked device."""
+    async def _check_key_holders(self, request: EnrollmentRequest) -> set[bytes | None]:
+        """Return the digests of those factory keys of `request` that a revoked device has.
+
+        Raise InputError if a key belongs to another, unrevoked device.
+        """
         ids_by_digest = {digest: name for name, digest in request.factory_key_digests.items()}
-        for _, holder, _ in await self._context.device_lookup.find_key_holders(ids_by_digest):
+        holders = await self._context.device_lookup.find_key_holders(ids_by_digest)
+        for _, holder, _ in holders:
             device_id = ids_by_digest.get(holder.factory_key_digest or b"", holder.device_id)
             if device_id != holder.device_id and not holder.revoked:
                 raise InputError(
                     f"the factory key of device {device_id!r} belongs to device "
                     f"{holder.device_id!r}; revoke that one first"
                 )
+        return {holder.factory_key_digest for _, holder, _ in holders if holder.revoked}
 
 
 class _EnrollmentBatch:
     """One enrollment transaction."""
 
-    def __init__(self, view: ClusterView, cluster_secrets: ClusterSecrets) -> None:
+    def __init__(
+        self,
+        view: ClusterView,
+        cluster_secrets: ClusterSecrets,
+        revoked_digests: Collection[bytes | None],
+    ) -> None:
         self._cluster_secrets = cluster_secrets
-        self.replaced_ids: list[str] = []
+        self._revoked_digests = revoked_digests
+        self.replaced_records: dict[int, DeviceRecord] = {}
+        self.reused_key_ids: list[str] = []
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
@@ -223,13 +257,22 @@ class _EnrollmentBatch:
         self, row: InventoryRow, device: StoredDevice | None, request: EnrollmentRequest
     ) -> None:
         key_digest = request.factory_key_digests.get(row.device_id)
+        was_revoked_with_key = row.device_id in request.revoked_key_ids
+        is_key_revoked = was_revoked_with_key or key_digest in self._revoked_digests
+        record = device.record if device and not device.record.revoked else None
+        if is_key_revoked and (record is None or record.factory_key_digest != key_digest):
+            # Only `replace_units` or a new ID asks for the reuse of a unit. Other rows are old.
+            if request.replace_units or (device is None and not was_revoked_with_key):
+                self.reused_key_ids.append(row.device_id)
+            elif record is None or record.factory_key_digest is None:
+                return
         if device is None or device.record.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest)
         elif request.replace_units and key_digest != device.record.factory_key_digest:
             self._change_record(device, replace(device.record, revoked=True))
             self._add_new_device(row, key_digest)
-            self.replaced_ids.append(row.device_id)
+            self.replaced_records[device.number] = device.record
         else:
             self._add_known_device(row, device, key_digest or device.record.factory_key_digest)
 

@@ -49,6 +49,7 @@ from sparsefed.operations.registry import (
     read_devices,
     require_devices,
 )
+from sparsefed.operations.revocations import REVOCATIONS_PATH, read_pages
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
 
@@ -75,6 +76,7 @@ class OperatorHandlers:
             web.post("/v1/rollback", self.roll_back),
             web.post("/v1/devices/enroll", self.enroll_devices),
             web.post("/v1/devices/revoke", self.revoke_devices),
+            web.get(REVOCATIONS_PATH, self.list_revocation_pages),
             web.post("/v1/devices/quarantine", self.quarantine_devices),
             web.post("/v1/devices/release", self.release_devices),
             web.post("/v1/devices/status", self.describe_devices),
@@ -134,13 +136,14 @@ class OperatorHandlers:
 
     async def enroll_devices(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, EnrollmentRequest)
-        assignments = assign_devices(body.describe_devices())
+        assignments, reused_key_ids = assign_devices(body.describe_devices()), list[str]()
         async with guard_change(
             request, self._context.metadata, assignments, is_enrollment=True
         ) as guard:
-            secrets = await self._registrar.enroll(body, guard)
+            secrets = await self._registrar.enroll(body, guard, reused_key_ids.append)
         view = await read_view(self._context)
-        _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
+        if not body.is_dry_run:
+            _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
         response = EnrollmentResponse(
             secrets=secrets,
             addresses=await self._node.list_device_addresses(),
@@ -151,6 +154,7 @@ class OperatorHandlers:
                 name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes
             },
             accepts_large_batches=await self._context.device_lookup.can_write_pages(),
+            reused_key_ids=reused_key_ids,
         )
         return create_json_response(response)
 
@@ -160,6 +164,9 @@ class OperatorHandlers:
             await Registrar(context).revoke(device_ids)
         _logger.info("devices_revoked", device_ids=device_ids, caller=request.remote)
         return create_json_response(None)
+
+    async def list_revocation_pages(self, request: web.Request) -> web.Response:
+        return create_json_response(await read_pages(self._context.metadata))
 
     async def quarantine_devices(self, request: web.Request) -> web.Response:
         device_ids = await read_json_body(request, DeviceIds)

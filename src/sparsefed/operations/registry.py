@@ -11,6 +11,7 @@ from sparsefed.coordinator.state.records import (
     get_device_key,
 )
 from sparsefed.errors import InputError
+from sparsefed.operations.revocations import create_revocation_puts
 from sparsefed.storage.metadata import MetadataStore
 
 DEVICE_PAGE_SIZE = 4096
@@ -63,11 +64,14 @@ async def change_devices(
     change_record: Callable[[DeviceRecord], DeviceRecord],
 ) -> None:
     """Apply the idempotent `change_record` to all of `device_ids`, or to none if one is unknown."""
-    comparisons, puts = {}, {}
+    comparisons, puts, revoked_records = {}, {}, {}
     for device in await require_devices(context, device_ids):
         if (record := change_record(device.record)) != device.record:
             key = get_device_key(device.number)
             comparisons[key], puts[key] = device.revision, encode_value(record)
+            if record.revoked and not device.record.revoked:
+                revoked_records[device.number] = record
+    puts |= create_revocation_puts(revoked_records)
     if puts and not await context.metadata.transact(comparisons, puts):
         # Gateways keep writing device records, and a smaller batch conflicts less often.
         half_size = math.ceil(len(device_ids) / 2)

@@ -5,6 +5,8 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.errors import InputError
 from sparsefed.operations.access.provisioning import provision_devices, write_image_directory
 from sparsefed.operations.inventory import read_factory_inventory
@@ -32,7 +34,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     with connect_operator(arguments) as client:
         if arguments.inventory:
             rows, key_digests = read_factory_inventory(arguments.inventory)
-            device_count = provision_devices(client, rows, key_digests)
+            revocations = collect_revocations(load_config(arguments.config), client)
+            device_count, reused_key_ids = provision_devices(
+                client, rows, key_digests, revocations=revocations
+            )
+            for device_id in reused_key_ids:
+                notice = f"{device_id} has the factory key of a revoked unit, which is valid again."
+                print(notice, file=sys.stderr)
             if revoked_count := len(rows) - device_count:
                 notice = f"Revoked devices skipped: {revoked_count:,}. See replace-device."
                 print(notice, file=sys.stderr)

@@ -1,9 +1,13 @@
 """`sparsefed replace-device`."""
 
 import argparse
+import sys
 from pathlib import Path
 
+from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.operations.access.provisioning import provision_devices
 from sparsefed.operations.enrollment import InventoryRow
 from sparsefed.operations.inventory import parse_tier
@@ -25,6 +29,12 @@ def run_command(arguments: argparse.Namespace) -> int:
         device = client.get_device(arguments.device)
         tier = device.tier if arguments.tier is None else parse_tier(arguments.tier)
         row = InventoryRow(arguments.device, device.site, tier)
-        provision_devices(client, [row], {row.device_id: key_digest}, replace_units=True)
+        revocations = collect_revocations(load_config(arguments.config), client)
+        result = provision_devices(
+            client, [row], {row.device_id: key_digest}, replace_units=True, revocations=revocations
+        )
+        save_revocations(arguments, client.list_revocation_pages())
+    if result.reused_key_ids:
+        print("This factory key was revoked, and is now valid again.", file=sys.stderr)
     print(f"Replaced {row.device_id}. The new unit enrolls at its first boot.")
     return 0

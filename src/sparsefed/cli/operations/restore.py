@@ -6,8 +6,10 @@ from pathlib import Path
 
 from sparsefed.cli.operations.backup import describe_backup
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
+from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
+from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
 from sparsefed.errors import InputError
@@ -16,10 +18,12 @@ from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
 from sparsefed.operations.inventory import read_device_ids
+from sparsefed.operations.revocations import encode_pages
 
 _LOSS_NOTICE = """\
-Lost: all later updates, versions, enrollments, revocations and settings, and every named token.
-Revoke and configure again what you did not pass to this command, enroll later devices again,
+Lost: all later updates, versions, enrollments and settings, every named token, and the
+revocations that no configuration directory has recorded.
+Configure again what you did not pass to this command, enroll later devices again,
 and create the named tokens again with 'sparsefed token create'.
 Devices are locked out if this configuration directory lacks a later rotation:
   of the certificates: all that have connected or enrolled since, even with a factory key;
@@ -61,10 +65,14 @@ def run_command(arguments: argparse.Namespace) -> int:
             print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
             return 0
         with connect_operator(arguments) as client:
-            directory = _read_directory_state(load_config(arguments.config))
-            view, was_complete = restore_backup(
-                client, path, revoked_ids, changes, directory=directory
+            config = load_config(arguments.config)
+            directory, recorded = _read_directory_state(config), collect_revocations(config, client)
+            view, was_complete, revocations, later_revoked_ids = restore_backup(
+                client, path, revoked_ids, changes, directory=directory, revocations=recorded
             )
+    save_revocations(
+        arguments, encode_pages([item for item in revocations if item not in recorded])
+    )
     # A node whose directory is from the middle of a rotation now drops the revoked authority.
     with suppress(InputError):  # A directory that is older than the nodes' knows of none.
         register_authorities(load_config(arguments.config))
@@ -72,6 +80,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"The cluster has already restored {describe_backup(view)}. Nothing was changed.")
     else:
         print(f"Restored {describe_backup(view)}, as a new epoch.")
+    if later_revoked_ids:
+        print(
+            f"Devices that were revoked after the backup, and stay so: {len(later_revoked_ids):,}."
+        )
     print(_LOSS_NOTICE)
     return 0
 

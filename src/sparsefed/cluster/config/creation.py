@@ -21,6 +21,7 @@ from sparsefed.cluster.config.cluster_config import (
     parse_config,
     save_config,
 )
+from sparsefed.cluster.config.revocation_files import load_pages, save_pages
 from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
@@ -42,12 +43,13 @@ def create_cluster(
     """Write the configuration and new credentials. `options` are fields of `ClusterConfig`.
 
     The first `voter_count` nodes vote: by default 5 if there are that many, otherwise 3.
-    With `credential_source`, the tokens, secrets and authorities are that cluster's.
+    With `credential_source`, the tokens, secrets, authorities and revocations are that cluster's.
     """
     for name in (CONFIG_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME):
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
-    check_new_manifest(manifest, has_initial_weights=initial_weights is not None)
+    if credential_source is None:  # A moved model must keep its digest.
+        check_new_manifest(manifest, has_initial_weights=initial_weights is not None)
     config = parse_config(
         {
             "directory": directory.absolute(),
@@ -65,7 +67,9 @@ def create_cluster(
         _list_credential_paths(credential_source, generations) if credential_source else []
     )
     credentials = [path.read_bytes() for path in source_paths]
+    revocation_pages = load_pages(credential_source) if credential_source else []
     directory.mkdir(parents=True, exist_ok=True)
+    save_pages(config, revocation_pages)
     write_atomically(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
     if initial_weights is not None:
         content = io.BytesIO()

@@ -28,6 +28,10 @@ from sparsefed.cluster.rotation.configuration_state import (
     read_certificate_stage,
     read_configuration_state,
 )
+from sparsefed.cluster.rotation.revocation_sync import (
+    maintain_revocation_files,
+    store_saved_revocations,
+)
 from sparsefed.cluster.services.membership_changes import MembershipChanges
 from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
@@ -110,6 +114,7 @@ async def run_controller(node: Node) -> None:
             await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
+                tasks.create_task(maintain_revocation_files(node.cluster_config, context.metadata))
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
@@ -133,6 +138,7 @@ async def _initialize_cluster(
         try:
             await certificates.drop_revoked_authorities()
             await check_secret(node, context.metadata)
+            await store_saved_revocations(config, context.metadata)
             await record_first_configuration(context.metadata, interface)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
@@ -201,6 +207,7 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
         device_authority_certificate=config.get_authority_path("device").read_text("utf-8"),
         list_nodes=partial(list_nodes, node, stores),
         get_unready_reason=node.get_unready_reason,
+        lacks_quorum=lambda: node.is_waiting_for_quorum() or bool(node.state.is_isolated),
         initial_weights_path=config.find_initial_weights(),
         rotated_device_authorities=tuple(
             read_certificate(config.get_device_authority_path(generation))

@@ -1,7 +1,8 @@
 """The operator's side of enrollment at first boot: the factory keys and the firmware image."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.parallel_requests import send_in_parallel
+from sparsefed.operations.revocations import Revocation
 from sparsefed.protocol.credentials import (
     BOOTSTRAP_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,
@@ -27,13 +29,26 @@ _IMAGE_FILE_NAMES = {BOOTSTRAP_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FI
 _SCANNED_RECORDS_PER_LOOKUP = 4
 
 
+class ProvisioningResult(NamedTuple):
+    device_count: int
+    """The rows that were not skipped for a revoked device or key."""
+    reused_key_ids: list[str]
+    """The devices that got the factory key of a revoked one."""
+
+
 def provision_devices(
     client: OperatorClient,
     rows: Sequence[InventoryRow],
     key_digests: Mapping[str, bytes],
     replace_units: bool = False,
-) -> int:
-    """Let each row's factory key enroll it. Return the number of rows that are not revoked."""
+    revocations: Iterable[Revocation] = (),
+) -> ProvisioningResult:
+    """Let each row's factory key enroll it. `revocations` include those that a restore has lost."""
+    revoked_key_ids = frozenset(
+        item.device_id
+        for item in revocations
+        if item.factory_key_digest and item.factory_key_digest == key_digests.get(item.device_id)
+    )
     changed_rows = _omit_registered_rows(client, rows, key_digests)
     rows, device_count = interleave_sites(changed_rows), len(rows) - len(changed_rows)
     is_large = (
@@ -41,15 +56,19 @@ def provision_devices(
     )
     size = LARGE_BATCH_SIZE if is_large else FACTORY_BATCH_SIZE
 
-    def send_batch(own_client: OperatorClient, start: int) -> int:
-        batch = rows[start : start + size]
+    def create_request(batch: list[InventoryRow]) -> EnrollmentRequest:
         digests = {row.device_id: key_digests[row.device_id] for row in batch}
-        request = EnrollmentRequest(batch, replace_units, digests, replace_units)
-        return len(own_client.send_enrollment(request).secrets)
+        revoked_ids = revoked_key_ids.intersection(digests)
+        return EnrollmentRequest(batch, replace_units, digests, replace_units, revoked_ids)
 
+    requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
+    client.check_enrollments(requests)
+    reused_key_ids = []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
-    starts = range(0, len(rows), size)
-    return device_count + sum(send_in_parallel(client, send_batch, starts, node_indices=(0, 0)))
+    for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
+        device_count += len(response.secrets)
+        reused_key_ids += response.reused_key_ids
+    return ProvisioningResult(device_count, reused_key_ids)
 
 
 def _omit_registered_rows(

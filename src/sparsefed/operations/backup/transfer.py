@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import secrets
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
@@ -37,6 +37,7 @@ from sparsefed.operations.connection import (
     UnknownRouteError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
+from sparsefed.operations.revocations import Revocation
 from sparsefed.process.output_files import STANDARD_STREAM
 
 ItemT = TypeVar("ItemT")
@@ -51,6 +52,10 @@ class RestoreResult(NamedTuple):
     """The state in the backup."""
     was_complete: bool
     """Whether an earlier call had finished this restore, so that nothing was changed."""
+    revocations: Sequence[Revocation] = ()
+    """Of all devices that this call has restored as revoked."""
+    later_revoked_ids: Sequence[str] = ()
+    """Those that were revoked because of the argument `revocations`."""
 
 
 def create_backup(client: OperatorClient, path: Path) -> ClusterView:
@@ -84,6 +89,7 @@ def restore_backup(
     simulated_clock: Clock | None = None,
     directory: DirectoryState | None = None,
     report_repair: Callable[[str], None] = print,
+    revocations: Iterable[Revocation] = (),
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too."""
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
@@ -95,6 +101,9 @@ def restore_backup(
     request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(decode_view(header), was_complete=True)
+    revocations_by_number: dict[int, list[Revocation]] = {}
+    for revocation in revocations:
+        revocations_by_number.setdefault(revocation.device_number, []).append(revocation)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
     for part_type, parts in itertools.groupby(read_archive(path), type):
         if part_type is BlobBatch:
@@ -102,12 +111,13 @@ def restore_backup(
                 merge_incarnations(incarnations, written)
         elif part_type is EntryBatch:
             for part in cast(Iterator[EntryBatch], parts):
-                body = EntryRequest(index.prepare_entries(part, revoked_ids), incarnations)
+                values = index.prepare_entries(part, revoked_ids, revocations_by_number)
+                body = EntryRequest(values, incarnations)
                 client.request_binary("POST", f"{route}/entries", body, object)
         elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:
             raise InputError(f"{path} was replaced during the restore")
     client.request_binary("POST", "/v1/restore/finish", request, object)
-    return RestoreResult(decode_view(header), was_complete=False)
+    return RestoreResult(decode_view(header), False, index.revocations, index.later_revoked_ids)
 
 
 def verify_backup(

@@ -1,6 +1,6 @@
 """Follows every reference in a backup, and repairs those that separate reads can break."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch
 from sparsefed.operations.backup.restore import count_devices, decode_view
 from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
+from sparsefed.operations.revocations import Revocation
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobPointer, is_intact
 
@@ -38,6 +39,10 @@ class BackupIndex:
         """The current number of each device ID."""
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header`."""
+        self.revocations: list[Revocation] = []
+        """Of the devices that `prepare_entries` has returned as revoked."""
+        self.later_revoked_ids: list[str] = []
+        """Those that only a recorded revocation has revoked."""
         self._name = name
         self._blob_sizes: dict[str, int] = {}
         self._record_count = 0
@@ -57,8 +62,13 @@ class BackupIndex:
         self._repair_header()
         self._check_references()
 
-    def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
-        """Return the values of `batch` as a restore writes them."""
+    def prepare_entries(
+        self,
+        batch: EntryBatch,
+        revoked_ids: Collection[str],
+        revocations: Mapping[int, list[Revocation]],
+    ) -> dict[str, bytes]:
+        """Return the values of `batch` as a restore writes them. `revocations` are by number."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
         page = self.values.get(records.get_lookup_key(0))
         needs_id_keys = not page or decode_value(records.LookupPage, page).earlier_device_count > 0
@@ -66,10 +76,17 @@ class BackupIndex:
             if key.startswith(records.DEVICE_ID_PREFIX) and not needs_id_keys:
                 del values[key]
             elif key.startswith(records.DEVICE_PREFIX):
+                number = int(key.removeprefix(records.DEVICE_PREFIX))
                 record = decode_value(records.DeviceRecord, value)
                 # A record may have been read before the transaction that replaced its device.
-                is_replaced = key != records.get_device_key(self.device_numbers[record.device_id])
-                if is_replaced or record.device_id in revoked_ids:
+                is_replaced = number != self.device_numbers[record.device_id]
+                is_revoked = record.revoked or is_replaced or record.device_id in revoked_ids
+                recorded = revocations.get(number, ())
+                if not is_revoked and any(item.matches_record(record) for item in recorded):
+                    self.later_revoked_ids.append(record.device_id)
+                    is_revoked = True
+                if is_revoked:
+                    self.revocations.append(Revocation.from_record(number, record))
                     values[key] = encode_value(replace(record, revoked=True))
             elif (
                 key.startswith(records.FACTORY_INDEX_PREFIX)

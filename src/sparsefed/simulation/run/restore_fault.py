@@ -30,7 +30,7 @@ def wipe_and_restore_cluster(cluster: LocalCluster, shards: ShardPool) -> None:
             node.wipe_disk()
         cluster.start()
         cluster.wait_until_ready()
-        view, _ = restore_backup(client, _get_backup_path(cluster), simulated_clock=clock)
+        view = restore_backup(client, _get_backup_path(cluster), simulated_clock=clock).view
     digests = _read_staged_digests(_get_backup_path(cluster), view.head.version)
     shards.record_history(partial(record_restore, digests))
 

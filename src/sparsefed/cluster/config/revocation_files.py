@@ -1,0 +1,45 @@
+"""The pages of `operations.revocations` in a configuration directory."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig
+from sparsefed.errors import InputError
+from sparsefed.files import sync_directory, write_atomically
+from sparsefed.operations.client import OperatorClient
+from sparsefed.operations.revocations import Revocation, compute_page_name, decode_pages
+
+_DIRECTORY_NAME = "revocations"
+
+
+def list_page_paths(config: ClusterConfig) -> list[Path]:
+    return sorted((config.directory / _DIRECTORY_NAME).glob("*.json"))
+
+
+def load_page(path: Path) -> bytes:
+    if compute_page_name(page := path.read_bytes()) != path.stem:
+        raise InputError(
+            f"{path} is corrupt; copy it from another configuration directory, or delete it and "
+            "revoke its devices again"
+        )
+    return page
+
+
+def load_pages(config: ClusterConfig) -> list[bytes]:
+    return list(map(load_page, list_page_paths(config)))
+
+
+def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
+    """Write those of `pages` whose file is absent or corrupt."""
+    directory = config.directory / _DIRECTORY_NAME
+    for page in pages:
+        path = directory / f"{compute_page_name(page)}.json"
+        if not path.exists() or path.read_bytes() != page:
+            directory.mkdir(exist_ok=True)
+            write_atomically(path, [page], mode=0o644)
+            sync_directory(config.directory)
+
+
+def collect_revocations(config: ClusterConfig, client: OperatorClient) -> set[Revocation]:
+    """Return those of the directory and of the cluster, which has those of the nodes' files."""
+    return decode_pages([*load_pages(config), *client.list_revocation_pages()])

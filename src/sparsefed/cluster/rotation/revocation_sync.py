@@ -1,0 +1,66 @@
+"""Gives the metadata and a node's configuration directory the revocations that either has."""
+
+import asyncio
+
+import structlog
+
+from sparsefed.cluster.config.cluster_config import ClusterConfig
+from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
+from sparsefed.coordinator.state.releases import RELEASE_0_3_1, is_release_active
+from sparsefed.errors import InputError
+from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
+from sparsefed.operations.revocations import (
+    LAST_PAGE_KEY,
+    compute_page_name,
+    create_page_puts,
+    create_revocation_puts,
+    read_pages,
+)
+from sparsefed.storage.metadata import Entry, MetadataStore
+from sparsefed.storage.watches import repeat_on_change
+
+_SCAN_KEY = "cluster/revocations-scanned"
+"""Exists once the devices that releases before 0.3.1 have revoked are recorded."""
+
+_logger = structlog.get_logger()
+
+
+async def store_saved_revocations(config: ClusterConfig, metadata: MetadataStore) -> None:
+    """Call it before the node serves, so that a restore on empty disks finds them."""
+    paths = list_page_paths(config)
+    stored_names = set(map(compute_page_name, await read_pages(metadata) if paths else []))
+    for path in paths:
+        if path.stem not in stored_names:
+            try:
+                await metadata.transact({}, create_page_puts(load_page(path)))
+            except (OSError, InputError) as error:  # Each node and the operator have a copy.
+                _logger.error("revocations_not_loaded", error=str(error))
+
+
+async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataStore) -> None:
+    """Save each revocation, also one that the node has missed."""
+    saved_entry: Entry | None = None
+
+    async def save_revocations() -> None:
+        nonlocal saved_entry
+        last_entry, scan_entry = await metadata.read([LAST_PAGE_KEY, _SCAN_KEY])
+        if last_entry != saved_entry:
+            try:
+                await asyncio.to_thread(save_pages, config, await read_pages(metadata))
+                saved_entry = last_entry
+            except OSError as error:
+                remedy = f"let the node read and write {config.directory}"
+                _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
+        if scan_entry is None and await is_release_active(metadata, RELEASE_0_3_1):
+            await _record_revoked_devices(metadata)
+
+    await repeat_on_change(metadata, [LAST_PAGE_KEY], save_revocations)
+
+
+async def _record_revoked_devices(metadata: MetadataStore) -> None:
+    first_number = 0
+    while devices := await read_device_page(metadata, first_number):
+        if records := {item.number: item.record for item in devices if item.record.revoked}:
+            await metadata.transact({}, create_revocation_puts(records))
+        first_number += DEVICE_PAGE_SIZE
+    await metadata.transact({_SCAN_KEY: 0}, {_SCAN_KEY: b""})

@@ -1,0 +1,83 @@
+"""The record of revoked devices, which outlives the metadata in the configuration directories.
+
+It consists of immutable pages that are named by their hash, so copies merge without conflicts.
+It can only deny: no page makes a credential valid.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal, Self
+
+import msgspec
+import xxhash
+
+from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
+
+REVOCATIONS_PATH = "/v1/credentials/revocations"
+LAST_PAGE_KEY = "cluster/last-revocation"
+"""Holds the name of the last page that was written, so that nodes can watch one key."""
+
+_PAGE_PREFIX = "cluster/revocation/"
+_PAGE_SIZE = 1000
+_PAGES_PER_READ = 32
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    device_number: int
+    device_id: str
+    enrollment_id: int
+    factory_key_digest: bytes | None
+
+    @classmethod
+    def from_record(cls, device_number: int, record: DeviceRecord) -> Self:
+        return cls(device_number, record.device_id, record.enrollment_id, record.factory_key_digest)
+
+    def matches_record(self, record: DeviceRecord) -> bool:
+        """Return whether `record`, of the same number, is an earlier state of this device.
+
+        After a restore, the number can belong to another enrollment.
+        """
+        # A key can be added later, and each use of it changes the enrollment's ID.
+        digest = self.factory_key_digest
+        may_have_key = digest is not None and record.factory_key_digest in (None, digest)
+        return record.device_id == self.device_id and (
+            record.enrollment_id == self.enrollment_id or may_have_key
+        )
+
+
+class _Page(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    devices: list[Revocation]
+
+
+def encode_pages(revocations: list[Revocation]) -> list[bytes]:
+    starts = range(0, len(revocations), _PAGE_SIZE)
+    return [msgspec.json.encode(_Page(1, revocations[i : i + _PAGE_SIZE])) for i in starts]
+
+
+def decode_pages(pages: Iterable[bytes]) -> set[Revocation]:
+    return {item for page in pages for item in msgspec.json.decode(page, type=_Page).devices}
+
+
+def compute_page_name(page: bytes) -> str:
+    return xxhash.xxh3_128_hexdigest(page)
+
+
+def create_page_puts(page: bytes) -> dict[str, bytes]:
+    name = compute_page_name(page)
+    return {_PAGE_PREFIX + name: page, LAST_PAGE_KEY: name.encode()}
+
+
+def create_revocation_puts(records: Mapping[int, DeviceRecord]) -> dict[str, bytes]:
+    """Return the writes that record the revocation of `records`, which are by device number."""
+    pages = encode_pages([Revocation.from_record(*item) for item in records.items()])
+    return {key: value for page in pages for key, value in create_page_puts(page).items()}
+
+
+async def read_pages(metadata: MetadataStore) -> list[bytes]:
+    key_range = _PAGE_PREFIX, get_prefix_end(_PAGE_PREFIX)
+    return [
+        entry.value
+        async for entries in scan_pages(metadata, key_range, _PAGES_PER_READ)
+        for entry in entries
+    ]

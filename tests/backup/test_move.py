@@ -1,0 +1,17 @@
+"""`init --from`."""
+
+from sparsefed.cli.main import main
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.model.manifest import Manifest, TensorSpec
+from tests.support.separate_nodes import create_config
+
+
+def test_model_that_no_new_cluster_may_have_is_moved_unchanged(tmp_path):
+    """Release 0.1.0 had no `block_counts` for an LSTM's gates."""
+    source = create_config(tmp_path / "source", node_count=1).directory
+    manifest = Manifest((TensorSpec("lstm.weight_ih_l0", (256, 16), scaled_axes=(0,)),))
+    (source / "manifest.json").write_text(manifest.to_json())
+
+    assert main(["init", str(tmp_path / "moved"), f"--from={source}", "--node=a=localhost"]) == 0
+
+    assert load_config(tmp_path / "moved").load_manifest() == manifest

@@ -1,0 +1,162 @@
+"""A revoked device or factory key stays revoked, whatever is repeated or restored."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from sparsefed.cli.main import main
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
+from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
+from sparsefed.operations.enrollment import LARGE_BATCH_SIZE
+from sparsefed.operations.revocations import decode_pages
+from sparsefed.protocol.credentials import compute_factory_key_digest
+from tests.support.backups import lose_all_disks
+from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.operated_cluster import run_operated_cluster
+from tests.support.polling import wait_until
+
+KEY, SPARE_KEY = "a" * 32, "b" * 32
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_operated_cluster(tmp_path / "cluster") as cluster:
+        yield cluster
+
+
+def write_inventory(cluster, rows):
+    path = cluster.config.directory.with_name("units.csv")
+    lines = ["device_id,site,tier,factory_key", *(",".join(map(str, row)) for row in rows)]
+    path.write_text("\n".join(lines))
+    return path
+
+
+def provision_unit(cluster, device_id, key):
+    """Return the command's standard error."""
+    path = write_inventory(cluster, [(device_id, "Oslo", 128, key)])
+    status, _, errors = cluster.run_command("provision", "--inventory", path)
+    assert status == 0, errors
+    return errors
+
+
+def replace_unit(cluster, device_id, key):
+    (path := cluster.config.directory.with_name("unit.key")).write_text(key)
+    options = "--device", device_id, "--factory-key-file", path
+    status, _, errors = cluster.run_command("replace-device", *options)
+    assert status == 0, errors
+    return errors
+
+
+def list_valid_devices(cluster):
+    """Return the unrevoked devices, each with its factory key."""
+    keys = {compute_factory_key_digest(key): key for key in (KEY, SPARE_KEY)}
+    records = cluster.client.get_device_records(range(cluster.client.get_status().device_count))
+    return {r.device_id: keys.get(r.factory_key_digest) for r in records if not r.revoked}
+
+
+def restore_backup(cluster, path, *options):
+    lose_all_disks(cluster)
+    return cluster.read_output("restore", path, *options)
+
+
+def test_only_a_new_id_or_replace_device_revives_a_key(cluster):
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("revoke", "--device=a")
+    cluster.client.enroll_devices([("a", "Oslo", 128), ("b", "Oslo", 128)], replace_revoked=True)
+
+    for device_id in "ab":
+        assert "skipped: 1" in provision_unit(cluster, device_id, KEY)
+    assert list_valid_devices(cluster) == {"a": None, "b": None}
+
+    assert "c has the factory key of a revoked unit" in provision_unit(cluster, "c", KEY)
+    assert provision_unit(cluster, "c", KEY) == ""
+    cluster.read_output("revoke", "--device=c")
+    assert "was revoked, and is now valid" in replace_unit(cluster, "a", KEY)
+    assert provision_unit(cluster, "a", KEY) == ""
+    assert list_valid_devices(cluster) == {"a": KEY, "b": None}
+
+
+def test_restore_and_repeated_commands_keep_later_revocations(cluster, tmp_path):
+    cluster.enroll([(name, "Oslo", 128) for name in ("kept", "revoked", "replaced", "named")])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    replace_unit(cluster, "replaced", SPARE_KEY)
+    provision_unit(cluster, "later", KEY)
+    cluster.read_output("revoke", "--device=later")
+    cluster.client.revoke_devices(["revoked"])  # Only the node saves this one.
+    wait_until(lambda: len(decode_pages(load_pages(cluster.config))) == 3)
+
+    assert "and stay so: 2" in restore_backup(cluster, path, "--revoke=named")
+    assert "skipped: 1" in provision_unit(cluster, "later", KEY)
+    assert list_valid_devices(cluster) == {"kept": None}
+
+    restore_backup(cluster, path)
+    replace_unit(cluster, "replaced", SPARE_KEY)
+    assert list_valid_devices(cluster) == {"kept": None, "replaced": SPARE_KEY}
+
+
+def test_revocation_does_not_hit_a_device_that_gets_its_number_after_a_restore(cluster, tmp_path):
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.enroll([("b", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=b")
+    restore_backup(cluster, path)
+    cluster.enroll([("b", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path)
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster).keys() == {"a", "b"}
+
+
+def test_revocations_reach_a_restore_from_the_nodes_or_the_operator(cluster, tmp_path):
+    cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    own = shutil.copytree(
+        cluster.config.directory, tmp_path / "own", ignore=shutil.ignore_patterns("data")
+    )
+    assert main(["revoke", "--device=a", f"--config={own}"]) == 0
+    cluster.read_output("revoke", "--device=b")
+    (own_path,) = list_page_paths(load_config(own))
+    assert main(["init", str(tmp_path / "moved"), f"--from={own}", "--node=solo=localhost"]) == 0
+    assert load_pages(load_config(tmp_path / "moved")) == [own_path.read_bytes()]
+    cluster.cluster.stop()
+    (cluster.config.directory / own_path.relative_to(own)).unlink()
+    lose_all_disks(cluster)
+
+    page = own_path.read_bytes()
+    own_path.write_bytes(page.replace(b'"a"', b'"c"'))
+    assert main(["restore", str(path), f"--config={own}"]) == 1
+    own_path.write_bytes(page)
+    assert main(["restore", str(path), f"--config={own}"]) == 0
+
+    assert list_valid_devices(cluster) == {}
+
+
+async def test_devices_that_an_earlier_release_has_revoked_are_recorded(tmp_path):
+    harness = await CoordinatorHarness.create(tmp_path)
+    await harness.change_record(harness.devices[1], revoked=True)
+    config = SimpleNamespace(directory=tmp_path)
+    task = asyncio.create_task(maintain_revocation_files(config, harness.context.metadata))
+    try:
+        await asyncio.to_thread(wait_until, lambda: load_pages(config))
+    finally:
+        task.cancel()
+        await harness.context.metadata.close()
+    assert [item.device_number for item in decode_pages(load_pages(config))] == [1]
+
+
+def test_refused_row_of_a_later_batch_changes_nothing(cluster, tmp_path):
+    rows = [(f"ap{index}", "Oslo", 128, f"{index:032}") for index in range(LARGE_BATCH_SIZE + 1)]
+    cluster.read_output("provision", "--inventory", write_inventory(cluster, rows))
+    *moved_rows, (device_id, site, tier, key) = [(row[0], "Lima", *row[2:]) for row in rows]
+
+    path = write_inventory(cluster, [*moved_rows, (device_id, site, tier, KEY)])
+    assert "has another factory key" in cluster.read_error("provision", "--inventory", path)
+    path = write_inventory(cluster, [*moved_rows, (device_id, site, 256, key)])
+    options = "--inventory", path, "--output-directory", tmp_path / "devices"
+    assert "is enrolled in tier 128" in cluster.read_error("enroll", *options)
+
+    assert list(cluster.client.list_devices(site="Lima")) == []
