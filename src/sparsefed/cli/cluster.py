@@ -30,6 +30,7 @@ from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
     ClusterConfig,
+    NodeConfig,
     create_operator_client,
     load_config,
 )
@@ -41,12 +42,15 @@ from sparsefed.cluster.etcd.administration import (
     start_without_voters,
 )
 from sparsefed.errors import InputError
+from sparsefed.files import write_atomically
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 
 _DEFAULT_NODE_COUNT = 3
 _MAXIMUM_NODE_COUNT = 64
 _MAXIMUM_GATEWAY_COUNT = 4
 _POLL_SECONDS = 0.2
+# The name and ports that an unfinished `add-node` without an argument has chosen.
+_PENDING_NODE_FILE_NAME = "pending_node.json"
 _RECOVERY_RISK = (
     "Without the missing voters' logs, the others cannot prove that their own disks are current. "
     "If one of them has an old or replaced disk, acknowledged updates and published versions may "
@@ -185,16 +189,38 @@ def _get_unready_reason(config_path: Path) -> str | None:
 def _add_node(arguments: argparse.Namespace) -> None:
     """Add a node to a running cluster."""
     config = load_config(arguments.config)
-    names = (f"node{index}" for index in itertools.count())
-    name = next(name for name in names if all(node.name != name for node in config.nodes))
-    node = create_local_node(name) if arguments.node is None else parse_node(arguments.node, name)
-    check_new_node(config, node := msgspec.structs.replace(node, voter=not arguments.non_voting))
+    check_new_node(config, _select_new_node(config, arguments))
+    pending_path = config.directory / _PENDING_NODE_FILE_NAME
     with lock_current_config(arguments.config, print_progress) as config:
-        add_node(config, node)
+        node = _select_new_node(config, arguments)
+        if arguments.node is None:
+            write_atomically(pending_path, [msgspec.json.encode(node)])
+        try:
+            add_node(config, node)
+        except InputError:
+            pending_path.unlink(missing_ok=True)
+            raise
+        pending_path.unlink(missing_ok=True)
     command = ["sparsefed", "node", "--config", str(arguments.config), "--name", node.name]
     print(f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to")
     print(f"{node.host}, without authority_keys/ and the other nodes' keys, and run:")
     print(f"  {shlex.join(command)}")
+
+
+def _select_new_node(config: ClusterConfig, arguments: argparse.Namespace) -> NodeConfig:
+    """Return the same node for the repeat of an interrupted command, also without a name."""
+    names = (f"node{index}" for index in itertools.count())
+    name = next(name for name in names if all(node.name != name for node in config.nodes))
+    is_voter = not arguments.non_voting
+    if arguments.node is None:
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            content = (config.directory / _PENDING_NODE_FILE_NAME).read_bytes()
+            if (node := msgspec.json.decode(content, type=NodeConfig)).voter == is_voter:
+                return node
+        return msgspec.structs.replace(create_local_node(name), voter=is_voter)
+    address = parse_node(arguments.node, name).device_address
+    name = next((node.name for node in config.nodes if node.device_address == address), name)
+    return msgspec.structs.replace(parse_node(arguments.node, name), voter=is_voter)
 
 
 def _remove_node(arguments: argparse.Namespace) -> None:

@@ -97,12 +97,13 @@ def remove_node(
     _check_uses_etcd(config)
     deadline = time.monotonic() + timeout_seconds
     reported_names: list[str] = []
-    with create_operator_client(config) as client:
+    with create_operator_client(config) as client, client.order_changes():
         while True:
             status = client.request("POST", REMOVE_NODE_PATH, name, RemovalStatus)
             if not status.unrepaired_names:
                 return save_nodes(config, status.membership.nodes)
-            message = f"waiting for {', '.join(status.unrepaired_names)} to hold their blobs"
+            names = ", ".join(status.unrepaired_names)
+            message = f"waiting for {names} to hold their blobs and, as voters, to vote"
             if time.monotonic() > deadline:
                 raise TimeoutError(f"still {message}; repeat the command to continue")
             if status.unrepaired_names != reported_names:

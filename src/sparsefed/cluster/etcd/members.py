@@ -107,7 +107,11 @@ async def remove_member(client: EtcdClient, peer_url: str) -> None:
     """Remove the member at `peer_url`, if there is one."""
     for member in await list_members(client):
         if member.peer_url == peer_url:
-            await client.write("MemberRemove", rpc_pb2.MemberRemoveRequest(ID=member.member_id))
+            await remove_member_by_id(client, member.member_id)
+
+
+async def remove_member_by_id(client: EtcdClient, member_id: int) -> None:
+    await client.write("MemberRemove", rpc_pb2.MemberRemoveRequest(ID=member_id))
 
 
 async def remove_unresolvable_members(client: EtcdClient, minimum_voter_count: int) -> None:

@@ -61,7 +61,10 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
 class RemovalStatus(msgspec.Struct, frozen=True):
     membership: Membership
     unrepaired_names: list[str]
-    """The nodes that do not yet hold their share of the blobs. Empty once the node is removed."""
+    """The nodes that do not yet hold their share of the blobs, or whose vote the removal needs.
+
+    Empty once the node is removed.
+    """
 
 
 class MembershipCache:

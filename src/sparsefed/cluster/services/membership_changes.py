@@ -19,9 +19,10 @@ from sparsefed.cluster.node.membership import (
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
+from sparsefed.cluster.services.etcd_voters import list_voting_names
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.errors import InputError
-from sparsefed.operations.change_guard import guard_change
+from sparsefed.operations.change_guard import ChangeGuard, guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range
@@ -71,7 +72,7 @@ class MembershipChanges:
             guard.needs_entry &= not status.unrepaired_names
         return create_json_response(status)
 
-    async def _remove_node(self, metadata: MetadataStore, name: str) -> RemovalStatus:
+    async def _remove_node(self, metadata: ChangeGuard, name: str) -> RemovalStatus:
         while True:
             membership = await self._read_membership()
             node = next((node for node in membership.nodes if node.name == name), None)
@@ -79,7 +80,10 @@ class MembershipChanges:
                 return RemovalStatus(membership, [])
             if name not in membership.leaving_names:
                 await self._begin_removal(metadata, membership, name)
-            elif names := await self._list_unrepaired_names(membership):
+            elif names := (
+                await self._list_unrepaired_names(membership)
+                or await self._list_awaited_voters(membership, name)
+            ):
                 return RemovalStatus(membership, names)
             else:
                 await self._finish_removal(metadata, membership, node)
@@ -93,14 +97,20 @@ class MembershipChanges:
                 f"at least {min(VOTER_COUNTS)} voters must remain; add a replacement for {name} "
                 "first, or start it again with an empty data directory"
             )
-        await self._check_voters_have_joined(changed)
+        voting_names = await list_voting_names(self._stores.etcd_client, membership)
+        (incarnation,) = await metadata.read([get_incarnation_key(name)])
+        # A voter that has run may lack its vote only for the moment, while it rejoins.
+        is_voter = any(voter.name == name for voter in membership.voters)
+        if name in voting_names or (is_voter and incarnation):
+            await self._check_remaining_votes(changed, voting_names)
         await self._check_write_quorum(changed)
         # From here on, no new pointer can count on a copy on the leaving node.
         await _write_membership(metadata, changed, [get_key_range(get_incarnation_key(name))])
 
     async def _finish_removal(
-        self, metadata: MetadataStore, membership: Membership, node: NodeConfig
+        self, metadata: ChangeGuard, membership: Membership, node: NodeConfig
     ) -> None:
+        await metadata.check_order()  # No transaction can guard a change of etcd's members.
         await etcd_members.remove_member(self._stores.etcd_client, etcd_members.get_peer_url(node))
         nodes = tuple(other for other in membership.nodes if other != node)
         leaving_names = membership.leaving_names - {node.name}
@@ -108,24 +118,34 @@ class MembershipChanges:
             metadata, replace(membership, nodes=nodes, leaving_names=leaving_names)
         )
 
-    async def _check_voters_have_joined(self, membership: Membership) -> None:
-        """A voter that was added but has never started is no replacement."""
-        names = [node.name for node in membership.remaining_nodes if node.voter]
-        entries = await self._stores.metadata.read(list(map(get_incarnation_key, names)))
-        absent_names = [name for name, entry in zip(names, entries, strict=True) if entry is None]
-        if len(names) - len(absent_names) < min(VOTER_COUNTS):
+    async def _check_remaining_votes(self, membership: Membership, voting_names: set[str]) -> None:
+        """A node registers and answers before its etcd member has joined, or without one."""
+        if absent_names := _list_missing_votes(membership, voting_names):
             raise InputError(
-                f"at least {min(VOTER_COUNTS)} voters that have joined must remain; "
-                f"start {', '.join(absent_names)} first"
+                f"at least {min(VOTER_COUNTS)} voters that have joined must remain, but "
+                f"{' and '.join(f'{name} has no vote' for name in absent_names)} in etcd; "
+                f"start {', '.join(absent_names)} first, and run 'sparsefed cluster wait'"
             )
+        names = sorted(voting_names - membership.leaving_names)
+        await self._check_running_count(membership, names, len(names) // 2 + 1)
+
+    async def _list_awaited_voters(self, membership: Membership, leaving_name: str) -> list[str]:
+        """Return the voters that must get their votes back before `leaving_name` loses its own."""
+        voting_names = await list_voting_names(self._stores.etcd_client, membership)
+        return _list_missing_votes(membership, voting_names) if leaving_name in voting_names else []
 
     async def _check_write_quorum(self, membership: Membership) -> None:
         names = [node.name for node in membership.remaining_nodes if node.voter]
+        await self._check_running_count(membership, names, membership.tolerated_loss_count + 1)
+
+    async def _check_running_count(
+        self, membership: Membership, names: list[str], minimum_count: int
+    ) -> None:
         down_names = names
         for _ in range(PROBE_ATTEMPT_COUNT):
             revisions = await self._fetch_repaired_revisions(membership)
             down_names = [name for name in down_names if revisions[name] is None]
-            if len(names) - len(down_names) > membership.tolerated_loss_count:
+            if len(names) - len(down_names) >= minimum_count:
                 return
         raise InputError(f"too few voters would be running; start {', '.join(down_names)} first")
 
@@ -148,6 +168,12 @@ class MembershipChanges:
 
     async def _read_membership(self) -> Membership:
         return await read_membership(self._node, self._stores)
+
+
+def _list_missing_votes(membership: Membership, voting_names: set[str]) -> list[str]:
+    """Return the remaining voters outside `voting_names`, unless enough others have a vote."""
+    names = {node.name for node in membership.remaining_nodes if node.voter}
+    return sorted(names - voting_names) if len(names & voting_names) < min(VOTER_COUNTS) else []
 
 
 async def _write_membership(

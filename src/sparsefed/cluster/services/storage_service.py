@@ -19,6 +19,7 @@ from sparsefed.cluster.node.status import get_local_status
 from sparsefed.cluster.node.stores import ReplicatedStores, open_stores
 from sparsefed.cluster.rotation.outdated_certificates import report_outdated_certificates
 from sparsefed.cluster.services.blob_maintenance import maintain_blobs, maintain_local_blobs
+from sparsefed.cluster.services.etcd_voters import compare_members_periodically
 from sparsefed.coordinator.leader.merge import compile_merge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
 from sparsefed.storage.blob_transport import Frame, FrameType, serve_requests
@@ -66,5 +67,7 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
         tasks.create_task(maintain_blobs(node, stores, registered))
         tasks.create_task(report_outdated_certificates(node))
         tasks.create_task(health.run())
-        if not node.runs_etcd:
+        if node.runs_etcd:
+            tasks.create_task(compare_members_periodically(node, stores))
+        else:
             tasks.create_task(serve_witness_record(node))
