@@ -4,6 +4,7 @@ import io
 import json
 from collections import Counter
 from datetime import datetime
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
@@ -30,10 +32,10 @@ FIRMWARE_TIME = 19_000 * 86_400
 class AccessPoint:
     """A collector and an agent on a simulated clock. `loads` has each rightly dated row."""
 
-    def __init__(self, directory, row_count=200, interval_seconds=None):
+    def __init__(self, directory, row_count=200, start_time=START_TIME, **options):
         self.path, self.storage = directory / "telemetry.csv", MemoryStorage()
-        self.time, self.uptime, self.loads, self.origins = START_TIME, 0, {}, set()
-        self._options = ReadOptions(interval_seconds=interval_seconds)
+        self.time, self.uptime, self.loads, self.origins = start_time, 0, {}, set()
+        self._options = ReadOptions(**options)
         self._generator = np.random.default_rng(0)
         self.empty_file()
         for _ in range(row_count):
@@ -54,7 +56,8 @@ class AccessPoint:
 
     def write_sample(self, time, load):
         with self.path.open("a") as file:
-            print(time, load, sep=",", file=file)
+            local_time = datetime.fromtimestamp(time, ZoneInfo(self._options.time_zone))
+            print(f"{local_time:%F %T}", load, sep=",", file=file)
 
     def write_row(self):
         self.time += INTERVAL
@@ -232,3 +235,39 @@ def test_file_that_is_restored_after_the_start_repeats_only_its_last_line(tmp_pa
     device.start_agent()
     device.path.write_text(content)
     assert device.poll() == [device.time]
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("minutes", [-20, 10, 55, 65, 100])
+def test_reboot_in_a_repeated_hour_keeps_the_timestamps(tmp_path, minutes, is_emptied):
+    first_pass_time = parse_time("2026-10-25T00:00:00Z")
+    start_time = first_pass_time + 60 * minutes - 50 * INTERVAL
+    device = AccessPoint(tmp_path, 50, start_time, time_zone="Europe/Prague")
+    if is_emptied:
+        device.empty_file()
+    for _ in range(10):
+        device.host.save_state()
+        device.start_agent()
+        for _ in range(3):
+            assert device.add_rows(1) == [device.time]
+
+
+@pytest.mark.parametrize("has_wrong_date", [False, True])
+def test_shutdown_stores_every_row(tmp_path, has_wrong_date):
+    device = AccessPoint(tmp_path)
+    device.add_rows(5)
+    if has_wrong_date:
+        device.write_sample(FIRMWARE_TIME, 30)
+    else:
+        device.write_row()
+    device.host.save_state()
+    device.empty_file()
+    device.start_agent()
+    device.add_rows(1)
+    assert device.host.source.get_telemetry().values[:, 0].tolist() == list(device.loads.values())
+
+
+def test_due_job_keeps_its_flag_under_any_fleet_threshold():
+    surges = Surges(np.full(2, 0.1, np.float32), np.zeros(2, np.bool_), onset_rate=0.05)
+    flags = surges.add_onsets(np.array([False, True]), 0.8).select_flags(0.95)
+    assert flags.tolist() == [False, True]

@@ -53,6 +53,11 @@ class TelemetryHistory:
         self._load_rows()
         return _estimate_interval(self._rows["time"][-_INTERVAL_ROW_COUNT:])
 
+    def get_last_time(self) -> float:
+        """Return the timestamp of the row that was stored last."""
+        self._load_rows()
+        return float(self._rows["time"][-1]) if len(self._rows) else -np.inf
+
     def add_stored_rows(self, telemetry: Telemetry) -> Telemetry:
         """Return `telemetry` with the stored values that it lacks, up to its last row."""
         self._load_rows()

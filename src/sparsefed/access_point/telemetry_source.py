@@ -49,6 +49,7 @@ class TelemetrySource:
         self._history = TelemetryHistory(storage, columns)
         self.freshness = FreshnessMonitor(host)
         self._follower.known_interval = self._history.estimate_interval()
+        self._follower.known_time = self._history.get_last_time()
         self._new_times: NDArray[np.float64] = np.empty(0)
         self._recent_rows = _select_newest_rows(rows := self._follower.start(), HISTORY_ROW_COUNT)
         self._adopt_rows(rows)

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from datetime import tzinfo
+from itertools import takewhile
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,15 +21,29 @@ def is_newest_first(times: _Times) -> bool:
     return bool(np.sign(np.diff(times)).sum() < -len(times) / 3)
 
 
-def resolve_repeated_hour(times: _Times, time_zone: tzinfo) -> None:
-    """Give the `times` that recur at the end of daylight saving time their second meaning."""
+def resolve_repeated_hour(times: _Times, time_zone: tzinfo, known_time: float) -> None:
+    """Give the `times` that recur at the end of daylight saving time their second meaning.
+
+    `known_time` is that of the newest row from before the file.
+    """
+    # A file that begins in the second pass has no step back. The rows around it show the pass.
+    second_times = (_convert_to_second_pass(time, time_zone) for time in times)
+    pairs = takewhile(lambda pair: pair[1] > pair[0] + 1, zip(times, second_times, strict=True))
+    if leading_times := [second_time for _, second_time in pairs]:
+        count = len(leading_times)
+        is_increasing = (np.diff(times[: count + 1]) > 0).all()
+        if is_increasing and (count < len(times) or times[-1] < known_time):
+            times[:count] = leading_times
     for first_row in np.flatnonzero(np.diff(times) <= 0) + 1:
         for row in range(first_row, len(times)):
-            moment = convert_to_datetime(times[row]).astimezone(time_zone)
-            time = moment.replace(fold=1).timestamp()
+            time = _convert_to_second_pass(times[row], time_zone)
             if not times[row] <= times[row - 1] < round(time, 3):
                 break
             times[row] = time
+
+
+def _convert_to_second_pass(time: float, time_zone: tzinfo) -> float:
+    return convert_to_datetime(time).astimezone(time_zone).replace(fold=1).timestamp()
 
 
 def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool_]:

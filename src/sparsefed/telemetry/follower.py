@@ -1,5 +1,6 @@
 """Follows a telemetry file that grows and rotates, in bounded memory."""
 
+import math
 from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
@@ -38,6 +39,8 @@ class TelemetryFollower:
         """What is wrong with the file as a whole, or with the lines that were read last."""
         self.known_interval: float | None = None
         """The interval of rows from before the file. It applies until the file confirms its own."""
+        self.known_time = -math.inf
+        """The timestamp of the newest row. It tells the two passes of a repeated hour apart."""
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that the last poll has added or changed."""
         self._path, self._lines = path, LineFollower(path)
@@ -93,11 +96,16 @@ class TelemetryFollower:
     def _update_telemetry(self) -> None:
         self._has_new_lines = False
         file = TelemetryFile(
-            self._parser, FOLLOWED_SECONDS, MAXIMUM_FOLLOWED_ROW_COUNT, self.known_interval
+            self._parser,
+            FOLLOWED_SECONDS,
+            MAXIMUM_FOLLOWED_ROW_COUNT,
+            self.known_interval,
+            self.known_time,
         )
         self._clear_line_faults()
         if file.telemetry.row_count:
             self._telemetry, self.new_times = file.telemetry, file.new_times
+            self.known_time = file.telemetry.end_time
             for samples in self._parser.batches:
                 samples["is_new"] = False
             self._discard_expired_samples(file.row_count)

@@ -23,7 +23,8 @@ _MINIMUM_CONFIRMING_ROW_COUNT = 12
 class TelemetryFile(Diagnostics):
     """The lines that `parser` has seen, as telemetry that is limited to its most recent rows.
 
-    `known_interval` is that of earlier rows. It applies until the file confirms its own.
+    `known_interval` and `known_time` describe earlier rows: their interval, which applies until the
+    file confirms its own, and the newest timestamp.
     """
 
     def __init__(
@@ -32,6 +33,7 @@ class TelemetryFile(Diagnostics):
         limit_seconds: float = math.inf,
         row_limit: float = math.inf,
         known_interval: float | None = None,
+        known_time: float = -math.inf,
     ) -> None:
         super().__init__(dict(parser.diagnostics.faults), set(parser.diagnostics.notes))
         self.header, self._columns, self._options = parser.header, parser.columns, parser.options
@@ -43,7 +45,9 @@ class TelemetryFile(Diagnostics):
         """The timestamps of the rows that a sample with `is_new` has created or completed."""
         if not parser.batches:
             return
-        ordered = self._order_rows(parser, self._select_series(parser), limit_seconds)
+        # An earlier row can have moved to its grid by half an interval.
+        known_time -= (interval or known_interval or 0) / 2
+        ordered = self._order_rows(parser, self._select_series(parser, known_time), limit_seconds)
         all_samples = self._drop_isolated_rows(ordered)
         samples = _select_last_seconds(all_samples, limit_seconds)
         self.row_count = len(samples)
@@ -60,7 +64,7 @@ class TelemetryFile(Diagnostics):
             if is_usable:
                 self.telemetry = self._build_telemetry(samples, interval)
 
-    def _select_series(self, parser: SampleParser) -> Samples:
+    def _select_series(self, parser: SampleParser, known_time: float) -> Samples:
         """Return the samples of one series, in the order of their measurement."""
         samples = parser.merge_batches()
         self._direction = -1 if chronology.is_newest_first(samples["time"]) else 1
@@ -77,7 +81,7 @@ class TelemetryFile(Diagnostics):
             self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
             if zone != "UTC":
                 samples = samples.copy()
-                chronology.resolve_repeated_hour(samples["time"], load_time_zone(zone))
+                chronology.resolve_repeated_hour(samples["time"], load_time_zone(zone), known_time)
         return samples
 
     def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:

@@ -51,6 +51,8 @@ class Surges:
     """The share of the device's past rows with an onset."""
     is_prior: bool = False
     """If True, no classifier has scored the rows."""
+    is_expected: Mask | bool = False
+    """The rows with a due job, which keep their flag under any fleet threshold."""
 
     @classmethod
     def from_prior(cls, row_count: int) -> "Surges":
@@ -61,11 +63,12 @@ class Surges:
     def add_onsets(self, is_expected: Mask, probability: float) -> "Surges":
         """Return a copy with a flag, and at least `probability`, where `is_expected` is set."""
         probabilities = np.maximum(self.probabilities, np.float32(probability) * is_expected)
-        return Surges(probabilities, self.flags | is_expected, self.onset_rate)
+        return Surges(probabilities, self.flags | is_expected, self.onset_rate, False, is_expected)
 
     def compute_scores(self) -> Floats:
         """Return what the fleet's threshold applies to: 1 is always a flag, and 0 never."""
         is_exceptional = self.flags & (self.probabilities > _EXCEPTIONAL_LIFT * self.onset_rate)
+        is_exceptional |= self.is_expected
         return np.where(is_exceptional, np.float32(1), self.probabilities * (self.onset_rate > 0))
 
     def select_flags(self, fleet_threshold: float | None) -> Mask:
