@@ -49,9 +49,11 @@ def list_failures(device):
     return list(map(str, device.observer.failures))
 
 
-def check_meter(device):
+def check_meter(device, timeout_count=0):
     """The meter also charges packets that may arrive after a close, such as a late verdict."""
     wire_bytes = device.daily_wire_bytes.total()
+    # After a timeout, the gateway may retransmit the verdict 16 times, and each gets a reset.
+    wire_bytes += timeout_count * 16 * (160 + 2 * 66)
     assert wire_bytes <= device.runner.meter.get_spent_bytes() <= wire_bytes + 600
 
 
@@ -63,7 +65,7 @@ def test_upload_leaves_a_paused_node_without_a_backoff_and_the_device_returns(de
     assert device.wake_time == device.host.time
     device.run_step()
     assert count_acknowledgements(device) == 1
-    check_meter(device)
+    check_meter(device, timeout_count=1)
 
     nodes[0].is_paused = False
     run_devices([device], START_TIME + 2.9 * SECONDS_PER_HOUR)
@@ -88,7 +90,7 @@ def test_paused_node_does_not_get_a_large_payload(device, nodes, monkeypatch):
 
     assert list_failures(device) == ["the gateway was silent for 1.2 s"]
     assert (count_acknowledgements(device), b"".join(written).count(payload)) == (1, 1)
-    check_meter(device)
+    check_meter(device, timeout_count=1)
 
 
 def test_timeout_grows_while_every_node_is_silent(device, nodes):

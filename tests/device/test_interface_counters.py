@@ -2,7 +2,6 @@
 
 import collections
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,22 +17,15 @@ from tests.support.devices.device_doubles import (
     count_acknowledgements,
     create_square_manifest,
 )
+from tests.support.devices.device_link import run_in_thread
 
 # Long enough for the gateway's first retransmissions after a lost reset.
 STRAY_PACKET_SECONDS = 0.5
 
 
-def run_in_thread(function, *arguments):
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(function, *arguments).result()
-
-
 @pytest.fixture(autouse=True)
 def _require_namespaces():
-    try:
-        run_in_thread(device_link.enter_new_namespace)
-    except PermissionError:
-        pytest.skip("network namespaces need CAP_SYS_ADMIN")
+    device_link.require_namespaces()
 
 
 def measure_days(directory, side, settings, loss, day_count, response_loss=0.0):

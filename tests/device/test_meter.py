@@ -204,3 +204,42 @@ def test_no_true_day_exceeds_the_budget(daily_bytes, hour, schedule):
         else:
             device.meter.commit_bytes(size)
     assert max(totals.values(), default=0) <= daily_bytes
+
+
+def restart_process(device, seconds):
+    """The machine keeps running, and nothing saves the meter."""
+    device.host.time += seconds
+    device.meter = WireMeter(device.storage, device.credential, device.host.get_uptime, Observer())
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_spent_day_ends_for_a_process_that_restarts_every_minute(is_lost):
+    device = MeteredDevice(10**7, hour=20)
+    device.spend(9_790_000)
+    if is_lost:
+        device.storage.delete("meter")
+        restart_process(device, 0)
+    minute_count = int(device.meter.get_wait_seconds(2_000) // 60)
+    assert minute_count > 30
+    for _ in range(minute_count - 1):
+        restart_process(device, 60)
+        assert device.meter.get_wait_seconds(2_000) > 0
+    restart_process(device, 120)
+    assert device.meter.get_wait_seconds(2_000) == 0
+
+
+def test_uptime_of_another_boot_does_not_end_the_day(monkeypatch):
+    device = MeteredDevice(hour=20)
+    device.spend(96_000)
+    monkeypatch.setattr("sparsefed.device.meter._read_boot_id", lambda: "another machine")
+    restart_process(device, SECONDS_PER_DAY)
+    assert device.meter.get_wait_seconds(2_000) >= 4 * SECONDS_PER_HOUR
+
+
+def test_reservation_of_a_process_that_is_killed_after_midnight_counts_for_the_new_day():
+    device = MeteredDevice(hour=23.9)
+    device.meter.reserve(50_000)
+    restart_process(device, 800)
+    device.receive_reply()
+    assert device.meter.day == FIRST_DAY + 1
+    assert device.meter.get_spent_bytes() >= 50_000

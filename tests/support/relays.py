@@ -13,9 +13,9 @@ class Relay(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
 
-    def __init__(self, target=None):
-        super().__init__(("127.0.0.1", 0), None)
-        self.address = f"127.0.0.1:{self.server_address[1]}"
+    def __init__(self, target=None, host="127.0.0.1"):
+        super().__init__((host, 0), None)
+        self.address = f"{host}:{self.server_address[1]}"
         self.target = target
         self.connection_count = self.relayed_bytes = 0
         self.is_paused = False

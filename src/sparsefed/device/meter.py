@@ -6,16 +6,20 @@ known to belong to the meter's day are *dated*. All others are *undated*: they c
 day that they could belong to, until a reply dates them or a full day of uptime has passed.
 """
 
+import functools
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.anchors import Anchor, sync_anchor, touch_anchor
+from sparsefed.device.state.anchors import Anchor, is_anchor_current, touch_anchor
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
+from sparsefed.protocol.slack import compute_margin_bytes
 from sparsefed.units import SECONDS_PER_DAY
 
 METER_FILE_NAME = "meter"
@@ -26,9 +30,8 @@ _CLOCK_TOLERANCE_SECONDS = 120
 _RESERVATION_SECONDS = 900
 _UNDATED_SECONDS = SECONDS_PER_DAY + _CLOCK_TOLERANCE_SECONDS
 _MAXIMUM_UNDATED_COUNT = 24
-_FULL_SEGMENT_BYTES = 1_600
-_MAXIMUM_MARGIN_BYTES = 131_072
 _RECOVERY_EXCHANGE_BYTES = 2_600
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 class BudgetExhaustedError(Exception):
@@ -46,6 +49,12 @@ class _Usage:
 
 
 @dataclass(frozen=True, slots=True)
+class _BootTime:
+    boot_id: str
+    host_uptime: float
+
+
+@dataclass(frozen=True, slots=True)
 class MeterState:
     day: int
     daily_bytes: int
@@ -55,6 +64,8 @@ class MeterState:
     undated: tuple[_Usage, ...] = ()
     is_recovering: bool = False
     anchor: Anchor | None = None
+    idle_since: _BootTime | None = None
+    """The time from which `uptime` advances without a process, until the machine reboots."""
 
     def count_undated_bytes(self, uptime: float) -> int:
         return sum(usage.size for usage in self.undated if usage.expiry > uptime)
@@ -71,12 +82,6 @@ def write_first_meter(storage: StateStorage, credential: Credential) -> None:
 
 def load_meter_state(storage: StateStorage, observer: Observer) -> MeterState | None:
     return load_record(storage, METER_FILE_NAME, MeterState, observer)
-
-
-def compute_margin_bytes(daily_bytes: int) -> int:
-    """Return the bytes left unplanned for retransmissions, which only the kernel controls."""
-    one_segment = min(_FULL_SEGMENT_BYTES, daily_bytes // 10)
-    return min(max(daily_bytes // 32, one_segment), _MAXIMUM_MARGIN_BYTES)
 
 
 def compute_recovery_bytes(daily_bytes: int) -> int:
@@ -98,15 +103,23 @@ class WireMeter:
         observer: Observer,
     ) -> None:
         self._storage = storage
-        self._state = _load_state(storage, credential, observer)
+        stored_state = load_meter_state(storage, observer)
+        self._state = stored_state or _create_lost_state(credential, observer)
         self._anchor = self._state.anchor
         self._next_anchor: Anchor | None = None
         self._saved_state = self._state
-        boot_offset = self._state.uptime - get_uptime()
+        self._get_host_uptime, host_uptime = get_uptime, get_uptime()
+        boot_offset = self._state.uptime - host_uptime
+        if (idle_since := self._state.idle_since) and idle_since.boot_id == _read_boot_id():
+            boot_offset += max(host_uptime - idle_since.host_uptime, 0.0)
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
         self._reserved_bytes = 0
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
         self._is_synchronized = False
+        if stored_state is None:
+            # Otherwise a process that exits early would start the wait for the time again.
+            with suppress(OSError):
+                self.save()
 
     @property
     def day(self) -> int:
@@ -143,22 +156,29 @@ class WireMeter:
                 return expiry - now
         return float(SECONDS_PER_DAY)
 
-    def require_bytes(self, size: int) -> None:
-        """Raise BudgetExhaustedError unless `size` more wire bytes leave half of the margin."""
+    def get_remaining_bytes(self) -> int:
+        """Return the wire bytes that may still move, with the margin."""
+        return max(self._get_available_bytes(self._get_uptime()), 0)
+
+    def require_bytes(self, size: int, slack_bytes: int = 0) -> None:
+        """Raise BudgetExhaustedError unless `size` more wire bytes fit.
+
+        They must leave `slack_bytes`, and at least half of the margin.
+        """
         now = self._get_uptime()
-        available_bytes = self._get_available_bytes(now)
-        if size + self._get_margin_bytes(now) // 2 > available_bytes:
+        available_bytes, margin_bytes = self._get_available_bytes(now), self._get_margin_bytes(now)
+        if size + (max(margin_bytes // 2, slack_bytes) if margin_bytes else 0) > available_bytes:
             raise BudgetExhaustedError(
                 f"the transfer needs {size} wire bytes and {max(available_bytes, 0)} are left"
             )
 
-    def reserve(self, required_bytes: int, possible_bytes: int = 0) -> None:
+    def reserve(self, required_bytes: int, possible_bytes: int = 0, slack_bytes: int = 0) -> None:
         """Make sure that the saved meter covers the unsettled bytes of a transfer.
 
-        `required_bytes` have moved or are committed, and must fit. `possible_bytes` more may arrive
-        unannounced; the coordinator limits those to what is available.
+        `required_bytes` have moved or are committed, and must fit with `slack_bytes`.
+        `possible_bytes` more may arrive; the coordinator limits those to what is available.
         """
-        self.require_bytes(required_bytes)
+        self.require_bytes(required_bytes, slack_bytes)
         now = self._get_uptime()
         available_bytes, margin_bytes = self._get_available_bytes(now), self._get_margin_bytes(now)
         covered_bytes = required_bytes + possible_bytes
@@ -204,20 +224,26 @@ class WireMeter:
         self._save_reservation(self._reserved_bytes)
 
     def _save_reservation(self, size: int) -> None:
-        self._write_state(self._add_usage(size, _RESERVATION_SECONDS))
+        # Reserved bytes are dated at this save, so the time in which they can move must not count.
+        host_uptime = self._get_host_uptime() + (_RESERVATION_SECONDS if size else 0)
+        idle_since = _BootTime(boot_id, host_uptime) if (boot_id := _read_boot_id()) else None
+        state = self._add_usage(size, _RESERVATION_SECONDS)
+        self._write_state(replace(state, idle_since=idle_since))
         self._reserved_bytes = size
 
     def _write_state(self, state: MeterState) -> None:
         """Save `state`, so that no copy of the file that counts fewer bytes stays valid."""
         storage, now = self._storage, state.uptime
         is_covered = state.count_spent_bytes(now) <= self._saved_state.count_spent_bytes(now)
-        if (is_covered and self._next_anchor) or not isinstance(storage, DirectoryStorage):
+        if not isinstance(storage, DirectoryStorage) or (
+            is_covered and self._next_anchor and is_anchor_current(storage, self._anchor)
+        ):
             overwrite_record(storage, METER_FILE_NAME, replace(state, anchor=self._anchor))
         else:
             index = self._anchor.index if self._anchor else 0
-            # A failed write may have stored this anchor, so a retry must not renew it.
-            self._next_anchor = self._next_anchor or touch_anchor(storage, 1 - index)
-            sync_anchor(storage, self._next_anchor)
+            # A failed write may have stored this anchor, so a retry renews it only if it is lost.
+            if not is_anchor_current(storage, self._next_anchor):
+                self._next_anchor = touch_anchor(storage, 1 - index)
             overwrite_record(storage, METER_FILE_NAME, replace(state, anchor=self._next_anchor))
             self._anchor, self._next_anchor = self._next_anchor, None
             self._next_anchor = touch_anchor(storage, index)
@@ -257,9 +283,14 @@ class WireMeter:
         return 0 if self._is_recovery_due(uptime) else compute_margin_bytes(self.daily_bytes)
 
 
-def _load_state(storage: StateStorage, credential: Credential, observer: Observer) -> MeterState:
-    if state := load_meter_state(storage, observer):
-        return state
+@functools.cache
+def _read_boot_id() -> str | None:
+    with suppress(OSError):
+        return _BOOT_ID_PATH.read_text().strip()
+    return None
+
+
+def _create_lost_state(credential: Credential, observer: Observer) -> MeterState:
     observer.record_state_loss(METER_FILE_NAME, "without a meter, today counts as spent")
     daily_bytes = credential.daily_bytes
     lost_usage = _Usage(0.0, daily_bytes - compute_recovery_bytes(daily_bytes))

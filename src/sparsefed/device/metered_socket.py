@@ -3,11 +3,14 @@
 import errno
 import socket
 import struct
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
+from sparsefed.protocol.slack import compute_download_slack_bytes, count_retransmissions
 
 _MAXIMUM_SEGMENT_BYTES = 1_460
 _TIMESTAMP_OPTION_BYTES = 12
@@ -16,6 +19,8 @@ _SEGMENT_PAYLOAD_BYTES = _MAXIMUM_SEGMENT_BYTES - _TIMESTAMP_OPTION_BYTES
 _PACKET_HEADER_BYTES = {socket.AF_INET: 14 + 20 + 32, socket.AF_INET6: 14 + 40 + 32}
 _SYN_OPTION_BYTES = 8
 _SACK_OPTION_BYTES = 20
+# The two SYN segments, and the first request with its acknowledgement.
+_OPENING_WIRE_BYTES = 600
 # The reset that closes the connection, and one packet that crosses it.
 _CLOSING_PACKET_COUNT = 2
 _LOSS_SURCHARGE_DIVISOR = 14
@@ -30,7 +35,8 @@ _CONNECT_TIMEOUT_SECONDS = 5.0
 _REQUEST_AGE_FACTOR = 1.5
 _RETRANSMISSION_TIMEOUT_COUNT = 3
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
-_TCP_ESTABLISHED = 1
+_TCP_ESTABLISHED, _TCP_FIN_WAIT2, _TCP_CLOSE, _TCP_CLOSE_WAIT, _TCP_LAST_ACK = 1, 5, 7, 8, 9
+_CLOSE_POLL_SECONDS = 0.01
 _UNREACHABLE_ERRORS = (errno.ENETDOWN, errno.ENETUNREACH, errno.EHOSTUNREACH)
 
 
@@ -46,6 +52,8 @@ class _Counters(NamedTuple):
 
     state: int
     snd_mss: int
+    unacked: int
+    rcv_ssthresh: int
     rtt: int
     rttvar: int
     bytes_received: int
@@ -58,7 +66,7 @@ class _Counters(NamedTuple):
     rcv_ooopack: int
 
 
-_TCP_INFO = struct.Struct("=B15xI48xII52xQII8xI36xI4xQQ8xI")
+_TCP_INFO = struct.Struct("=B15xI4xI36xIII52xQII8xI36xI4xQQ8xI")
 
 
 def estimate_wire_bytes(size: int) -> int:
@@ -103,9 +111,21 @@ class MeteredSocket:
         # A response is a run of full segments and one shorter one. Any other may be a duplicate.
         self._response_start = self._largest_response_bytes = self._earlier_segment_count = 0
         self._response_end: int | None = 0
+        self._largest_window_bytes = 0
 
-    def connect(self, address: Any, wire_bytes: int) -> None:
-        """Connect, after reserving `wire_bytes` for the exchange that must follow."""
+    def connect(self, address: Any, wire_bytes: int, response_bytes: int | None) -> None:
+        """Connect, after reserving `wire_bytes` for the exchange that must follow.
+
+        The peer's first response has at most `response_bytes` (None: unknown), whatever is left.
+        """
+        if response_bytes is None:
+            first_bytes = min(
+                self._estimate_stray_bytes(self._buffer_bytes), self._meter.daily_bytes // 4
+            )
+        else:
+            first_bytes = self._estimate_stray_bytes(response_bytes)
+            first_bytes += self._estimate_retransmitted_bytes(response_bytes)
+        self._meter.require_bytes(_OPENING_WIRE_BYTES, first_bytes)
         self._meter.reserve(wire_bytes, estimate_wire_bytes(self._buffer_bytes))
         for level, option, value in (
             (socket.IPPROTO_TCP, socket.TCP_MAXSEG, _MAXIMUM_SEGMENT_BYTES),
@@ -175,24 +195,84 @@ class MeteredSocket:
         self._meter.commit_bytes(size, closing_bytes)
 
     def close(self, error: Exception | None) -> None:
-        """Close the connection and charge its bytes, with those that `error` leaves in flight."""
+        """Close the connection, and charge its bytes with all that may still arrive."""
+        is_silent = (
+            isinstance(error, TimeoutError) or getattr(error, "errno", 0) in _UNREACHABLE_ERRORS
+        )
+        has_ended = isinstance(error, ConnectionError)
+        is_confirmed = not (is_silent or has_ended) and self._confirm_close()
         counters = self._read_counters()
         self._socket.close()
         wire_bytes = self._count_wire_bytes(counters)
-        if counters.segs_in:
+        stray_bytes = 0
+        if is_confirmed:
+            wire_bytes += self._header_bytes
+            if counters.state != _TCP_CLOSE:
+                stray_bytes = self._estimate_stray_bytes(self._count_in_flight_bytes(counters))
+        elif counters.segs_in:
             wire_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
-        else:  # Each SYN may still get a response, which the kernel then resets.
+            stray_bytes = self._bound_stray_bytes(counters, wire_bytes, has_ended)
+        elif counters.segs_out:  # Each SYN may still get a response, which the kernel then resets.
             wire_bytes += counters.segs_out * _CLOSING_PACKET_COUNT * self._header_bytes
+            stray_bytes = self._estimate_retransmitted_bytes(0)
+        wire_bytes = max(wire_bytes - self._committed_bytes, 0)
+        # The coordinator sends nothing for which the budget has no room.
+        room_bytes = max(self._meter.get_remaining_bytes() - wire_bytes, 0)
+        self._meter.commit_bytes(wire_bytes + min(stray_bytes, room_bytes))
+
+    def _confirm_close(self) -> bool:
+        """Return whether the peer has acknowledged a FIN, and so will retransmit nothing.
+
+        A reset alone is cheaper, but no counter shows its loss and the retransmissions that follow.
+        """
+        counters = self._read_counters()
+        if counters.unacked or self._count_in_flight_bytes(counters) > _SEGMENT_PAYLOAD_BYTES:
+            return False
+        self.start_request()
+        seconds = min(self._compute_timeout_seconds(counters), _CONNECT_TIMEOUT_SECONDS)
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_WR)
+            for _ in range(round(seconds / _POLL_SECONDS)):
+                with suppress(TimeoutError):
+                    self._socket.recv(_SEGMENT_PAYLOAD_BYTES)
+                    break
+                if self._read_counters().state == _TCP_FIN_WAIT2:
+                    break
+            # If the peer has closed first, `recv` does not wait.
+            for _ in range(round(seconds / _CLOSE_POLL_SECONDS)):
+                if self._read_counters().state != _TCP_LAST_ACK:
+                    break
+                time.sleep(_CLOSE_POLL_SECONDS)
+        return self._read_counters().state in (_TCP_FIN_WAIT2, _TCP_CLOSE)
+
+    def _bound_stray_bytes(self, counters: _Counters, wire_bytes: int, has_ended: bool) -> int:
+        """Return the wire bytes that can follow a reset, which may be delayed or lost."""
+        response_bytes = counters.bytes_received - self._response_start
+        in_flight_bytes = self._count_in_flight_bytes(counters)
+        if not has_ended:
+            size = self._estimate_stray_bytes(in_flight_bytes)
+            size += counters.unacked * _CLOSING_PACKET_COUNT * self._header_bytes
+            # A request that has not arrived has not acknowledged the previous response either.
+            earlier_bytes = self._largest_response_bytes if counters.unacked else 0
+            oldest_bytes = max(earlier_bytes, response_bytes + in_flight_bytes)
+            return size + self._estimate_retransmitted_bytes(oldest_bytes)
+        # A middlebox can reset a connection while the rest of a response is on its way.
+        is_interrupted = counters.state == _TCP_CLOSE and response_bytes > 0
+        size = self._estimate_stray_bytes(in_flight_bytes) if is_interrupted else 0
         if counters.bytes_retrans or counters.rcv_ooopack:
-            # A lossy link can lose the reset too. The gateway then retransmits to a closed socket.
-            wire_bytes += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, _SEGMENT_PAYLOAD_BYTES)
-        if error is not None and not isinstance(error, ConnectionError):
-            in_flight_bytes = self._count_incoming_bytes(counters)
-            if isinstance(error, TimeoutError) or getattr(error, "errno", 0) in _UNREACHABLE_ERRORS:
-                # A silent peer has stopped sending; one retransmission later it gets the reset.
-                in_flight_bytes = min(in_flight_bytes, _SEGMENT_PAYLOAD_BYTES)
-            wire_bytes += estimate_wire_bytes(in_flight_bytes)
-        self._meter.commit_bytes(max(wire_bytes - self._committed_bytes, 0))
+            size += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, _SEGMENT_PAYLOAD_BYTES)
+        return size
+
+    def _estimate_stray_bytes(self, size: int) -> int:
+        """Return the wire bytes of `size` payload bytes, if a reset answers each segment."""
+        segment_count = _count_segments(size, _SEGMENT_PAYLOAD_BYTES)
+        return size + segment_count * _CLOSING_PACKET_COUNT * self._header_bytes
+
+    def _estimate_retransmitted_bytes(self, response_bytes: int) -> int:
+        """Return the wire bytes with which a peer repeats the oldest segment of a response."""
+        segment_bytes = min(max(response_bytes, 1), _SEGMENT_PAYLOAD_BYTES)
+        count = count_retransmissions(self._meter.daily_bytes)
+        return count * self._estimate_stray_bytes(segment_bytes)
 
     def _wait_for(self, operation: Callable[[Any], Any], argument: Any, outgoing_bytes: int) -> Any:
         """Repeat a socket operation until it returns, or the timeout passes without progress."""
@@ -225,11 +305,25 @@ class MeteredSocket:
         required_bytes = self._count_wire_bytes(counters) - self._committed_bytes
         required_bytes += estimate_wire_bytes(outgoing_bytes)
         required_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
-        incoming_bytes = estimate_wire_bytes(self._count_incoming_bytes(counters))
+        size = self._count_incoming_bytes(counters)
+        retransmitted_bytes = self._estimate_retransmitted_bytes(size)
         if self._response_end is None:
-            self._meter.reserve(required_bytes, incoming_bytes)
-        else:
-            self._meter.reserve(required_bytes + incoming_bytes)
+            self._meter.reserve(required_bytes, estimate_wire_bytes(size) + retransmitted_bytes)
+            return
+        is_download = self._response_end - self._response_start > _SEGMENT_PAYLOAD_BYTES
+        slack_bytes = compute_download_slack_bytes(self._meter.daily_bytes) if is_download else 0
+        required_bytes += estimate_wire_bytes(size)
+        self._meter.reserve(required_bytes, retransmitted_bytes, slack_bytes)
+
+    def _count_in_flight_bytes(self, counters: _Counters) -> int:
+        """Return the most payload that the peer can have sent beyond what has arrived."""
+        if counters.state == _TCP_CLOSE_WAIT:
+            return 0
+        window_bytes = min(self._largest_window_bytes, self._buffer_bytes)
+        # A peer that has exceeded the expected size, such as a captive portal, may send any amount.
+        if self._response_end is None or counters.bytes_received > self._response_end:
+            return window_bytes
+        return min(self._count_incoming_bytes(counters), window_bytes)
 
     def _count_incoming_bytes(self, counters: _Counters) -> int:
         """Return the most payload that can arrive unless this side reads more."""
@@ -267,4 +361,7 @@ class MeteredSocket:
 
     def _read_counters(self) -> _Counters:
         data = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        return _Counters._make(_TCP_INFO.unpack(data))
+        counters = _Counters._make(_TCP_INFO.unpack(data))
+        # The kernel advertises no window above this threshold.
+        self._largest_window_bytes = max(self._largest_window_bytes, counters.rcv_ssthresh)
+        return counters

@@ -20,7 +20,7 @@ from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.metered_socket import estimate_wire_bytes
 from sparsefed.device.reporter import Reporter
 from sparsefed.device.routing.announcements import AnnouncedAddresses
-from sparsefed.device.schedule import ContactSchedule
+from sparsefed.device.schedule import ContactSchedule, compute_affordable_seconds
 from sparsefed.device.state.epochs import IdentityError
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.trainer import Trainer
@@ -48,7 +48,7 @@ _REPLY_BYTES = 160
 # A crash loses at most this much of a download.
 _DOWNLOAD_CHUNK_BYTES = 1 << 18
 # The saved uptime is the meter's only clock. The interval doubles, to spare the flash.
-_FIRST_SAVE_SECONDS = 900.0
+_FIRST_SAVE_SECONDS = 60.0
 _MAXIMUM_SAVE_SECONDS = float(SECONDS_PER_HOUR)
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _PERMANENT_STATUS_SECONDS = 900.0
@@ -271,6 +271,9 @@ class Runner:
             self._schedule.wait_for_budget(self.meter.get_wait_seconds(self.meter.daily_bytes // 2))
             return
         minimum_seconds = _PERMANENT_STATUS_SECONDS if isinstance(error, IdentityError) else 0.0
+        if isinstance(error, UnusableModelError):
+            # Each retry downloads the manifest again.
+            minimum_seconds = compute_affordable_seconds(error.offer_bytes / self.meter.daily_bytes)
         if isinstance(error, StatusError):
             is_renewable = self._renewal is not None and self._renewal.handle_status(error.status)
             is_permanent = error.status in _PERMANENT_STATUSES and not is_renewable

@@ -47,6 +47,11 @@ class _ScheduleRecord:
     protocol_version: int = 1
 
 
+def compute_affordable_seconds(budget_share: float) -> float:
+    """Return the interval at which retries that each cost `budget_share` may be repeated."""
+    return SECONDS_PER_DAY * budget_share / _RETRY_BUDGET_SHARE
+
+
 class ContactSchedule:
     """All times are uptimes of the host."""
 
@@ -138,10 +143,9 @@ class ContactSchedule:
             self.next_contact = retry
             self.save()
         else:
-            affordable_seconds = SECONDS_PER_DAY * budget_share / _RETRY_BUDGET_SHARE
             seconds = min(
                 self._round_seconds * (2 ** (exponent - _QUICK_RETRY_COUNT) - 1) / 2,
-                max(affordable_seconds, _MINIMUM_BACKOFF_LIMIT_SECONDS),
+                max(compute_affordable_seconds(budget_share), _MINIMUM_BACKOFF_LIMIT_SECONDS),
                 _MAXIMUM_BACKOFF_SECONDS,
             )
             self._wait_for_round(now + max(seconds, minimum_seconds) * jitter)

@@ -178,7 +178,10 @@ class Transport:
         except OSError:
             raw_socket.close()
             raise
-        self._socket.connect(address, wire_bytes)
+        # A proxy can answer with an error page of any size.
+        self._socket.connect(
+            address, wire_bytes, None if self._proxy else _HANDSHAKE_RESPONSE_BYTES
+        )
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)

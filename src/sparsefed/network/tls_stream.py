@@ -145,6 +145,11 @@ class TlsStream:
             with suppress(OSError):
                 self._socket.shutdown(socket.SHUT_RDWR)
 
+    def set_user_timeout(self, seconds: float) -> None:
+        """Make the kernel drop the connection after `seconds` of unanswered retransmissions."""
+        milliseconds = round(1_000 * min(seconds, PROGRESS_TIMEOUT_SECONDS))
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, milliseconds)
+
     def enable_reset(self) -> None:
         """Make `close` discard what the kernel has not yet delivered, and reset the connection."""
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

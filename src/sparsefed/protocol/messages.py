@@ -199,7 +199,7 @@ class ModelOffer:
     """The model that has replaced the cluster's earlier ones."""
 
     manifest: bytes
-    """From `compress_manifest`."""
+    """From `compress_manifest`, or empty if the rest of the device's budget is too small."""
     is_pending_acknowledged: bool
     """For a pending update of an earlier model, this is final: it can no longer be accepted."""
 

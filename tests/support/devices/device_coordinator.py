@@ -5,6 +5,7 @@ import contextlib
 import threading
 
 import numpy as np
+from msgspec.structs import replace
 
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.downloads.differences import DifferenceStore
@@ -102,6 +103,13 @@ class ThreadedCoordinator:
             values = values | {records.EPOCH_KEY: records.encode_value(epoch)}
         self._run(self._context.metadata.transact({}, values, deleted_ranges))
         self._harness.publisher = Publisher(self._context)
+
+    def set_daily_bytes(self, daily_bytes):
+        """Change the budget, and keep the sizes that were planned for the old one."""
+        control = self.view.control
+        control = replace(control, plan=replace(control.plan, daily_bytes=daily_bytes))
+        puts = {records.CONTROL_KEY: records.encode_value(control)}
+        self._run(self._context.metadata.transact({}, puts))
 
     def _run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()

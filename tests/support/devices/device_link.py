@@ -15,7 +15,11 @@ import struct
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
+
+import pytest
 
 GATEWAY_ADDRESS, DEVICE_ADDRESS = "10.0.0.1", "10.0.0.2"
 
@@ -29,6 +33,18 @@ def enter_new_namespace():
     """Move the calling thread into a new network namespace, or raise OSError."""
     if ctypes.CDLL(None, use_errno=True).unshare(_CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNET) failed")
+
+
+def run_in_thread(function, *arguments):
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(function, *arguments).result()
+
+
+def require_namespaces():
+    try:
+        run_in_thread(enter_new_namespace)
+    except PermissionError:
+        pytest.skip("network namespaces need CAP_SYS_ADMIN")
 
 
 def create_interface(address):
@@ -74,16 +90,52 @@ class LossyRelay:
         for descriptor in self._peers:
             os.close(descriptor)
 
+    def _choose_release_time(self, source, frame):
+        return time.monotonic()
+
     def _relay_frames(self):
         frames, idle_times = [], dict.fromkeys(self._peers, 0.0)
         while not self._is_stopping:
             timeout = max(frames[0][0] - time.monotonic(), 0) if frames else 0.1
             for descriptor in select.select(list(self._peers), [], [], timeout)[0]:
                 frame = os.read(descriptor, 2_048)
-                if self._generator.random() >= self._loss:
-                    start_time = max(time.monotonic(), idle_times[descriptor])
+                release_time = self._choose_release_time(descriptor, frame)
+                if self._generator.random() >= self._loss and release_time is not None:
+                    start_time = max(release_time, idle_times[descriptor])
                     idle_times[descriptor] = start_time + len(frame) / self._bytes_per_second
                     arrival_time = idle_times[descriptor] + self._delay_seconds
                     heapq.heappush(frames, (arrival_time, self._peers[descriptor], frame))
             while frames and frames[0][0] <= time.monotonic():
                 os.write(*heapq.heappop(frames)[1:])
+
+
+class LinkFault(NamedTuple):
+    """Starts when the link has carried `start_bytes`. Without `is_cut`, frames are only held."""
+
+    start_bytes: int
+    is_downlink: bool
+    is_cut: bool
+    seconds: float
+
+
+class FaultyRelay(LossyRelay):
+    """`descriptors` are the gateway's end and the device's. `faults` are in ascending order."""
+
+    def __init__(self, descriptors, faults, loss=0.0, seed=0):
+        super().__init__(descriptors, loss, 0.005, seed)
+        self.faults, self.end_time = list(faults), 0.0
+        self._gateway_end = descriptors[0]
+        self._active_faults = {}
+        self._carried_bytes = 0
+
+    def _choose_release_time(self, source, frame):
+        now = time.monotonic()
+        if self.faults and self._carried_bytes >= self.faults[0].start_bytes:
+            fault = self.faults.pop(0)
+            self._active_faults[fault.is_downlink] = now + fault.seconds, fault.is_cut
+            self.end_time = max(self.end_time, now + fault.seconds)
+        end_time, is_cut = self._active_faults.get(source == self._gateway_end, (now, False))
+        if is_cut and now < end_time:
+            return None
+        self._carried_bytes += len(frame)
+        return max(now, end_time)

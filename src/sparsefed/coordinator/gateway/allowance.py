@@ -7,6 +7,7 @@ from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import CheckIn
+from sparsefed.protocol.slack import compute_download_slack_bytes, compute_margin_bytes
 from sparsefed.units import SECONDS_PER_DAY
 
 
@@ -18,6 +19,16 @@ def compute_wire_limit(
     spent_bytes = get_spent_bytes(record.ledger, check_in)
     wire_bytes = plan.daily_bytes - spent_bytes - plan.contact_overhead_bytes
     return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
+
+
+def compute_download_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:
+    """Return the bytes that a response may carry, so that their retransmissions fit too.
+
+    The check-in has counted the meter's margin. An upload may use the rest of the slack afterwards.
+    """
+    daily_bytes = context.view.control.plan.daily_bytes
+    reserve = compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
+    return max(compute_wire_limit(context, record, check_in, reserve), 0)
 
 
 def compute_payload_limits(

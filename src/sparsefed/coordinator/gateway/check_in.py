@@ -150,6 +150,8 @@ def _create_offer(
 ) -> ModelOffer | None:
     if len(manifest := compress_manifest(context.manifest)) > MAXIMUM_COMPRESSED_BYTES:
         return None  # Only a cluster's first model can be this large.
+    if len(manifest) > allowance.compute_download_limit(context, record, check_in):
+        manifest = b""  # With no offer at all, the device would stop using the model that it has.
     pending = check_in.pending
     verdict = pending and decide_query(context, record, pending).reply.verdict
     return ModelOffer(manifest, verdict is Verdict.ACKNOWLEDGED)
@@ -215,8 +217,9 @@ async def _start_transfer(
         context, record, selection.find_backoff_time(context, record, exclusion)
     )
     payload_limits = allowance.compute_payload_limits(context, record, check_in, len(shells))
+    response_limit = allowance.compute_download_limit(context, record, check_in)
     download_limits = [
-        limit - (0 if exclusion else shell.upload_bytes)
+        min(limit - (0 if exclusion else shell.upload_bytes), response_limit)
         for limit, shell in zip(payload_limits, plan.shells, strict=False)
     ]
     period_slots = plan.tiers[record.tier].period_slots
@@ -250,8 +253,9 @@ def _repeat_transfer(
     shells = check_in.shells[: context.get_shell_count(record)]
     # A repeat is free in the ledger, but the failed attempts have cost the device wire bytes.
     wire_limit = allowance.compute_wire_limit(context, record, check_in)
+    response_limit = allowance.compute_download_limit(context, record, check_in)
     rejected = context.rejected
-    parts, current_count = resume_download(head, rejected, shells, transfer.parts, wire_limit)
+    parts, current_count = resume_download(head, rejected, shells, transfer.parts, response_limit)
     if parts:
         record = replace(record, ledger=ledger.count_download_repeat(record.ledger))
     if parts != resume_download(head, rejected, shells, transfer.parts, plan.daily_bytes).parts:

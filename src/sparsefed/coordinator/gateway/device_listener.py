@@ -189,6 +189,7 @@ class Listener:
         start_request = functools.partial(self._start_request, stream)
         try:
             with contextlib.suppress(ConnectionError, TimeoutError):
+                connection.limit_retransmissions(self._gateway.smallest_daily_bytes)
                 while not self._is_stopping:
                     self._idle_streams[stream] = None
                     await connection.wait_for_request()

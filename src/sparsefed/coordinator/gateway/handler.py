@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import structlog
 
+from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.coordinator.clock.request_time import RequestClock
 from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError, Sender
 from sparsefed.coordinator.gateway.credentials import (
@@ -64,6 +65,8 @@ class Gateway:
         self._metrics = RequestMetrics(context.cache_directory)
         self._request_count = 0
         self._upload_bytes = 0
+        self.smallest_daily_bytes = MAXIMUM_DAILY_BYTES
+        """Of the replies so far. It stands for the budget of a device that is not yet known."""
         self._is_isolated = False
         self._request_timeouts: set[asyncio.Timeout] = set()
 
@@ -156,6 +159,8 @@ class Gateway:
             with self._reserve_capacity(request_count=1):
                 await self._credentials.refuse_retired(signed)
         reply, parts = await self._admit_request(connection, head, signed.prefix, message)
+        connection.limit_retransmissions(reply.daily_bytes, head)
+        self.smallest_daily_bytes = min(self.smallest_daily_bytes, reply.daily_bytes)
         outcome = reply.verdict or reply.reason or reply.action
         return _Response(outcome.name.lower(), [framing.encode_reply(reply), *parts])
 

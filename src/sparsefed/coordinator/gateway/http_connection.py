@@ -8,13 +8,14 @@ from http import HTTPStatus
 
 import httptools
 
-from sparsefed.network.tls_stream import TlsStream
+from sparsefed.network.tls_stream import PROGRESS_TIMEOUT_SECONDS, TlsStream
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import (
     FIRST_INTERIM_SECONDS,
     INTERIM_RESPONSE,
     SIMULATED_TIME_HEADER,
 )
+from sparsefed.protocol.slack import compute_user_timeout_seconds
 
 MAXIMUM_HEAD_BYTES = 8_192
 # A request must arrive within this time, plus the time of its received bytes at the minimum rate.
@@ -69,6 +70,13 @@ class HttpConnection:
 
     def get_server_name(self) -> bytes | None:
         return self._stream.get_server_name()
+
+    def limit_retransmissions(self, daily_bytes: int, head: RequestHead | None = None) -> None:
+        """Retransmit no more than a device with a budget of `daily_bytes` has reserved."""
+        seconds = compute_user_timeout_seconds(daily_bytes)
+        # The timeout also applies to a closed window, and a simulator can read late.
+        is_simulated = head is not None and _SIMULATED_TIME_HEADER in head.headers
+        self._stream.set_user_timeout(PROGRESS_TIMEOUT_SECONDS if is_simulated else seconds)
 
     async def wait_for_request(self) -> None:
         """Return once the first bytes of the next request have arrived."""

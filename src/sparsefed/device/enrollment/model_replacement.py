@@ -12,6 +12,7 @@ from typing import NoReturn
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.device.host import Host
+from sparsefed.device.meter import BudgetExhaustedError
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.epochs import EpochStore
 from sparsefed.device.state.state_files import load_record, write_state
@@ -34,6 +35,10 @@ class ModelReplaced(EnrollmentChanged):
 
 class UnusableModelError(Exception):
     """The device cannot run the cluster's model yet, and keeps its own."""
+
+    def __init__(self, message: str, offer_bytes: int) -> None:
+        super().__init__(message)
+        self.offer_bytes = offer_bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,7 +84,10 @@ def find_offer(agent: Agent, reply: Reply) -> ModelOffer | None:
 
 
 def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer) -> NoReturn:
-    """Retire the residual and raise ModelReplaced, or raise UnusableModelError."""
+    """Retire the residual and raise ModelReplaced, or raise UnusableModelError.
+
+    An offer without the manifest that the device needs raises BudgetExhaustedError.
+    """
     if identity.model_digest != agent.file_digest:
         _check_offer(host, identity, offer)
     if pending := agent.updates.pending:
@@ -102,6 +110,8 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
 
 
 def _check_offer(host: Host, identity: Identity, offer: ModelOffer) -> None:
+    if not offer.manifest:
+        raise BudgetExhaustedError("the manifest of the cluster's new model does not fit today")
     try:
         manifest = decompress_manifest(offer.manifest)
         if compute_model_digest(manifest) != identity.model_digest:
@@ -113,5 +123,6 @@ def _check_offer(host: Host, identity: Identity, offer: ModelOffer) -> None:
     except InputError as error:
         raise UnusableModelError(
             f"the device keeps its model and does not train, because it cannot use the cluster's "
-            f"new one: {error}"
+            f"new one: {error}",
+            len(offer.manifest),
         ) from error

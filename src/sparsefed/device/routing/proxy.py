@@ -12,8 +12,6 @@ TUNNEL_WIRE_BYTES = 600
 """A typical CONNECT request and its response. The meter counts the actual bytes."""
 
 _DEFAULT_PORT = 80
-_RESPONSE_BYTES = 200
-_ERROR_PAGE_BYTES = 4_096
 
 
 class ProxyError(OSError):
@@ -50,12 +48,12 @@ class Proxy:
         host = b"[%b]" % gateway.host if b":" in gateway.host else gateway.host
         target = b"%b:%d" % (host, gateway.port)
         head = b"CONNECT %b HTTP/1.1\r\nHost: %b\r\n" % (target, target)
-        connection.send(head + self._authorization + b"\r\n", _RESPONSE_BYTES)
+        connection.send(head + self._authorization + b"\r\n", None)
         response = read_head(lambda _: connection.receive(), connection.skip_interim_response)
         if not HTTPStatus.OK <= response.status < HTTPStatus.MULTIPLE_CHOICES:
             # The rest of an error page arrives after the close, and must be charged too.
-            page_bytes = _ERROR_PAGE_BYTES if response.body_bytes is None else response.body_bytes
-            connection.limit_response(response.size + page_bytes)
+            if response.body_bytes is not None:
+                connection.limit_response(response.size + response.body_bytes)
             raise ProxyError(
                 f"the proxy answered CONNECT {target.decode()} with HTTP status {response.status}"
             )

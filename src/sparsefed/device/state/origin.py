@@ -5,7 +5,7 @@ from pathlib import Path
 
 from sparsefed.device.meter import METER_FILE_NAME, load_meter_state, write_first_meter
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.anchors import Anchor, is_anchor_current, sync_anchor, touch_anchor
+from sparsefed.device.state.anchors import Anchor, is_anchor_current, touch_anchor
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.files import write_atomically
@@ -39,14 +39,13 @@ def discard_copied_meter(storage: DirectoryStorage, observer: Observer) -> None:
     origin = load_record(storage, ORIGIN_FILE_NAME, Anchor, observer)
     if not _has_started(enrollment_directory):
         if origin is None:
-            sync_anchor(storage, origin := touch_anchor(storage, 0))
+            origin = touch_anchor(storage, 0)
             write_state(storage, ORIGIN_FILE_NAME, origin)
         write_atomically(enrollment_directory / _STARTED_FILE_NAME, [])
-    if meter := load_meter_state(storage, observer):
-        anchor = meter.anchor or origin
-        if anchor is None or not is_anchor_current(storage, anchor):
-            observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
-            storage.delete(METER_FILE_NAME)
+    meter = load_meter_state(storage, observer)
+    if meter and not is_anchor_current(storage, meter.anchor or origin):
+        observer.record_state_loss(METER_FILE_NAME, "the state was replaced by a copy")
+        storage.delete(METER_FILE_NAME)
 
 
 def _has_started(enrollment_directory: Path) -> bool:

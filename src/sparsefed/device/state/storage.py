@@ -94,9 +94,10 @@ class DirectoryStorage:
         return [path.name for path in self.directory.iterdir() if path.is_file()]
 
     def _prepare_directory(self) -> None:
-        if self._is_prepared:
+        if self._is_prepared and self.directory.exists():
             return
-        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # A parent that has disappeared since may be in the middle of its replacement.
+        self.directory.mkdir(mode=0o700, parents=not self._is_prepared, exist_ok=True)
         sync_directory(self.directory.parent)
         # A power loss during `replace` leaves a temporary file that can be as large as the model.
         for path in self.directory.glob(".*.tmp"):

@@ -1,0 +1,135 @@
+"""Real agents spend whole budgets on a faulty link, measured by the kernel's interface counters."""
+
+import contextlib
+import dataclasses
+import random
+import time
+
+import pytest
+
+from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.settings import Settings
+from sparsefed.device.routing.proxy import Proxy
+from sparsefed.device.transport import CHECK_IN_WIRE_BYTES
+from sparsefed.units import SECONDS_PER_DAY
+from tests.support.coordinator_harness import START_TIME
+from tests.support.devices import device_link
+from tests.support.devices.device_coordinator import ThreadedCoordinator
+from tests.support.devices.device_doubles import (
+    VirtualDevice,
+    create_square_manifest,
+    run_devices,
+)
+from tests.support.devices.device_link import GATEWAY_ADDRESS, LinkFault, run_in_thread
+from tests.support.relays import Relay
+
+DAILY_BYTES = 100_000
+MANIFEST = dataclasses.replace(create_square_manifest(700), widths=(1.0,))
+RECIPE = Recipe(server_rate=64.0, full_rate_update_count=1, weight_decay=0.0, uplink_density=0.03)
+SETTINGS = Settings(daily_bytes=100_000_000, round_seconds=3_600, quorum=1, recipe=RECIPE)
+# The last retransmission of a gateway, with this budget, comes 1.6 s after the one before it.
+QUIET_SECONDS = 2.0
+
+
+class ErrorPageProxy(Relay):
+    """Answers with a page of 20 kB that has no Content-Length."""
+
+    def read_target(self, connection):
+        connection.recv(1_000)
+        connection.sendall(b"HTTP/1.0 503 Unavailable\r\n\r\n" + bytes(20_000))
+
+
+@pytest.fixture(autouse=True)
+def _require_namespaces():
+    device_link.require_namespaces()
+
+
+def train_model(coordinator):
+    """Make the download of a new device larger than its budget."""
+    trainer = VirtualDevice(coordinator, coordinator.credentials[0])
+    run_devices([trainer], START_TIME + 0.6 * SECONDS_PER_DAY)
+    trainer.close()
+
+
+def spend_budget(device, generator, power_loss_probability):
+    """Restart the device at once after each contact, until its meter allows no further one."""
+    for _ in range(300):
+        if device.wake_time > device.host.time + 10:
+            device.storage.delete("schedule")
+            device.reboot()
+        if device.runner.meter.get_wait_seconds(CHECK_IN_WIRE_BYTES):
+            return
+        has_power_loss = generator.random() < power_loss_probability
+        device.storage.crash_countdown = generator.randrange(4) if has_power_loss else None
+        device.run_step()
+        device.storage.crash_countdown = None
+
+
+def wait_for_stray_packets(relay):
+    time.sleep(max(relay.end_time - time.monotonic(), 0))
+    earlier_bytes = None
+    while earlier_bytes != (earlier_bytes := device_link.read_interface_bytes()):
+        time.sleep(QUIET_SECONDS)
+
+
+def measure_day(directory, faults=(), loss=0.0, scenario="download"):
+    """Return the bytes at the interface of one device on one day, and the device."""
+    generator, manifest = random.Random(len(faults)), MANIFEST
+    if scenario == "offer":
+        table = [generator.random() for _ in range(2_700)]
+        manifest = dataclasses.replace(MANIFEST, attributes={"table": table})
+    gateway_end = device_link.create_interface(GATEWAY_ADDRESS)
+    with contextlib.ExitStack() as stack:
+        coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, GATEWAY_ADDRESS)
+        stack.enter_context(coordinator)
+        if scenario == "offer":
+            coordinator.restore_metadata(coordinator.copy_metadata())
+            coordinator.manifest = MANIFEST  # The device's, whose host refuses any other.
+        elif scenario != "proxy":
+            train_model(coordinator)
+        coordinator.set_daily_bytes(DAILY_BYTES)
+        credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=DAILY_BYTES)
+        device = VirtualDevice(coordinator, credential, timeout_seconds=1.2)
+        stack.callback(device.close)
+        # Without an assignment, the download takes the whole budget.
+        device.host.has_training_data = lambda: scenario == "training"
+        if scenario == "proxy":
+            proxy = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
+            device.proxy = Proxy(f"http://{proxy.address}")
+            device.reboot()
+        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS)]
+        relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
+        spend_budget(device, generator, 0.1 if scenario == "training" else 0)
+        wait_for_stray_packets(relay)
+        assert device.host.time < START_TIME + SECONDS_PER_DAY
+        return device_link.read_interface_bytes(), device
+
+
+def draw_faults(seed):
+    generator = random.Random(seed)
+    return [
+        LinkFault(start_bytes, generator.random() < 0.6, generator.random() < 0.4, seconds)
+        for start_bytes in sorted(generator.sample(range(DAILY_BYTES), 3))
+        for seconds in [generator.uniform(0.3, 2.5)]
+    ]
+
+
+SCENARIOS = {
+    "downlink_stalls": {"faults": [LinkFault(n, True, False, 2.0) for n in (20_000, 50_000)]},
+    "stall_before_a_response": {"faults": [LinkFault(1_500, True, False, 3.5)]},
+    "uplink_cut_at_the_end": {"faults": [LinkFault(88_000, False, True, 3.5)]},
+    "offers": {"scenario": "offer"},
+    "proxy_error_pages": {"scenario": "proxy"},
+    **{
+        f"seed_{seed}": {"faults": draw_faults(seed), "loss": loss, "scenario": "training"}
+        for seed, loss in enumerate([0.0, 0.02, 0.1])
+    },
+}
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
+    interface_bytes, device = run_in_thread(lambda: measure_day(tmp_path, **SCENARIOS[name]))
+    assert interface_bytes <= DAILY_BYTES
+    assert device.runner.meter.get_spent_bytes() > 0.75 * DAILY_BYTES
+    assert interface_bytes > DAILY_BYTES / 5
