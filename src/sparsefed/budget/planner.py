@@ -43,6 +43,7 @@ from sparsefed.compression.update import bound_update_bytes
 from sparsefed.errors import InputError
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.slack import compute_margin_bytes
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -137,6 +138,21 @@ def check_cohort_size(plan: Plan, settings: Settings) -> None:
             f"{plan.round_seconds:g}: {fleet_size:,} devices can afford "
             f"{plan.cohort_size * plan.rounds_per_day:,.0f} contacts a day, which is "
             f"{plan.cohort_size:,.1f} in each of {plan.rounds_per_day:,.1f} rounds"
+        )
+
+
+def check_upload_budget(plan: Plan) -> None:
+    """Raise InputError if no device could ever get an assignment.
+
+    `create_plan` counts the expected size of an upload, but a gateway needs room for its bound.
+    """
+    contact_bytes = math.ceil(compute_contact_bytes(plan.shells[0].upload_bytes))
+    margin_bytes = compute_margin_bytes(plan.daily_bytes)
+    if contact_bytes + margin_bytes > plan.daily_bytes:
+        raise InputError(
+            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact: "
+            f"{contact_bytes:,} bytes with the largest upload of the narrowest slice + "
+            f"{margin_bytes:,} of the wire meter's margin = {contact_bytes + margin_bytes:,}"
         )
 
 

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.budget.planner import create_plan
+from sparsefed.budget.planner import check_upload_budget, create_plan
 from sparsefed.cluster.config.certificates import create_authorities, issue_node_certificates
 from sparsefed.cluster.config.cluster_config import (
     CONFIG_FILE_NAME,
@@ -58,7 +58,7 @@ def create_cluster(
             **options,
         }
     )
-    create_plan(manifest, config.settings, {})  # Raises InputError if the budget cannot fit.
+    check_upload_budget(create_plan(manifest, config.settings, {}))
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")

@@ -8,7 +8,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from sparsefed.budget.pace import Pace
-from sparsefed.budget.planner import check_cohort_size, create_plan
+from sparsefed.budget.planner import check_cohort_size, check_upload_budget, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import downgrade_recipe
 from sparsefed.budget.settings import Settings
@@ -92,6 +92,13 @@ def replan_control(
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
     """Return the control record for new `settings`. Raise InputError if they cannot fit."""
     control = replan_control(manifest, view, settings, view.control.device_counts)
+    # A budget that an earlier release has accepted must not block other changes.
+    new_sizes, old_sizes = (
+        (plan.daily_bytes, plan.shells[0].upload_bytes)
+        for plan in (control.plan, view.control.plan)
+    )
+    if new_sizes != old_sizes:
+        check_upload_budget(control.plan)
     # These settings must change even while the fleet is too small for its cohort.
     previous = view.control.settings
     exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
