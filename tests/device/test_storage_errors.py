@@ -124,6 +124,24 @@ def test_boot_without_writes_uses_the_model_despite_a_torn_log(device, monkeypat
     device.assert_nothing_is_lost()
 
 
+@pytest.mark.parametrize("name", ["shell-0", "shell-1"])
+def test_damaged_log_entry_is_reported_and_activates_no_older_version(device, name):
+    device.run(3.5)
+    version, path = device.agent.model.version, device.directory / "state" / name
+    data = bytearray(path.read_bytes())
+    data[-1] ^= 1
+    path.write_bytes(data)
+
+    with open_agent(device.directory, device.observer) as agent:
+        assert (agent.model.version, agent.model.is_trained) == (version, name != "shell-0")
+    assert device.observer.lost_names == [name]
+    device.run(2)
+    versions = [version for version, _ in device.observer.activations]
+    assert versions == sorted(versions)
+    assert device.agent.model.is_trained
+    assert device.agent.model.version == device.agent.model.published_version > version
+
+
 @pytest.mark.parametrize(
     "name", [*MODEL_FILE_NAMES, "update", "verdict", "transfer", "meter", "schedule"]
 )

@@ -27,6 +27,9 @@ _TRANSFER_FILE_NAME = "transfer"
 @dataclass(frozen=True, slots=True)
 class _TransferRecord:
     number: int
+    version: int = 0
+    """With `shell_count`, the active slice after the transfer. It reveals a shortened log."""
+    shell_count: int = 0
 
 
 class Agent:
@@ -71,11 +74,18 @@ class Agent:
             self._prepare_storage()
             self._prepare_storage = None
         self.model.load()
-        self.report_activation()
+        try:
+            self._load_transfer()
+        finally:
+            self.report_activation()
         self.updates.load()
+
+    def _load_transfer(self) -> None:
         if self._transfer_number == 0:
             record = load_record(self.storage, _TRANSFER_FILE_NAME, _TransferRecord, self.observer)
-            self._transfer_number = record.number if record else 1
+            record = record or _TransferRecord(1)
+            self.model.record_reached_slice(record.version, record.shell_count)
+            self._transfer_number = record.number
 
     def create_check_in(self, day: int, spent_bytes: int, carried_bytes: int) -> CheckIn:
         """Return the next check-in. It is the only message besides an update that is ever sent."""
@@ -108,15 +118,18 @@ class Agent:
 
     def finish_transfer(self, reply: Reply) -> None:
         """Advance the transfer number, once `model` has all parts of a check-in's reply."""
-        record = _TransferRecord(max(reply.transfer_number + 1, self._transfer_number))
+        number = max(reply.transfer_number + 1, self._transfer_number)
+        record = _TransferRecord(number, self.model.version, self.model.shell_count)
         overwrite_record(self.storage, _TRANSFER_FILE_NAME, record)
-        self._transfer_number = record.number
+        self._transfer_number = number
+        self.model.reached_version = record.version
         self.model.confirm_digest()
 
     def report_activation(self) -> None:
         """Tell the observer about the active slice, if it has changed."""
         activation = self.model.published_version, self.model.shell_count
-        if self.model.is_loaded and activation != self._reported_activation:
+        is_active = self.model.is_loaded and not self.model.is_outdated
+        if is_active and activation != self._reported_activation:
             self._reported_activation = activation
             self.observer.record_activation(*activation, self.model.get_lattice())
 

@@ -40,6 +40,8 @@ class LocalModel:
             Shell(index, lattice[start:stop], storage, observer)
             for index, (start, stop) in enumerate(pairwise(bounds))
         ]
+        self.reached_version = 0
+        """A `version` that has been active."""
         self.training_slice: tuple[NDArray[np.float32], int] | None = None
         """While the device trains: the weights under training, and their shell count."""
 
@@ -62,6 +64,26 @@ class LocalModel:
     @property
     def version(self) -> int:
         """The number of the active weights. It only increases, even if the cluster is restored."""
+        return max(self._get_stored_version(), self.reached_version)
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether damage has left older weights than were active. A rollback may have undone them.
+
+        They are then only the base of the next download.
+        """
+        return self._get_stored_version() < self.reached_version
+
+    def record_reached_slice(self, version: int, shell_count: int) -> None:
+        """Take a slice that was active before this boot, and report the shell that has lost it."""
+        if self.published_version == 0:  # No log is left, and the device starts again.
+            return
+        self.reached_version = version
+        if (self._get_stored_version(), self.shell_count) < (version, shell_count):
+            for shell in self._shells[0 if self.is_outdated else self.shell_count :][:1]:
+                shell.report_lost_entries()
+
+    def _get_stored_version(self) -> int:
         # New model files cannot load the old model's state, whose number stays until it is retired.
         foreign_version = 0 if self._has_cluster_digest() else self._shells[0].foreign_version
         return max(self.published_version, foreign_version) + self._epochs.record.version_offset
@@ -82,7 +104,9 @@ class LocalModel:
     def is_trained(self) -> bool:
         """Whether the active weights are the cluster's, and are more than a random start."""
         has_weights = self.published_version > 0 or self._initial_weights is not None
-        return has_weights and self.is_loaded and self._has_cluster_digest()
+        return (
+            has_weights and self.is_loaded and not self.is_outdated and self._has_cluster_digest()
+        )
 
     def check_digest(self) -> None:
         """Raise IdentityError if the model files are known to differ from the cluster's."""
@@ -119,7 +143,8 @@ class LocalModel:
         for shell in self._shells:
             shell.discard_download()  # The identity does not cover the version that it leads to.
         pairs = zip(self._shells, identity.checksums, strict=False)
-        if undone_shells := [shell for shell, checksum in pairs if shell.checksum != checksum]:
+        undone_shells = [shell for shell, checksum in pairs if shell.checksum != checksum]
+        if undone_shells or self.is_outdated:  # This history may not have `reached_version`.
             self._epochs.set_version_offset(self.version + 1)
         for shell in undone_shells:
             shell.discard_version()

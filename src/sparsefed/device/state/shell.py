@@ -118,6 +118,12 @@ class Shell:
             self._download.discard()
             self.load()
 
+    def report_lost_entries(self) -> None:
+        """Report that the file has had a later version: a damaged entry looks like a torn one."""
+        if self.version:  # `load` has reported a damaged snapshot.
+            cause = f"its log is damaged after version {self.version}"
+            self._observer.record_state_loss(self._file_name, cause)
+
     def discard_download(self) -> None:
         self._download.discard()
 
