@@ -198,3 +198,18 @@ def test_settings_are_checked_against_a_replaced_model_before_any_write(cluster,
     assert cluster.cluster.get_unready_reason("node0") is None
     cluster.read_output("restore", path, "--daily-bytes", 5_000_000)
     assert cluster.client.get_status().plan.daily_bytes == 5_000_000
+
+
+def test_backup_of_0_2_without_the_previous_model_restores_without_an_undo(cluster, path):
+    replace_model(cluster.client, OTHER_MANIFEST, None, {}, True)
+    create_backup(cluster.client, path)
+    header, blobs, values = read_backup(path)
+    header = replace(header, required_release=0)
+    write_backup(path, header, omit_prefix(blobs, "previous_checkpoint/"), values)
+    lose_all_disks(cluster)
+
+    assert "--undo' is not available" in cluster.read_output("restore", path)
+
+    assert cluster.client.get_manifest() == OTHER_MANIFEST
+    assert cluster.client.get_status().previous_model_version is None
+    create_backup(cluster.client, path)

@@ -133,3 +133,12 @@ def test_export_and_enrollment_read_one_model(cluster, tmp_path):
     ):
         cluster.read_output("enroll", *options)
     assert Manifest.from_json((tmp_path / "b" / "manifest.json").read_text()) == MANIFEST
+
+
+@pytest.mark.parametrize(("manifest", "model_version"), [(MANIFEST, 0), (LARGER, 1)])
+def test_later_command_cancels_a_pending_replacement(cluster, manifest, model_version):
+    seal_replacement(cluster, SAME_SIZE)
+    request = ModelRequest(manifest.to_json(), None, {}, True, 0)
+    cluster.client.request_binary("PUT", MODEL_PATH, request, bool)
+    assert publish_replacement(cluster).model_version == model_version
+    assert cluster.client.get_manifest() == manifest

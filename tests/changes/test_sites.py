@@ -21,6 +21,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.requests import update_site
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
+from tests.support.backups import lose_all_disks
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
@@ -114,6 +115,9 @@ def test_site_name_and_budget_must_stay_usable(tmp_path):
         update_site(cluster.client, "small", daily_bytes=minimum_bytes)
         assert "'small'" in cluster.read_error("configure", "--daily-bytes=10000000")
         assert "printable" in cluster.read_error("configure", "--site=a\nb", "--pause")
+        cluster.run_cli("backup", "--output", path := tmp_path / "backup")
+        lose_all_disks(cluster)
+        assert "'small'" in cluster.read_error("restore", path, "--daily-bytes=10000000")
 
 
 async def test_stored_budget_below_the_minimum_does_not_block_other_settings(tmp_path):

@@ -28,6 +28,12 @@ def test_replacement_keeps_the_target_scale_unless_the_column_changes(tmp_path):
     assert scales == [1e6, 2, None]
 
 
+def test_current_target_column_keeps_the_model():
+    config = ForecasterConfig(target_column="a", feature_columns=("a", "b"), target_scale=1.0)
+    manifest = create_manifest(config, 0, Recipe().needs_fine_lattice)
+    assert derive_manifest(parse_options("--target-column=a"), manifest, Recipe()) == manifest
+
+
 @pytest.mark.parametrize("value", ["0", "-1", "nan", "inf"])
 def test_invalid_target_scale_is_named(tmp_path, capsys, value):
     assert main(["init", str(tmp_path / "cluster"), f"--target-scale={value}"]) == 1

@@ -328,6 +328,15 @@ def test_abandoned_request_fails_after_any_change_and_a_waiting_one_succeeds(clu
             assert client.rollback(0) == 1
 
 
+def test_changes_of_different_devices_do_not_outdate_each_other(cluster, devices):
+    with cluster.create_client(0) as client:
+        route, revoke_device = "POST /v1/devices/revoke", partial(client.revoke_devices, ["a"])
+        deliver_request = abandon_request(route, revoke_device)
+        cluster.client.quarantine_devices(["b"])
+        assert deliver_request() == 200
+    assert cluster.client.get_device("a").state == "revoked"
+
+
 def test_retry_after_a_lost_response_does_not_revive_a_token(cluster):
     revoke_token = partial(cluster.read_output, "token", "revoke", "--name=vera")
     with lose_response(f"POST {TOKENS_PATH}", revoke_token):

@@ -100,6 +100,8 @@ def derive_manifest(arguments: argparse.Namespace, current: Manifest, recipe: Re
         return Manifest.from_json(read_text(arguments.manifest))
     if "forecaster" in current.attributes:
         config = ForecasterConfig.from_manifest(current)
+        if arguments.target_column == config.target_column:  # Only a new column brings defaults.
+            options = _select_options(arguments, *options)
         kept_names = (*_FORECASTER_OPTIONS, "multipliers")
         options = {name: getattr(config, name) for name in kept_names} | options
     elif not options.keys() - {"seed"}:

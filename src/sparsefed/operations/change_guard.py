@@ -6,9 +6,11 @@ entry gave one of the request's subjects another value, and otherwise 412, which
 is still waiting can follow with a new attempt.
 """
 
+import asyncio
 import secrets
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
+from weakref import WeakKeyDictionary
 
 import msgspec
 import xxhash
@@ -39,6 +41,9 @@ GUARD_OPERATION_COUNT = 3
 _FIRST_ID = "0-0"
 _REMEDY = "An earlier attempt may have taken effect before that. Repeat the command if you need it"
 
+# Every guarded transaction compares the log, so concurrent ones would only conflict.
+_locks: WeakKeyDictionary[MetadataStore, asyncio.Lock] = WeakKeyDictionary()
+
 Assignments = Mapping[str, object]
 """What a request sets, by subject, such as "device/ap-1". The values must be JSON-encodable."""
 
@@ -62,15 +67,14 @@ async def guard_change(
     request: web.Request,
     metadata: MetadataStore,
     assignments: Assignments,
-    is_enrollment: bool = False,
+    group: str | None = None,
 ) -> AsyncIterator["ChangeGuard"]:
     """Yield the store through which the handler of `request` must write.
 
     A request that finds its values in force is logged too, because it supersedes earlier ones.
+    Requests of one `group` that share no subject must have the same result in any order.
     """
-    guard = ChangeGuard(
-        metadata, request.headers.get(LAST_CHANGE_HEADER), assignments, is_enrollment
-    )
+    guard = ChangeGuard(metadata, request.headers.get(LAST_CHANGE_HEADER), assignments, group)
     await guard.check_order()
     yield guard
     if guard.needs_entry:
@@ -85,7 +89,7 @@ class ChangeGuard:
         metadata: MetadataStore,
         observed_id: str | None,
         assignments: Assignments,
-        is_enrollment: bool,
+        group: str | None,
     ) -> None:
         self.needs_entry = bool(assignments)
         """A handler clears it before an answer that confirms nothing."""
@@ -93,7 +97,7 @@ class ChangeGuard:
         self._observed_id = observed_id
         # A request without the header starts at its arrival, and its client does not expect 412.
         self._has_header = observed_id is not None
-        self._is_enrollment = is_enrollment
+        self._group = group
         self._subjects = {_hash_text(subject): subject for subject in assignments}
         self._value_hashes = {
             _hash_text(subject): xxhash.xxh3_64_intdigest(
@@ -116,19 +120,20 @@ class ChangeGuard:
         puts: Mapping[str, bytes],
         delete_ranges: Sequence[KeyRange] = (),
     ) -> int | None:
-        log_revision = await self.check_order()
-        while True:
-            change_id, log_puts, log_ranges = self._create_entry()
-            if revision := await self._metadata.transact(
-                {**comparisons, LAST_CHANGE_KEY: log_revision},
-                {**puts, **log_puts},
-                [*delete_ranges, *log_ranges],
-            ):
-                self._observed_id, self.needs_entry = change_id, False
-                return revision
-            compared_revision, log_revision = log_revision, await self.check_order()
-            if log_revision == compared_revision:
-                return None
+        async with _locks.setdefault(self._metadata, asyncio.Lock()):
+            log_revision = await self.check_order()
+            while True:
+                change_id, log_puts, log_ranges = self._create_entry()
+                if revision := await self._metadata.transact(
+                    {**comparisons, LAST_CHANGE_KEY: log_revision},
+                    {**puts, **log_puts},
+                    [*delete_ranges, *log_ranges],
+                ):
+                    self._observed_id, self.needs_entry = change_id, False
+                    return revision
+                compared_revision, log_revision = log_revision, await self.check_order()
+                if log_revision == compared_revision:
+                    return None
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
         return await self._metadata.read(keys)
@@ -152,7 +157,7 @@ class ChangeGuard:
         number = _parse_number(previous_id) + 1
         # After a restore, the numbers start again.
         change_id = f"{number}-{secrets.token_hex(8)}"
-        change = Change(previous_id, self._value_hashes, self._is_enrollment)
+        change = Change(previous_id, self._value_hashes, self._group)
         puts = {get_change_key(number): encode_value(change), LAST_CHANGE_KEY: change_id.encode()}
         return change_id, puts, [get_key_range(get_change_key(number - RETAINED_CHANGE_COUNT))]
 
@@ -180,8 +185,7 @@ class ChangeGuard:
                     raise web.HTTPConflict(
                         text=f"another command has changed {subject!r} meanwhile. {_REMEDY}"
                     )
-            # The batches of an inventory are sent in parallel.
-            is_independent = self._is_enrollment and change.is_enrollment and not shared_hashes
+            is_independent = self._group and self._group == change.group and not shared_hashes
             is_outdated |= not is_independent
         if is_outdated and self._has_header:
             raise web.HTTPPreconditionFailed(

@@ -138,7 +138,7 @@ class OperatorHandlers:
         body = await read_json_body(request, EnrollmentRequest)
         assignments, reused_key_ids = assign_devices(body.describe_devices()), list[str]()
         async with guard_change(
-            request, self._context.metadata, assignments, is_enrollment=True
+            request, self._context.metadata, assignments, group="enrollment"
         ) as guard:
             secrets = await self._registrar.enroll(body, guard, reused_key_ids.append)
         view = await read_view(self._context)
@@ -259,5 +259,5 @@ class OperatorHandlers:
         self, request: web.Request, device_ids: Sequence[str], state: str
     ) -> AsyncIterator[CoordinatorContext]:
         assignments = assign_devices(dict.fromkeys(device_ids, state))
-        async with guard_change(request, self._context.metadata, assignments) as guard:
+        async with guard_change(request, self._context.metadata, assignments, "state") as guard:
             yield self._context.replace_metadata(guard)

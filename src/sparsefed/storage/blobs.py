@@ -6,7 +6,8 @@ from typing import Protocol
 import msgspec
 import xxhash
 
-MAXIMUM_BLOB_BYTES = 512 * 2**20
+MAXIMUM_BLOB_BYTES = 2**32 - 1
+"""The longest byte string of MessagePack, in which a backup holds a blob."""
 
 BlobData = bytes | bytearray | memoryview
 

@@ -22,6 +22,7 @@ from sparsefed.cluster.config.cluster_config import (
     save_config,
 )
 from sparsefed.cluster.config.revocation_files import load_pages, save_pages
+from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
 from sparsefed.files import write_atomically
@@ -50,6 +51,7 @@ def create_cluster(
             raise InputError(f"{directory / name} already exists; choose another directory")
     if credential_source is None:  # A moved model must keep its digest.
         check_new_manifest(manifest, has_initial_weights=initial_weights is not None)
+        check_checkpoint_size(manifest)
     config = parse_config(
         {
             "directory": directory.absolute(),

@@ -1,5 +1,6 @@
 """The pages of `operations.revocations` in a configuration directory."""
 
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -36,6 +37,9 @@ def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
         path = directory / f"{compute_page_name(page)}.json"
         if not path.exists() or path.read_bytes() != page:
             directory.mkdir(exist_ok=True)
+            if os.geteuid() == 0:  # The node's user must still be able to add files.
+                owner = config.directory.stat()
+                os.chown(directory, owner.st_uid, owner.st_gid)
             write_atomically(path, [page], mode=0o644)
             sync_directory(config.directory)
 

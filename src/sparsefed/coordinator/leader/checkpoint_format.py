@@ -10,9 +10,16 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.aggregation.curvature import count_factor_elements
 from sparsefed.aggregation.optimizer import ModelState
+from sparsefed.errors import InputError
+from sparsefed.model.manifest import Manifest
 from sparsefed.storage.blobs import BlobData
 
+MAXIMUM_CHECKPOINT_BYTES = 2**30
+"""For a new model. A blob may be larger, so that one from an earlier release keeps running."""
+
+_MAXIMUM_HEADER_BYTES = 1024
 _HEADER_SIZE = struct.Struct("<Q")
 _ALIGNMENT_BYTES = 64
 _OPTIONAL_ARRAYS = ("first_moment", "curvature_factors")
@@ -40,6 +47,22 @@ class CheckpointBuffer:
     def _copy_state(self, state: ModelState) -> None:
         self._data, self._get_export = encode_state(state), lambda: None
         self.state = dataclasses.replace(state, **_view_arrays(state, self._data))
+
+
+def estimate_checkpoint_bytes(manifest: Manifest) -> int:
+    """Return an upper bound, without allocating a `ModelState`."""
+    size = manifest.parameter_count
+    float_count = 2 * size + manifest.shell_bounds[1] + count_factor_elements(manifest)
+    integer_bytes = size * np.dtype(manifest.index_dtype).itemsize + 8 * manifest.shell_count
+    return _MAXIMUM_HEADER_BYTES + 4 * float_count + integer_bytes
+
+
+def check_checkpoint_size(manifest: Manifest) -> None:
+    if (size := estimate_checkpoint_bytes(manifest)) > MAXIMUM_CHECKPOINT_BYTES:
+        raise InputError(
+            f"the model's {manifest.parameter_count:,} parameters need a checkpoint of {size:,} "
+            f"bytes, but the limit is {MAXIMUM_CHECKPOINT_BYTES:,}"
+        )
 
 
 def encode_state(state: ModelState) -> memoryview:

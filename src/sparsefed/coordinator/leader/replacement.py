@@ -11,6 +11,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings, apply_changes
 from sparsefed.budget.sites import check_site_budgets
+from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.leader.retention import (
@@ -22,6 +23,7 @@ from sparsefed.coordinator.state import head_transitions, records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
+from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
@@ -45,6 +47,7 @@ def plan_new_model(
     view = dataclasses.replace(view, control=control)
     control = apply_settings(manifest, view, apply_changes(settings, changes))
     if not resumed:
+        check_checkpoint_size(manifest)
         check_site_budgets(view.sites, manifest, control.plan)
     return control
 
@@ -70,9 +73,12 @@ async def publish_replacement(
         _logger.warning("model_replacement_cancelled", error=str(error))
         await write_head(context, view, head_transitions.cancel_rollback(view.head))
         return
-    previous, comparisons = await _retain_model(
-        context, view, replaced, replaced_master, control.settings, resumed is not None
-    )
+    previous, comparisons = None, dict[str, int]()
+    # A node of 0.2.0 would neither repair nor back up the blobs of a kept model.
+    if await is_release_active(context.metadata, RELEASE_0_3):
+        previous, comparisons = await _retain_model(
+            context, view, replaced, replaced_master, control.settings, resumed is not None
+        )
     master, merge = await asyncio.to_thread(MasterModel, manifest), Merge(manifest)
     payloads = [b""] * manifest.shell_count
     if resumed:
@@ -139,6 +145,7 @@ async def _retain_model(
         settings=settings,
         successor_settings=successor_settings,
         participation_peak=view.control.participation_peak,
+        device_count=sum(view.control.device_counts.values()),
     )
     return previous, checkpoint.get_comparisons()
 

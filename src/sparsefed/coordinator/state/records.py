@@ -96,7 +96,8 @@ class Change(Record, frozen=True):
     previous_id: str
     value_hashes: dict[int, int]
     """The XXH3-64 of each value that the request has set, by that of its subject."""
-    is_enrollment: bool
+    group: str | None
+    """Changes of one group are independent of each other if they share no subject."""
 
 
 class NamedToken(Record, frozen=True):
@@ -166,6 +167,8 @@ class PreviousModel(Record, frozen=True):
     successor_settings: Settings
     """Those with which the current model started. An undo keeps the changes since."""
     participation_peak: ParticipationPeak
+    device_count: int = 0
+    """The devices that had been enrolled at `version`. 0 before release 0.3.1."""
 
 
 class StoredModel(Record, frozen=True):

@@ -92,8 +92,9 @@ def _omit_registered_rows(
 
 def write_image_directory(client: OperatorClient, directory: Path) -> None:
     """Write the files that are the same on every device."""
-    cluster = client.send_enrollment(EnrollmentRequest([]))
-    manifest, initial_weights = client.get_model()
+    cluster, (manifest, initial_weights) = client.read_in_one_epoch(
+        lambda: (client.send_enrollment(EnrollmentRequest([])), client.get_model())
+    )
     directory.mkdir(parents=True, exist_ok=True)
     if other_names := {path.name for path in directory.iterdir()} - _IMAGE_FILE_NAMES:
         raise InputError(

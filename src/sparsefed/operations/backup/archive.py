@@ -17,7 +17,7 @@ import msgspec
 import xxhash
 
 from sparsefed.errors import InputError
-from sparsefed.operations.backup.messages import MAXIMUM_PART_BYTES, BackupPart
+from sparsefed.operations.backup.messages import BackupPart
 from sparsefed.process.output_files import STANDARD_STREAM, write_output
 
 _SIGNATURE = b"sparsefed backup"
@@ -66,12 +66,12 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
             raise InputError(f"{path} is damaged, or was not written by 'sparsefed backup'")
         if file.read(1) not in _FORMAT_VERSIONS:
             raise InputError(f"{path} is damaged, or was written by a later release")
-        checksum = xxhash.xxh3_128()
+        checksum, file_size = xxhash.xxh3_128(), path.stat().st_size
         while True:
             offset = file.tell()
             checksum.update(encoded_size := file.read(_FRAME_SIZE.size))
             size = int.from_bytes(encoded_size, "little")
-            checksum.update(data := file.read(min(size, MAXIMUM_PART_BYTES)))
+            checksum.update(data := file.read(min(size, file_size)))
             if file.read(checksum.digest_size) != checksum.digest() or (not size and file.read(1)):
                 raise InputError(
                     f"{path} is damaged or truncated: the part at offset {offset:,} fails its "

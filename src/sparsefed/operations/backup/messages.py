@@ -65,6 +65,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     model: bytes | None = None
     """The backup's value of `MODEL_KEY`, against which the settings are checked."""
     directory: DirectoryState | None = None
+    sites: bytes | None = None
+    """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

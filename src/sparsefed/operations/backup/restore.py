@@ -5,6 +5,7 @@ last one writes it together with a new epoch. All others compare the restore's o
 """
 
 import asyncio
+import dataclasses
 from collections.abc import Mapping
 
 from sparsefed.budget.settings import apply_changes
@@ -31,6 +32,7 @@ from sparsefed.coordinator.state.records import (
     Epoch,
     Head,
     Restore,
+    Sites,
     StoredModel,
     decode_value,
     encode_value,
@@ -166,6 +168,8 @@ class Restorer:
                 if request.model is None:
                     raise InputError("use 'sparsefed restore' of the nodes' release")
                 manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
+            if request.sites:
+                view = dataclasses.replace(view, sites=decode_value(Sites, request.sites).settings)
             control = apply_settings(manifest, view, settings)
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         values = {

@@ -11,7 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import MODEL_KEY, Clock
+from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
@@ -98,7 +98,8 @@ def restore_backup(
     _check_release(client, header)
     identity = msgspec.json.encode([header.backup_id, revoked_ids, changes], order="sorted")
     restore_id = xxhash.xxh3_128_hexdigest(identity)
-    request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory)
+    sites = index.values.get(SITES_KEY)
+    request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory, sites)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(decode_view(header), was_complete=True)
     revocations_by_number: dict[int, list[Revocation]] = {}

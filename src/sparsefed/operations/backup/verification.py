@@ -38,7 +38,7 @@ class BackupIndex:
         self.device_numbers: dict[str, int] = {}
         """The current number of each device ID."""
         self.repairs: list[str] = []
-        """A sentence for each change that was made to `header`."""
+        """A sentence for each change that was made to `header` or `values`."""
         self.revocations: list[Revocation] = []
         """Of the devices that `prepare_entries` has returned as revoked."""
         self.later_revoked_ids: list[str] = []
@@ -70,6 +70,8 @@ class BackupIndex:
     ) -> dict[str, bytes]:
         """Return the values of `batch` as a restore writes them. `revocations` are by number."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
+        if records.MODEL_KEY in values:
+            values[records.MODEL_KEY] = self.values[records.MODEL_KEY]  # It may be repaired.
         page = self.values.get(records.get_lookup_key(0))
         needs_id_keys = not page or decode_value(records.LookupPage, page).earlier_device_count > 0
         for key, value in batch.values.items():
@@ -119,7 +121,22 @@ class BackupIndex:
                 "The backup lacks the weights of a model replacement that was in progress. "
                 "Repeat 'sparsefed replace-model' after the restore."
             )
+        if not self.header.required_release:
+            self._repair_previous_model()
         self.header = replace(self.header, values=select_values(values, BackupPolicy.HEADER))
+
+    def _repair_previous_model(self) -> None:
+        """0.2.0 omitted the blobs of a model that a leader of 0.3.0 had kept for an undo."""
+        if (value := self.values.get(records.MODEL_KEY)) is None:
+            return
+        model = decode_value(records.StoredModel, value)
+        if (previous := model.previous) and self._find_missing_blob(
+            filter(None, [previous.checkpoint, previous.initial_weights])
+        ):
+            self.values[records.MODEL_KEY] = encode_value(replace(model, previous=None))
+            self.repairs.append(
+                "The backup lacks the previous model, so 'replace-model --undo' is not available."
+            )
 
     def _check_references(self) -> None:
         view, watermarks = decode_view(self.header), compute_watermarks(self.values)

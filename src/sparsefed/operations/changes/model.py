@@ -10,22 +10,25 @@ from numpy.typing import NDArray
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.leader.checkpoint_format import estimate_checkpoint_bytes
 from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
 from sparsefed.coordinator.state.epochs import read_epoch, read_stored_model
-from sparsefed.coordinator.state.head_transitions import request_replacement
+from sparsefed.coordinator.state.head_transitions import cancel_rollback, request_replacement
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     HEAD_KEY,
+    Head,
     Replacement,
     StoredModel,
     encode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.state.transactions import read_record
 from sparsefed.coordinator.state.versions import read_versions
-from sparsefed.coordinator.state.view import ClusterView, read_view
+from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.digest import compute_model_digest
@@ -40,6 +43,7 @@ from sparsefed.protocol.manifest_transfer import (
 _FORMAT_KEY = "forecaster_format"
 _WEIGHTS_BLOB_KIND = "initial_weights"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
+_BLOB_LIMIT_OF_0_3_BYTES = 2**29
 
 
 async def request_new_model(
@@ -47,6 +51,7 @@ async def request_new_model(
 ) -> bool:
     """Seal the head for the replacement. Return False if the cluster already has the model.
 
+    A pending replacement by another model is cancelled, also one that no leader can publish.
     `first_weights_path` is the initial_weights.npy of this node's configuration directory.
     """
     compressed_manifest = compress_manifest(Manifest.from_json(request.manifest))
@@ -54,15 +59,25 @@ async def request_new_model(
     check_new_manifest(manifest, has_initial_weights=request.initial_weights is not None)
     weights = _decode_weights(request.initial_weights, manifest)
     digest = await asyncio.to_thread(compute_model_digest, manifest, weights)
-    if (await read_epoch(context.metadata)).model_digest == digest:
+    head = await read_record(context.metadata, HEAD_KEY, Head) or Head()
+    is_current = (await read_epoch(context.metadata)).model_digest == digest
+    if is_current and not (
+        head.replacement and head.model_version == request.observed_model_version
+    ):
         return False
     view = await read_view(context)
     if view.head.model_version != request.observed_model_version:
         raise InputError(REPLACED_MODEL_MESSAGE)
+    if is_current:
+        return not await _cancel_other_replacement(context, view, digest)
     changes = _keep_budget(view) | request.setting_changes
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
     _check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
+    await _check_blob_limit(context, manifest)
+    if not await _cancel_other_replacement(context, view, digest):
+        return True
+    view = await read_view(context)
     if not await _can_seal(context, view, request.allow_below_quorum):
         return True
     weights_blob = first_blob = None
@@ -94,11 +109,15 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         raise InputError("--undo needs release 0.3.0 on every node; finish the upgrade first")
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
-    settings = plan_new_model(manifest, view, changes, previous).settings
+    control = plan_new_model(manifest, view, changes, previous)
     # A budget that was automatic for the previous model too returns to its earlier value.
-    if settings.daily_bytes is None and previous.settings.daily_bytes is not None:
+    if control.settings.daily_bytes is None and previous.settings.daily_bytes is not None:
         changes = _keep_budget(view) | changes
-        plan_new_model(manifest, view, changes, previous)
+        control = plan_new_model(manifest, view, changes, previous)
+    # A device that has been enrolled since must download the manifest.
+    if sum(view.control.device_counts.values()) > previous.device_count:
+        _check_manifest_size(view, manifest, control.plan)
+    await _check_blob_limit(context, manifest)
     if await _can_seal(context, view, request.allow_below_quorum):
         await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
         model = StoredModel(
@@ -107,6 +126,27 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         replacement = Replacement(model, changes, is_undo=True)
         await _seal_head(context, replacement, request.allow_below_quorum)
     return True
+
+
+async def _check_blob_limit(context: CoordinatorContext, manifest: Manifest) -> None:
+    """A replacement writes a checkpoint of both models."""
+    size = max(map(estimate_checkpoint_bytes, (manifest, context.manifest)))
+    if size > _BLOB_LIMIT_OF_0_3_BYTES and not await is_release_active(
+        context.metadata, RELEASE_0_3_1
+    ):
+        raise InputError(
+            f"a checkpoint of {size:,} bytes needs release 0.3.1 on every node; finish the upgrade "
+            "first"
+        )
+
+
+async def _cancel_other_replacement(
+    context: CoordinatorContext, view: ClusterView, digest: bytes
+) -> bool:
+    """Return whether no replacement by another model than `digest` is left."""
+    pending = view.head.replacement
+    is_other = pending is not None and pending.model.digest != digest
+    return not is_other or await write_head(context, view, cancel_rollback(view.head))
 
 
 async def _can_seal(

@@ -5,6 +5,7 @@ import structlog
 import xxhash
 from aiohttp import web
 
+from sparsefed.coordinator.leader.checkpoint_format import MAXIMUM_CHECKPOINT_BYTES
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.operations.change_guard import assign_settings, guard_change
 from sparsefed.operations.changes.messages import (
@@ -19,14 +20,13 @@ from sparsefed.operations.changes.model import request_new_model, request_undo
 from sparsefed.operations.changes.sites import change_site
 from sparsefed.operations.json_bodies import create_json_response, read_body, read_json_body
 from sparsefed.operations.node import NodeInterface
-from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES
 
 _logger = structlog.get_logger()
 
 
 def list_change_routes(context: CoordinatorContext, node: NodeInterface) -> list[web.RouteDef]:
     async def replace_model(request: web.Request) -> web.Response:
-        request = request.clone(client_max_size=MAXIMUM_BLOB_BYTES)
+        request = request.clone(client_max_size=MAXIMUM_CHECKPOINT_BYTES)
         body = await read_body(request, msgspec.msgpack.Decoder(ModelRequest).decode)
         model = body.manifest, xxhash.xxh3_64_intdigest(body.initial_weights or b"")
         assignments = {"model": model} | assign_settings(body.setting_changes)
