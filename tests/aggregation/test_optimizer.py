@@ -13,6 +13,7 @@ from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.model.fixed_point import to_fixed_point
+from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
 
 FLEET = {128: 16_000, 256: 14_000, 512: 10_000}
@@ -203,3 +204,15 @@ def test_stc_downloads_about_its_share_of_the_budget():
     daily_bytes = len(encode_dense(state.lattice)) / version_count * plan.rounds_per_day
     # The plan is for trained updates, whose indices cluster. Random ones take more bits.
     assert 1 < daily_bytes / (plan.recipe.downlink_shares[0] * plan.daily_bytes) < 1.5
+
+
+def test_step_stays_finite_without_second_moment_decay():
+    manifest = Manifest((TensorSpec("bias", (1,)), TensorSpec("weight", (8, 8))), widths=(1.0,))
+    state, recipe = create_state(manifest), Recipe(second_moment_decay=0.0)
+    bias_index = next(span.start for span in manifest.spans if span.tensor.name == "bias")
+    # The second value equals the centered first moment, so its deviation is 0.
+    for version, value in enumerate([100, 36]):
+        sums = np.full(manifest.parameter_count, 100 * (-1) ** version)
+        sums[bias_index] = value
+        apply_sums(state, manifest, recipe, version, sums, [1])
+    assert abs(state.master[bias_index]) < 2

@@ -19,6 +19,8 @@ from sparsefed.process.threads import process_parts
 
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
+# Without any memory, one deviation of 0 would divide a nonzero momentum by 0.
+_MINIMUM_KRONECKER_DECAY = 0.01
 """A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
 MOMENTUM = 0.6
 CENTERING = 0.9
@@ -193,9 +195,10 @@ def _apply_kronecker_step(
     state.first_moment[np.abs(state.first_moment) < 1e-20] = 0  # Subnormal numbers are slow.
     steps = MOMENTUM * state.first_moment + (1 - MOMENTUM) * means
     moment = state.second_moment[shell]
-    moment += (1 - recipe.second_moment_decay) * (np.square(deviations) - moment) + 1e-30
+    decay = max(recipe.second_moment_decay, _MINIMUM_KRONECKER_DECAY)
+    moment += (1 - decay) * (np.square(deviations) - moment) + 1e-30
     state.step_counts[0] += 1
-    roots = np.sqrt(moment / (1 - recipe.second_moment_decay ** int(state.step_counts[0])))
+    roots = np.sqrt(moment / (1 - decay ** int(state.step_counts[0])))
     state.blocks.extend(update_factors(manifest, state.curvature_factors, deviations))
     group_means = np.empty_like(roots)
     for chunk, _ in _iterate_chunks(manifest, 0):
