@@ -9,32 +9,26 @@ import pytest
 from sparsefed.coordinator.gateway.credentials import DeviceCredentials, SignedMessage
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.cluster_secrets import rotate_secret
+from sparsefed.files import write_atomically
 from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
-from sparsefed.operations.access.tokens import derive_metrics_token, generate_next_token
+from sparsefed.operations.access.tokens import (
+    derive_metrics_token,
+    generate_next_token,
+    get_issue_time,
+)
 from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import SecretExchange
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.backups import lose_all_disks, restart_nodes
 from tests.support.coordinator_harness import CoordinatorHarness
-from tests.support.devices.credential_agents import send_message
+from tests.support.devices.credential_agents import exchange_secret
+from tests.support.etcd import wait_for_reason
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
 def get_http_status(cluster, token, path="/v1/status", node_index=0):
     return cluster.send_request("GET", path, f"Bearer {token}", node_index=node_index)[0]
-
-
-def exchange_secret(device):
-    """Return the first HTTP status that is not a request to retry."""
-    statuses = []
-
-    def is_answered():
-        statuses.append(send_message(device.credential, SecretExchange(b"nonce")))
-        return statuses[-1] != 503
-
-    wait_until(is_answered)
-    return statuses[-1]
 
 
 def copy_configuration(source, target):
@@ -104,6 +98,35 @@ def test_majority_decides_between_tokens_without_an_issue_time(tmp_path):
         restart_nodes(cluster, wipes_disks=True)
         logs = [node.log_path for node in cluster.cluster.nodes.values()]
         wait_until(lambda: any("copy the current one" in log.read_text() for log in logs))
+
+
+def test_token_of_another_cluster_does_not_win_on_empty_disks(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        other_token = generate_next_token("", "another_cluster")
+        cluster.cluster.stop()
+        (tmp_path / "node2" / "operator.token").write_text(other_token)
+
+        lose_all_disks(cluster)
+
+        assert cluster.list_statuses(other_token) == [401] * 3
+        assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
+
+
+def test_later_token_of_an_unknown_cluster_in_one_file_needs_the_operator(tmp_path):
+    with run_separate_nodes(create_config(tmp_path)) as cluster:
+        token = f"{get_issue_time(generate_next_token('')):020x}{'ab' * 22}"  # As of 0.3.0.
+        cluster.cluster.stop()
+        (tmp_path / "node2" / "operator.token").write_text(token)
+        for node in cluster.cluster.nodes.values():
+            node.wipe_disk()
+        cluster.cluster.start()
+
+        for name in cluster.cluster.nodes:
+            wait_for_reason(cluster.cluster, name, "operator.token files differ")
+        write_atomically(tmp_path / "node1" / "operator.token", [token.encode()])
+        cluster.cluster.wait_until_ready()
+
+        assert cluster.list_statuses(token) == [200] * 3
 
 
 def test_later_token_in_the_files_needs_a_majority_of_the_voters(tmp_path):

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from sparsefed.cluster.config.cluster_config import PeerService, load_config
+from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, PeerService, load_config
 from sparsefed.cluster.rotation.certificate_route import CERTIFICATES_PATH
 from sparsefed.cluster.rotation.certificate_update import CertificateUpdate
 from sparsefed.cluster.rotation.certificates import rotate_certificates
@@ -16,7 +16,12 @@ from sparsefed.operations.access.messages import OPERATOR_TOKEN_PATH
 from sparsefed.operations.access.tokens import derive_metrics_token
 from sparsefed.protocol.credentials import derive_device_secret, get_enrollment_id, load_credential
 from sparsefed.protocol.messages import SecretExchange
-from tests.support.devices.credential_agents import RenewingAgent, send_check_in, send_message
+from tests.support.devices.credential_agents import (
+    RenewingAgent,
+    exchange_secret,
+    send_check_in,
+    send_message,
+)
 from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.peer_requests import is_answered
 from tests.support.polling import wait_until
@@ -93,7 +98,9 @@ def test_token_rotation_whose_response_was_lost_is_finished_by_a_repeat(cluster)
 
     cluster.run_cli("rotate", "operator-token")
 
-    assert cluster.config.load_operator_token() == token
+    assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
+    # The nodes have saved it, so it may be the token that has leaked.
+    assert cluster.list_statuses(token) == [401] * 3
 
 
 def test_old_secret_is_exchanged_once_and_a_second_use_needs_the_factory_key(cluster):
@@ -189,8 +196,8 @@ def test_certificates_stay_unless_they_fit_and_every_node_is_ready(cluster, tmp_
     assert read_key_files(tmp_path) == old_files
 
 
-def test_removed_node_loses_all_access(cluster, tmp_path):
-    agent = create_agent(cluster, "ap")
+def test_removed_node_loses_all_access(cluster, tmp_path, monkeypatch):
+    agent, keyed = create_agent(cluster, "ap"), create_agent(cluster, "keyed", True)
     old_credential = agent.credential
     cluster.run_cli("cluster", "add-node", f"node3=127.0.0.1:{reserve_port_block()}")
     cluster.cluster.nodes["node3"] = deploy_node(load_config(cluster.config.directory), "node3")
@@ -199,8 +206,12 @@ def test_removed_node_loses_all_access(cluster, tmp_path):
     assert cluster.client.get_status().changes_since_backup == ("membership",)
     removed = load_config(tmp_path / "node2")
 
-    cluster.run_cli("cluster", "remove-node", "node2")
+    with monkeypatch.context() as patch:
+        patch.setenv(TOKEN_VARIABLE, removed.load_operator_token())
+        cluster.run_cli("cluster", "remove-node", "node2")
     cluster.config = load_config(cluster.config.directory)
+    assert exchange_secret(keyed) == 401
+    keyed.train_once()
     agent.train_once()
 
     assert cluster.list_statuses(removed.load_operator_token()) == [401] * 3

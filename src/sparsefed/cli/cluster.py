@@ -224,7 +224,7 @@ def _select_new_node(config: ClusterConfig, arguments: argparse.Namespace) -> No
 
 
 def _remove_node(arguments: argparse.Namespace) -> None:
-    """Remove a node once the others hold its data, and invalidate its credentials."""
+    """Remove a node once the others hold its data, and rotate its credentials."""
     name = arguments.name
     with lock_current_config(arguments.config, print_progress) as config:
         # The node's certificates are deleted last, so a repeated command knows what is left to do.
@@ -233,7 +233,7 @@ def _remove_node(arguments: argparse.Namespace) -> None:
             if identity_directory not in config.directory.glob("nodes/*"):
                 config.get_node(name)
             if not any(identity_directory.glob("*.pem")):
-                print(f"{name} is already removed, and its files are invalid.")
+                print(f"{name} is already removed, and its credentials are rotated.")
                 return
         config = remove_node(config, name, arguments.timeout_seconds, print_progress)
         print_progress(f"Removed {name}. If it is running, it stops. Its data is no longer needed.")

@@ -7,9 +7,10 @@ import pytest
 from sparsefed.device.enrollment import exchange
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.protocol import framing
-from sparsefed.protocol.messages import CheckIn, ShellProgress
+from sparsefed.protocol.messages import CheckIn, SecretExchange, ShellProgress
 from tests.support.devices.recording_agent import RecordingAgent
 from tests.support.operated_cluster import send_request
+from tests.support.polling import wait_until
 
 
 class RenewingAgent(RecordingAgent):
@@ -42,3 +43,15 @@ def send_message(credential, message):
 
 def send_check_in(credential):
     return send_message(credential, CheckIn(0, None, 0, 0, 0, 0, (ShellProgress(0),)))
+
+
+def exchange_secret(device):
+    """Return the first HTTP status that is not a request to retry."""
+    statuses = []
+
+    def is_answered():
+        statuses.append(send_message(device.credential, SecretExchange(b"nonce")))
+        return statuses[-1] != 503
+
+    wait_until(is_answered)
+    return statuses[-1]

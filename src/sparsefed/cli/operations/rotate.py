@@ -1,16 +1,20 @@
 """`sparsefed rotate operator-token`, `cluster-secret` and `certificates`."""
 
 import argparse
+import os
+import secrets
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
+from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, ClusterConfig, load_config
 from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret, rotate_operator_token
-from sparsefed.operations.access.messages import MAXIMUM_OVERLAP_DAYS
+from sparsefed.errors import InputError
+from sparsefed.operations.access.messages import MAXIMUM_OVERLAP_DAYS, SecretRotation
 from sparsefed.units import SECONDS_PER_DAY
 
 _DEFAULT_OVERLAP_DAYS = 30
@@ -33,6 +37,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_overlap_argument(actions["cluster-secret"])
     actions["cluster-secret"].add_argument(
         "--overlap-only", action="store_true", help="keep the secret, and set the last overlap anew"
+    )
+    actions["cluster-secret"].add_argument(
+        "--all-secrets",
+        action="store_true",
+        help="with --overlap-only: accept every earlier secret again, even a leaked one, "
+        "for each device that has yet to exchange its own",
     )
     actions["certificates"].add_argument(
         "--prepare",
@@ -59,9 +69,13 @@ def rotate_node_credentials(config: ClusterConfig, overlap_days: float) -> None:
     """Invalidate the files of a removed node. Its operator certificate opens nothing."""
     # First, because a peer certificate can read the new secrets from etcd.
     rotate_certificates(config, print_progress, ["peer"])
-    arguments = argparse.Namespace(overlap_days=overlap_days, overlap_only=False)
-    _rotate_operator_token(config, arguments)
-    _rotate_cluster_secret(config, arguments)
+    token = _rotate_operator_token(config)
+    overlap_seconds = overlap_days * SECONDS_PER_DAY
+    rotation = SecretRotation(secrets.token_bytes(32), overlap_seconds, is_exposed=True)
+    _apply_secret_rotation(config, rotation, [token])
+    if overlap_days:
+        print("Until then, the removed node's files can make that exchange too.")
+        print("To end it, run 'sparsefed rotate cluster-secret --overlap-only --overlap-days 0'.")
 
 
 def _parse_days(text: str) -> float:
@@ -71,20 +85,41 @@ def _parse_days(text: str) -> float:
     raise argparse.ArgumentTypeError(f"{text!r} is not a number from 0 to {MAXIMUM_OVERLAP_DAYS}")
 
 
-def _rotate_operator_token(config: ClusterConfig, _arguments: argparse.Namespace) -> None:
+def _rotate_operator_token(config: ClusterConfig, _arguments: object = None) -> str:
     """Replace operator.token, and the metrics token that derives from it."""
-    rotate_operator_token(config)
+    token = rotate_operator_token(config)
     print(f"The new operator token is in {config.operator_token_path}. Named tokens stay valid.")
+    if TOKEN_VARIABLE in os.environ:
+        print(f"If ${TOKEN_VARIABLE} holds the old one, update it or unset it.")
     print("Unless Prometheus has one, give it the output of 'sparsefed metrics-token'.")
+    return token
 
 
 def _rotate_cluster_secret(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     """Replace cluster.secret, and with it the secret of every device."""
-    secret = config.load_secret() if arguments.overlap_only else None
-    end_time = rotate_cluster_secret(config, arguments.overlap_days * SECONDS_PER_DAY, secret)
-    end_text = f"{datetime.fromtimestamp(end_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
-    print(f"Each device can exchange its old secret once, until {end_text}.")
-    print("Afterwards it needs its factory key.")
+    if arguments.all_secrets and not arguments.overlap_only:
+        raise InputError("--all-secrets needs --overlap-only")
+    rotation = SecretRotation(
+        config.load_secret() if arguments.overlap_only else secrets.token_bytes(32),
+        arguments.overlap_days * SECONDS_PER_DAY,
+        includes_all_secrets=arguments.all_secrets,
+    )
+    _apply_secret_rotation(config, rotation)
+
+
+def _apply_secret_rotation(
+    config: ClusterConfig, rotation: SecretRotation, fallback_tokens: Sequence[str] = ()
+) -> None:
+    *earlier, last = rotate_cluster_secret(config, rotation, fallback_tokens).retired
+    end_text = f"{datetime.fromtimestamp(last.expiry_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
+    if last.is_exposed:
+        print("Each device that has a factory key now uses it to get its new secret.")
+        print(f"Each other device can exchange its old secret once, until {end_text}.")
+    else:
+        print(f"Each device can exchange its old secret once, until {end_text}.")
+        print("Afterwards it needs its factory key.")
+    if any(item.expiry_time < last.expiry_time or item.is_exposed for item in earlier):
+        print("A device that has missed an earlier rotation is still bound by that one's overlap.")
 
 
 def _rotate_certificates(config: ClusterConfig, arguments: argparse.Namespace) -> None:

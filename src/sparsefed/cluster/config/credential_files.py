@@ -10,6 +10,9 @@ from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 
 MAXIMUM_FILE_BYTES = 2**16
+# Above the largest metadata value, so that every stored history of secrets can be read.
+_MAXIMUM_SECRETS_BYTES = 2**24
+_SECRET_FLAGS = ("is_exposed", "is_chained")
 
 
 @contextmanager
@@ -33,18 +36,26 @@ def read_token(path: Path) -> str:
 
 def read_secrets(path: Path) -> ClusterSecrets:
     with report_corruption(path):
-        current, *lines = read_text(path, MAXIMUM_FILE_BYTES).strip().splitlines()
-        retired = tuple(
-            RetiredSecret(bytes.fromhex(secret), float(expiry_time))
-            for secret, expiry_time in map(str.split, lines)
-        )
-        return ClusterSecrets(bytes.fromhex(current), retired)
+        current, *lines = read_text(path, _MAXIMUM_SECRETS_BYTES).strip().splitlines()
+        return ClusterSecrets(bytes.fromhex(current), tuple(map(_decode_retired_secret, lines)))
 
 
 def encode_secrets(secrets: ClusterSecrets) -> bytes:
     """Return the current secret, and then a line for each retired one."""
-    lines = (f"{item.secret.hex()} {item.expiry_time}" for item in secrets.retired)
+    lines = map(_encode_retired_secret, secrets.retired)
     return "\n".join([secrets.current.hex(), *lines]).encode()
+
+
+def _decode_retired_secret(line: str) -> RetiredSecret:
+    secret, expiry_time, *flags = line.split()
+    if not set(flags) <= set(_SECRET_FLAGS):
+        raise ValueError("unknown flag")
+    return RetiredSecret(bytes.fromhex(secret), float(expiry_time), **dict.fromkeys(flags, True))
+
+
+def _encode_retired_secret(item: RetiredSecret) -> str:
+    flags = [flag for flag in _SECRET_FLAGS if getattr(item, flag)]
+    return " ".join([item.secret.hex(), str(item.expiry_time), *flags])
 
 
 def read_certificate(path: Path) -> str:

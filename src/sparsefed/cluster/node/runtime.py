@@ -58,6 +58,7 @@ class NodeState(ctypes.Structure):
         ("etcd_commit_index", ctypes.c_int64),
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
+        ("token_reason", ctypes.c_char * REASON_BYTES),
         ("is_isolated", ctypes.c_bool),
         ("slow_quorum_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
@@ -100,6 +101,7 @@ class Node:
         if phase in (Phase.RESTARTING, Phase.STOPPING):
             return "the node is draining"
         reason = self.state.certificate_reason or self.state.etcd_unready_reason
+        reason = reason or self.state.token_reason
         if reason and self.is_waiting_for_quorum():
             return str(reason, "ascii")
         if self.state.missing_blob_count:

@@ -1,6 +1,9 @@
 """Rotates the operator token and the cluster secret, each in one transaction."""
 
-import secrets
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.cluster.config.credential_files import encode_secrets, read_token
@@ -15,39 +18,64 @@ from sparsefed.operations.access.messages import (
 from sparsefed.operations.access.tokens import generate_next_token
 from sparsefed.process.output_files import write_output
 
+Response = TypeVar("Response")
 
-def rotate_operator_token(config: ClusterConfig) -> None:
-    """The new token is saved first, so that an interrupted call can be repeated."""
+
+def rotate_operator_token(config: ClusterConfig) -> str:
+    """Return the new token. It is saved first, so that an interrupted call can be repeated."""
     next_path = config.operator_token_path.with_suffix(".token.next")
-    if not next_path.exists():
-        current_token = config.load_operator_token() if config.operator_token_path.exists() else ""
-        write_atomically(next_path, [generate_next_token(current_token).encode()])
-    token = read_token(next_path)
-
-    def send_token(authorizing_token: str | None) -> None:
-        with create_operator_client(config, token=authorizing_token) as client:
-            client.request("PUT", OPERATOR_TOKEN_PATH, token, object)
-
-    try:
-        send_token(None)
-    except InputError as error:
-        try:
-            send_token(token)  # An earlier attempt may have succeeded without a response.
-        except InputError:
-            next_path.unlink()
-            raise error from None
-    write_output(config.operator_token_path, [token.encode()], mode=0o600)
-    next_path.unlink()
-    sync_directory(config.directory)
+    fallback_tokens = []
+    # The token of an interrupted call may be in force, and may have leaked since.
+    if next_path.exists():
+        with suppress(InputError):
+            fallback_tokens.append(_install_token(config, next_path, []))
+    current_token = config.load_operator_token() if config.operator_token_path.exists() else ""
+    write_atomically(next_path, [generate_next_token(current_token, config.cluster_id).encode()])
+    return _install_token(config, next_path, fallback_tokens)
 
 
 def rotate_cluster_secret(
-    config: ClusterConfig, overlap_seconds: float, secret: bytes | None = None
-) -> float:
-    """Return the Unix time at which the overlap ends. The current `secret` changes only that."""
-    rotation = SecretRotation(secret or secrets.token_bytes(32), overlap_seconds)
-    with create_operator_client(config) as client:
-        rotated = client.request("PUT", CLUSTER_SECRET_PATH, rotation, ClusterSecrets)
+    config: ClusterConfig, rotation: SecretRotation, fallback_tokens: Sequence[str] = ()
+) -> ClusterSecrets:
+    """A `rotation` with the current secret changes only the overlap."""
+    rotated = _send_change(config, CLUSTER_SECRET_PATH, rotation, ClusterSecrets, fallback_tokens)
     if config.secret_path.exists():
         write_output(config.secret_path, [encode_secrets(rotated)], mode=0o600)
-    return rotated.retired[-1].expiry_time
+    return rotated
+
+
+def _install_token(config: ClusterConfig, next_path: Path, fallback_tokens: Sequence[str]) -> str:
+    """Give the token in `next_path` to the cluster and the directory, and return it."""
+    token = read_token(next_path)
+    try:
+        # An earlier attempt may have succeeded without a response.
+        _send_change(config, OPERATOR_TOKEN_PATH, token, object, [*fallback_tokens, token])
+    except InputError:
+        next_path.unlink()
+        raise
+    write_output(config.operator_token_path, [token.encode()], mode=0o600)
+    next_path.unlink()
+    sync_directory(config.directory)
+    return token
+
+
+def _send_change(
+    config: ClusterConfig,
+    path: str,
+    body: object,
+    response_type: type[Response],
+    fallback_tokens: Sequence[str],
+) -> Response:
+    """Use `fallback_tokens` if the default one is refused: a rotation may have replaced it."""
+
+    def send_request(token: str | None) -> Response:
+        with create_operator_client(config, token=token) as client:
+            return client.request("PUT", path, body, response_type)
+
+    try:
+        return send_request(None)
+    except InputError:
+        for token in fallback_tokens:
+            with suppress(InputError):
+                return send_request(token)
+        raise

@@ -24,12 +24,16 @@ from sparsefed.coordinator.state.records import (
     encode_value,
 )
 from sparsefed.errors import InputError
-from sparsefed.operations.access.tokens import get_issue_time
+from sparsefed.operations.access.tokens import compute_cluster_tag, get_cluster_tag, get_issue_time
 from sparsefed.operations.json_bodies import create_json_response
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
 _CREDENTIALS_PATH = "/v1/shared-credentials"
 _RETRY_SECONDS = 0.5
+_AMBIGUOUS_TOKEN_REASON = (
+    b"the voters' operator.token files differ, and the newest may be another cluster's; "
+    b"copy the current one to every node"
+)
 
 
 class _Credentials(NamedTuple):
@@ -66,6 +70,7 @@ async def check_secret(node: Node, metadata: MetadataStore) -> None:
         if not have_same_history(own.secrets, stored.secrets):
             _refuse_secret(node)
         newest = await _add_rotations(node, stored, own)
+        node.state.token_reason = b""
         if token and secrets and newest == stored:
             return
         await metadata.transact(
@@ -78,7 +83,7 @@ async def check_secret(node: Node, metadata: MetadataStore) -> None:
 
 
 async def _add_rotations(node: Node, stored: _Credentials, own: _Credentials) -> _Credentials:
-    """Unlike a secret, a token does not name its cluster, so one node's file is no proof."""
+    """A token may be another cluster's, so one node's file is no proof."""
     token = stored.token
     if get_issue_time(own.token) > get_issue_time(token):
         tokens = [item and item.token for item in await _fetch_voter_credentials(node, own)]
@@ -97,6 +102,12 @@ async def _fetch_newest_credentials(node: Node, own: _Credentials) -> _Credentia
     if len(votes) + unknown_count < majority_count:
         _refuse_secret(node)
     tokens = [vote.token for vote in votes if vote.token]
+    own_tag = compute_cluster_tag(node.cluster_config.cluster_id)
+    tokens = [
+        item
+        for item in tokens
+        if get_cluster_tag(item) in (own_tag, None) or tokens.count(item) >= majority_count
+    ]
     token = max(tokens, key=lambda item: (get_issue_time(item), tokens.count(item)), default="")
     # Without an issue time, only a majority of equal tokens shows which one is current.
     vote_count = len(tokens) if get_issue_time(token) else tokens.count(token)
@@ -105,7 +116,12 @@ async def _fetch_newest_credentials(node: Node, own: _Credentials) -> _Credentia
             f"{node.cluster_config.operator_token_path} differs from that of most voters; copy "
             "the current one to every node"
         )
-    if vote_count < majority_count:
+    # A rotated token without a tag is either the current one or another cluster's. The node does
+    # not exit, because the others would then choose without its file.
+    is_ambiguous = get_cluster_tag(token) is None and tokens.count(token) < majority_count
+    is_blocked = is_ambiguous and vote_count >= majority_count
+    node.state.token_reason = _AMBIGUOUS_TOKEN_REASON if is_blocked else b""
+    if is_ambiguous or vote_count < majority_count:
         await asyncio.sleep(_RETRY_SECONDS)
         raise MetadataUnavailableError("too few voters have named their credentials")
     # A tie goes to the shortest overlap.

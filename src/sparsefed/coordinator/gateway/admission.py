@@ -61,6 +61,7 @@ class Sender(NamedTuple):
 
     device_number: int
     enrollment_id: int
+    secret_generation: int = 0
 
 
 class _Read(NamedTuple):
@@ -248,6 +249,11 @@ def _decode_enrolled_record(
     if entry is not None:
         record = decode_value(DeviceRecord, entry.value)
         if record.enrollment_id == sender.enrollment_id:
+            if record.secret_generation < sender.secret_generation:
+                # The secret is from `enroll`. Its first use retires the device's earlier ones.
+                record = replace(
+                    record, secret_generation=sender.secret_generation, nonce_digest=None
+                )
             return record, entry.revision
     # The signature proves that this cluster issued the secret, so it has lost the record.
     cause = f"the metadata has lost the enrollment of device {sender.device_number}"

@@ -160,7 +160,10 @@ def _check_exchange(read: _Read, generation: int) -> None:
     unix_time = read.view.convert_to_utc(read.view.time)
     if generation < read.record.secret_generation:
         rejection = Rejection.REUSED_SECRET
-    elif any(item.expiry_time <= unix_time for item in read.secrets.retired[generation:]):
+    elif any(
+        item.expiry_time <= unix_time or (item.is_exposed and read.record.factory_key_digest)
+        for item in read.secrets.retired[generation:]
+    ):
         rejection = Rejection.EXPIRED_SECRET
     else:
         return

@@ -12,6 +12,7 @@ from sparsefed.coordinator.state.records import (
     RetiredSecret,
     decode_value,
 )
+from sparsefed.coordinator.state.releases import RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.transactions import update_record
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
@@ -19,6 +20,8 @@ from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 
 MAXIMUM_CACHE_SECONDS = 1.0
 """For how long a gateway may take a retired secret for the current one."""
+MAXIMUM_ROTATION_COUNT = 4096
+"""Every retired secret is kept, in one record that each batch of check-ins reads."""
 
 
 def decode_secrets(entry: Entry | None) -> ClusterSecrets:
@@ -49,31 +52,61 @@ def limit_overlaps(secrets: ClusterSecrets, expiry_times: Iterable[float]) -> Cl
 def merge_secrets(first: ClusterSecrets, second: ClusterSecrets) -> ClusterSecrets:
     """Return secrets that accept nothing which either of the two, of the same history, refuses."""
     older, newer = sorted([first, second], key=operator.attrgetter("generation"))
-    return limit_overlaps(newer, older.list_expiry_times())
+    merged = limit_overlaps(newer, older.list_expiry_times())
+    exposed_secrets = {item.secret for item in older.retired if item.is_exposed}
+    retired = (
+        replace(item, is_exposed=True) if item.secret in exposed_secrets else item
+        for item in merged.retired
+    )
+    return replace(merged, retired=tuple(retired))
 
 
 async def rotate_secret(
-    context: CoordinatorContext, secret: bytes, overlap_seconds: float
+    context: CoordinatorContext,
+    secret: bytes,
+    overlap_seconds: float,
+    is_exposed: bool = False,
+    includes_all_secrets: bool = False,
 ) -> ClusterSecrets:
     """Make `secret` the current one, and end its predecessor's overlap after `overlap_seconds`.
 
-    No earlier secret outlasts the predecessor.
+    No earlier secret outlasts the predecessor. The flags are those of `SecretRotation`.
     """
     view = await read_view(context)
-    expiry_time = view.convert_to_utc(view.time) + overlap_seconds
+    unix_time = view.convert_to_utc(view.time)
+    expiry_time = unix_time + overlap_seconds
+    # A node of 0.3.0 cannot read a cluster.secret with flags.
+    has_flags = await is_release_active(context.metadata, RELEASE_0_3_1)
 
     def apply_rotation(stored: ClusterSecrets) -> ClusterSecrets:
         if any(item.secret == secret for item in stored.retired):
             raise InputError("a later rotation has replaced this cluster.secret; copy a node's")
         retired = list(limit_overlaps(stored, [expiry_time] * stored.generation).retired)
-        if secret != stored.current:
-            retired.append(RetiredSecret(stored.current, expiry_time))
-        elif retired:
-            retired[-1] = replace(retired[-1], expiry_time=expiry_time)
+        if secret == stored.current:
+            _reset_overlaps(retired, expiry_time, includes_all_secrets)
+        elif stored.generation >= MAXIMUM_ROTATION_COUNT:
+            raise InputError(
+                f"the cluster secret has had the maximum of {MAXIMUM_ROTATION_COUNT:,} rotations"
+            )
         else:
-            raise InputError("the cluster secret has never been rotated, so it has no overlap")
+            is_chained = any(item.expiry_time > unix_time for item in stored.retired[-1:])
+            flags = (is_exposed, is_chained) if has_flags else ()
+            retired.append(RetiredSecret(stored.current, expiry_time, *flags))
         return replace(stored, current=secret, retired=tuple(retired))
 
     return await update_record(
         context.metadata, SECRETS_KEY, ClusterSecrets(secret), apply_rotation
     )
+
+
+def _reset_overlaps(
+    retired: list[RetiredSecret], expiry_time: float, includes_all_secrets: bool
+) -> None:
+    """A device that was away during several rotations has the secret from before the first."""
+    if not retired:
+        raise InputError("the cluster secret has never been rotated, so it has no overlap")
+    for index, item in reversed(list(enumerate(retired))):
+        is_exposed = item.is_exposed and not includes_all_secrets
+        retired[index] = replace(item, expiry_time=expiry_time, is_exposed=is_exposed)
+        if not (item.is_chained or includes_all_secrets):
+            return

@@ -113,6 +113,10 @@ class RetiredSecret(Record, frozen=True):
     secret: bytes
     expiry_time: float
     """The Unix time until which a device can exchange a secret that derives from this one."""
+    is_exposed: bool = False
+    """A removed node has this secret, so a device with a factory key must use that instead."""
+    is_chained: bool = False
+    """The previous overlap was open when this one began, so a reset of this one includes it."""
 
 
 class ClusterSecrets(Record, frozen=True):

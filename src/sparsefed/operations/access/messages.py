@@ -28,3 +28,7 @@ class TokenRequest(msgspec.Struct, frozen=True):
 class SecretRotation(msgspec.Struct, frozen=True):
     secret: Bytes32
     overlap_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAXIMUM_OVERLAP_DAYS * SECONDS_PER_DAY)]
+    is_exposed: bool = False
+    """For `RetiredSecret.is_exposed` of the secret that the rotation retires."""
+    includes_all_secrets: bool = False
+    """With the current `secret`: every retired one gets the overlap, for every device."""

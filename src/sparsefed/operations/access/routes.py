@@ -40,7 +40,13 @@ class AccessRoutes:
         body = await read_json_body(request, messages.SecretRotation)
         async with guard_change(request, self._context.metadata, {"cluster.secret": body}) as guard:
             context = self._context.replace_metadata(guard)
-            secrets = await rotate_secret(context, body.secret, body.overlap_seconds)
+            secrets = await rotate_secret(
+                context,
+                body.secret,
+                body.overlap_seconds,
+                body.is_exposed,
+                body.includes_all_secrets,
+            )
         _logger.info(
             "cluster_secret_rotated",
             generation=secrets.generation,

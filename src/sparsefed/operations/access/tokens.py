@@ -28,6 +28,8 @@ MAXIMUM_TOKEN_COUNT = 1000
 
 _NAME_PATTERN = re.compile(r"\w[\w.@+-]{0,63}")
 _ISSUE_TIME_PATTERN = re.compile(r"0{8}([0-9a-f]{12})[0-9a-f]{44}")
+_TAG_MARKER = "5fed01"
+_TAG_PATTERN = re.compile(rf"0{{8}}[0-9a-f]{{12}}{_TAG_MARKER}([0-9a-f]{{6}})")
 
 
 class Caller(NamedTuple):
@@ -44,10 +46,23 @@ def compute_token_digest(token: str) -> bytes:
     return hashlib.sha256(token.encode(errors="surrogateescape")).digest()
 
 
-def generate_next_token(current_token: str) -> str:
-    """Return an operator token that starts with its issue time, which orders two nodes' files."""
+def generate_next_token(current_token: str, cluster_id: str = "") -> str:
+    """Return an operator token: its issue time, the tag of `cluster_id` and 128 random bits.
+
+    The first two let a cluster on empty disks choose between the files of its nodes.
+    """
     issue_time = max(time.time_ns() // 1_000_000, get_issue_time(current_token) + 1)
-    return f"{issue_time:020x}{secrets.token_hex(22)}"
+    return f"{issue_time:020x}{_TAG_MARKER}{compute_cluster_tag(cluster_id)}{secrets.token_hex(16)}"
+
+
+def compute_cluster_tag(cluster_id: str) -> str:
+    return hashlib.sha256(cluster_id.encode()).hexdigest()[:6]
+
+
+def get_cluster_tag(operator_token: str) -> str | None:
+    """Return None for a cluster's first token and for one of a release before 0.3.1."""
+    match = _TAG_PATTERN.match(operator_token)
+    return match[1] if match else None
 
 
 def get_issue_time(operator_token: str) -> int:

@@ -1,0 +1,93 @@
+"""Which retired device secrets can be exchanged after several rotations."""
+
+import secrets
+
+import pytest
+
+from sparsefed.cluster.config.credential_files import encode_secrets, read_secrets
+from sparsefed.coordinator.state import cluster_secrets
+from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
+from sparsefed.errors import InputError
+from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
+from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.devices.credential_agents import exchange_secret, send_check_in
+from tests.support.polling import wait_until
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as running_cluster:
+        yield running_cluster
+
+
+def rotate_secret(cluster, *options):
+    return cluster.read_output("rotate", "cluster-secret", *options)
+
+
+def test_new_overlap_covers_a_device_that_has_missed_a_repeated_rotation(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    for _ in range(2):
+        rotate_secret(cluster)
+    rotate_secret(cluster, "--overlap-only", "--overlap-days=0")
+    assert exchange_secret(device) == 401
+
+    rotate_secret(cluster, "--overlap-only", "--overlap-days=7")
+
+    assert exchange_secret(device) == 200
+
+
+def test_overlap_that_ended_before_the_next_rotation_reopens_only_on_request(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    rotate_secret(cluster, "--overlap-days=0")
+    rotate_secret(cluster)
+
+    assert "missed an earlier rotation" in rotate_secret(cluster, "--overlap-only")
+    assert exchange_secret(device) == 401
+
+    rotate_secret(cluster, "--overlap-only", "--all-secrets")
+    assert exchange_secret(device) == 200
+
+
+@pytest.mark.xfail(strict=True, reason="only a factory key tells a device from the removed node")
+def test_exposed_secret_cannot_take_over_a_device_without_a_factory_key(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    rotation = SecretRotation(secrets.token_bytes(32), 3600, is_exposed=True)
+
+    cluster.client.request("PUT", CLUSTER_SECRET_PATH, rotation, object)
+
+    assert exchange_secret(device) == 401
+
+
+def test_first_contact_with_the_secret_of_a_repeated_enrollment_retires_the_old_one(cluster):
+    (copy,) = cluster.enroll([("ap", "Oslo", 128)])
+    rotate_secret(cluster)
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    assert send_check_in(copy.credential) == 409
+
+    assert send_check_in(device.credential) == 200
+
+    assert exchange_secret(copy) == 401
+    wait_until(lambda: cluster.client.get_fleet().retired_secret_count == 0)
+
+
+def test_file_holds_the_maximum_number_of_rotations(tmp_path):
+    retired = tuple(
+        RetiredSecret(secrets.token_bytes(32), 2e9 + index / 7)
+        for index in range(cluster_secrets.MAXIMUM_ROTATION_COUNT)
+    )
+    expected = ClusterSecrets(b"current", (*retired, RetiredSecret(b"last", 2e9, True, True)))
+    (tmp_path / "cluster.secret").write_bytes(encode_secrets(expected))
+
+    assert read_secrets(tmp_path / "cluster.secret") == expected
+
+
+async def test_rotation_past_the_maximum_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(cluster_secrets, "MAXIMUM_ROTATION_COUNT", 1)
+    context = (await CoordinatorHarness.create(tmp_path)).context
+    await cluster_secrets.rotate_secret(context, b"second", 0)
+
+    with pytest.raises(InputError, match="maximum of 1 rotations"):
+        await cluster_secrets.rotate_secret(context, b"third", 0)
+
+    await context.metadata.close()
