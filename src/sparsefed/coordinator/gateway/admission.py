@@ -69,6 +69,8 @@ class _Read(NamedTuple):
     record: DeviceRecord
     revision: int
     cache: EpochCache
+    needs_write: bool
+    """Whether `record` must be committed even if the decision changes nothing."""
 
 
 class Admission:
@@ -164,9 +166,10 @@ class Admission:
         raise RetryLaterError(f"the update of device {device_number} keeps conflicting")
 
     async def _commit_record(self, device_number: int, read: _Read, decision: Decision) -> bool:
-        if decision.record is None:
+        if decision.record is None and not read.needs_write:
             return True
-        return await self._commit_write(_create_write(device_number, read, decision.record))
+        record = decision.record or read.record
+        return await self._commit_write(_create_write(device_number, read, record))
 
     async def _commit_write(self, write: Write) -> bool:
         """Return False if the request must be decided again."""
@@ -207,13 +210,16 @@ class Admission:
         is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
         view, cache, entry = await self._reads.submit(sender.device_number, is_urgent)
         record, revision = _decode_enrolled_record(view, sender, entry)
+        if has_new_secret := record.secret_generation < sender.secret_generation:
+            # The secret is from `enroll`. Its first use retires the device's earlier ones.
+            record = replace(record, secret_generation=sender.secret_generation, nonce_digest=None)
         record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
         if (request_time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
         context = RequestContext(
             self._context.manifest, view.select_site(record.site), request_time, cache.rejected
         )
-        return _Read(context, record, revision, cache)
+        return _Read(context, record, revision, cache, has_new_secret)
 
     async def _read_records(
         self, numbers: list[int]
@@ -249,11 +255,6 @@ def _decode_enrolled_record(
     if entry is not None:
         record = decode_value(DeviceRecord, entry.value)
         if record.enrollment_id == sender.enrollment_id:
-            if record.secret_generation < sender.secret_generation:
-                # The secret is from `enroll`. Its first use retires the device's earlier ones.
-                record = replace(
-                    record, secret_generation=sender.secret_generation, nonce_digest=None
-                )
             return record, entry.revision
     # The signature proves that this cluster issued the secret, so it has lost the record.
     cause = f"the metadata has lost the enrollment of device {sender.device_number}"

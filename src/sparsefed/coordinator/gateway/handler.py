@@ -158,7 +158,7 @@ class Gateway:
             self._check_capacity(0)
             with self._reserve_capacity(request_count=1):
                 await self._credentials.refuse_retired(signed)
-        reply, parts = await self._admit_request(connection, head, signed.prefix, message)
+        reply, parts = await self._admit_request(connection, head, signed, message)
         connection.limit_retransmissions(reply.daily_bytes, head)
         self.smallest_daily_bytes = min(self.smallest_daily_bytes, reply.daily_bytes)
         outcome = reply.verdict or reply.reason or reply.action
@@ -184,10 +184,11 @@ class Gateway:
         self,
         connection: HttpConnection,
         head: RequestHead,
-        prefix: framing.RequestPrefix,
+        signed: SignedMessage,
         message: CheckIn | UpdateHeader,
     ) -> tuple[Reply, list[memoryview]]:
-        sender = Sender(prefix.device_number, prefix.enrollment_id)
+        prefix = signed.prefix
+        sender = Sender(prefix.device_number, prefix.enrollment_id, signed.generation)
         payload_size = 0 if isinstance(message, CheckIn) else message.size
         if not await self._admission.is_upload_size_allowed(payload_size):
             raise _RejectionError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE)
