@@ -11,7 +11,9 @@ found. Only settings, sites and models named the state that their client had see
 **Fix.** `operations/change_guard.py`. Each change appends hashes of its subjects and values to a log, in its own
 transaction, also if it finds them in force. A request names the last entry that its client has read, and fails after any
 later one. A client that still waits repeats it, unless a later entry has set the same subject to another value.
-Tombstones were not enough: a `release` that changes no record must still stop an earlier `quarantine`.
+Tombstones were not enough: a `release` that changes no record must still stop an earlier `quarantine`. At first, any
+change made every other client retry: 8 clients with their own devices got 7 refusals per success. So changes of
+different devices are now independent.
 
 **Cost.** One more request, two more reads and three more writes in the transaction per change; up to 1,024 entries, of
 about 18 bytes per device that they name. Of two overlapping commands that contradict each other, one now fails. A node
