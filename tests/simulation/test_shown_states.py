@@ -32,6 +32,8 @@ FLEET = {
 OPERATOR_DAY = 0.4
 RESERVATION_BYTES = 210_000
 """Bounds what a power loss adds to a meter with a budget of 10 MB, for this model's payloads."""
+STRAY_BYTES = 61_100
+"""Bounds what can follow a timeout: the first window of 32 KiB, and 16 retransmissions."""
 
 
 class DeviceTruth(DeviceRecorder):
@@ -43,6 +45,7 @@ class DeviceTruth(DeviceRecorder):
         self.reply = self.wipe_day = None
         self.has_request = self.has_unanswered_request = self.has_reported_wipe = False
         self.reported_bytes = Counter()
+        self.timeout_count = 0
         self._answered_bytes = Counter()
 
     def record_request(self, message, payload):
@@ -56,6 +59,10 @@ class DeviceTruth(DeviceRecorder):
         if isinstance(message, CheckIn) and reply.assignment:
             self.reported_bytes = self._answered_bytes
         self._answered_bytes = self.wire_bytes.copy()
+
+    def record_failure(self, message, error):
+        super().record_failure(message, error)
+        self.timeout_count += isinstance(error, TimeoutError)
 
     def record_wire_bytes(self, bytes_by_day):
         super().record_wire_bytes(bytes_by_day)
@@ -102,7 +109,7 @@ def check_device(device, truth, quarantined_ids, counts):
         # The meter assumes retransmissions after a failure, and its count arrives a contact late.
         wire_bytes = truth.wire_bytes[day]
         maximum_bytes = 1.1 * wire_bytes + truth.failure_count * CONTACT_OVERHEAD_BYTES
-        maximum_bytes += truth.reboot_count * RESERVATION_BYTES
+        maximum_bytes += truth.reboot_count * RESERVATION_BYTES + truth.timeout_count * STRAY_BYTES
         assert truth.reported_bytes[day] <= device.metered_bytes <= maximum_bytes, device
         assert not device.is_over_budget or wire_bytes > device.daily_bytes, device
 

@@ -10,7 +10,11 @@ from typing import Any, NamedTuple
 
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
-from sparsefed.protocol.slack import compute_download_slack_bytes, count_retransmissions
+from sparsefed.protocol.slack import (
+    compute_download_slack_bytes,
+    compute_margin_bytes,
+    count_retransmissions,
+)
 
 _MAXIMUM_SEGMENT_BYTES = 1_460
 _TIMESTAMP_OPTION_BYTES = 12
@@ -306,7 +310,9 @@ class MeteredSocket:
         required_bytes += estimate_wire_bytes(outgoing_bytes)
         required_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
         size = self._count_incoming_bytes(counters)
-        retransmitted_bytes = self._estimate_retransmitted_bytes(size)
+        # Every reservation includes at least half of the margin.
+        covered_bytes = compute_margin_bytes(self._meter.daily_bytes) // 2
+        retransmitted_bytes = max(self._estimate_retransmitted_bytes(size) - covered_bytes, 0)
         if self._response_end is None:
             self._meter.reserve(required_bytes, estimate_wire_bytes(size) + retransmitted_bytes)
             return
