@@ -28,9 +28,17 @@ from tests.support.etcd import (
     retry_until_available,
     write_value,
 )
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import skip_record_checks
 from tests.support.polling import wait_until
 
 KEY = "test/key"
+
+
+@pytest.fixture
+def without_record_checks(tmp_path, monkeypatch):
+    """Stands for damage that the file does not show, such as in a page that etcd has rewritten."""
+    inject_patch(monkeypatch, tmp_path, skip_record_checks)
 
 
 def get_path(node):
@@ -51,7 +59,7 @@ async def write_and_delete_key(cluster, client):
 
 
 def hide_deletion(node):
-    """Flip a bit in the key of the deletion's record. Nothing in the file itself shows that."""
+    """Flip a bit in the key of the deletion's record, which brings the key back at a start."""
     record = b"t" + kv_pb2.KeyValue(key=KEY.encode()).SerializeToString()
     matches = list(re.finditer(re.escape(record), get_path(node).read_bytes()))
     assert matches
@@ -92,6 +100,7 @@ def resume_and_wait_for_copy(node):
     wait_until(lambda: get_path(node).stat().st_ino != inode)
 
 
+@pytest.mark.usefixtures("without_record_checks")
 @pytest.mark.parametrize("node_count", [3, 5])
 async def test_damaged_leader_and_its_copies_do_not_outvote_the_others(tmp_path, node_count):
     with create_local_cluster(tmp_path, node_count) as cluster:
@@ -144,6 +153,7 @@ async def test_leader_and_its_copy_that_both_find_damage_are_repaired(tmp_path):
         assert list_corrupt_names(cluster) == {source.name, lagging_node.name}
 
 
+@pytest.mark.usefixtures("without_record_checks")
 async def test_tie_is_decided_while_the_third_voter_rejoins(tmp_path):
     with create_local_cluster(tmp_path) as cluster:
         async with connect_etcd(cluster) as client:
@@ -164,12 +174,12 @@ async def test_member_does_not_start_from_a_page_with_a_flipped_element_count(tm
         async with connect_etcd(cluster) as client:
             values = {f"test/{index}": bytes(index) for index in range(100)}
             await retry_until_available(lambda: EtcdStore(client).transact({}, values))
-            await commit_database(cluster, client)
+            await write_and_delete_key(cluster, client)
         node.drain()
         data = get_path(node).read_bytes()
         spans = [span for span in list_spans(data) if span.bucket == REVISION_BUCKET]
-        index = max(index for index, span in enumerate(spans) if span.key is None)
-        check_each_flip_is_found(data, spans[index], spans[index + 1], tmp_path / "copy")
+        index = next(index for index, span in enumerate(spans) if span.key) - 1
+        check_each_flip_is_found(data, spans[index:], tmp_path / "copy")
         count_offset = spans[index].offsets.start + 10
         flip_bits(get_path(node), count_offset, data[count_offset] & -data[count_offset])
         log_size = node.log_path.stat().st_size
@@ -182,8 +192,16 @@ async def test_member_does_not_start_from_a_page_with_a_flipped_element_count(tm
         assert b"voting" not in log.partition(b"etcd_rejoin")[0]
 
 
-def check_each_flip_is_found(data, index_span, record_span, directory):
-    """Flip each bit of a leaf's header and first element, and of a record's revision and value."""
+def check_each_flip_is_found(data, spans, directory):
+    """Flip each bit of a leaf's header and first element, of a deletion, and most of a write."""
+    index_span, record_span, *_ = spans
+    [deletion_span] = [
+        span
+        for span in spans
+        if span.key
+        and KEY.encode() in data[span.offsets.start : span.offsets.stop]
+        and span.key.endswith(b"t")
+    ]
     path = get_database_path(directory)
     path.parent.mkdir(parents=True)
     path.write_bytes(data)
@@ -192,6 +210,7 @@ def check_each_flip_is_found(data, index_span, record_span, directory):
     offsets = [
         *index_span.offsets[:12],
         *index_span.offsets[16:32],
+        *deletion_span.offsets[17:],
         *record_span.offsets[:9],
         *record_span.offsets[17 : 19 + len(record.key)],
         *record_span.offsets[-len(record.value) - 2 :][:20],

@@ -20,7 +20,11 @@ def flip_bits(path, offset, mask=1):
 
 async def truncate_etcd_log(cluster):
     """Write so many entries that a member that joins gets the leader's database, not its log."""
-    entry_count = FIXED_OPTIONS["snapshot-count"] + _CATCH_UP_ENTRY_COUNT
+    await write_log_entries(cluster, FIXED_OPTIONS["snapshot-count"] + _CATCH_UP_ENTRY_COUNT)
+
+
+async def write_log_entries(cluster, entry_count):
+    """Add more than `entry_count` entries to etcd's log, which change no key."""
     request = rpc_pb2.DeleteRangeRequest(key=b"absent")
 
     async def write_entries():

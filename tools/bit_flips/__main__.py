@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -24,8 +25,22 @@ def main() -> int:
     parser.add_argument("--node-count", type=int, choices=(1, 3), required=True)
     parser.add_argument("--flip-count", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument(
+        "--with-failures",
+        action="store_true",
+        help="with 3 nodes, combine each flip with a power loss, a lagging voter or a rejoin",
+    )
     arguments = parser.parse_args()
-    run_trials = single_node.run_trials if arguments.node_count == 1 else replicated.run_trials
+    if arguments.with_failures and arguments.node_count == 1:
+        parser.error("--with-failures needs --node-count 3")
+    mode_shares = (
+        replicated.FAILURE_MODE_SHARES if arguments.with_failures else replicated.MODE_SHARES
+    )
+    run_trials = (
+        single_node.run_trials
+        if arguments.node_count == 1
+        else partial(replicated.run_trials, mode_shares=mode_shares)
+    )
     generator = np.random.default_rng(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="bit-flips-"))
     print(f"{directory} has the nodes' logs, and remains after a violation", file=sys.stderr)

@@ -2,16 +2,23 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from unittest import mock
 
 import numpy as np
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, check_database_file
+from sparsefed.cluster.etcd.database_file import (
+    REVISION_BUCKET,
+    CorruptDatabaseError,
+    check_database_file,
+    get_database_path,
+    list_spans,
+)
 from sparsefed.cluster.etcd.history import read_history_times
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.coordinator.leader.retention import list_live_blobs
 from sparsefed.errors import InputError
@@ -23,8 +30,8 @@ from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdEndpoint
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
-from tests.support.corruption import truncate_etcd_log
-from tests.support.etcd import connect_etcd
+from tests.support.corruption import flip_bits, truncate_etcd_log, write_log_entries
+from tests.support.etcd import connect_etcd, kill_nodes
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.scripted_fleet import ScriptedDevice, ScriptedFleet, run_fleet
 from tools.bit_flips.observation import (
@@ -44,16 +51,30 @@ MODE_SHARES = {
     "another node rejoins empty": 0.15,
     "all nodes restart": 0.1,
 }
+FAILURE_MODE_SHARES = {
+    "power loss": 0.2,
+    "power loss with a lagging voter": 0.4,
+    "a paused voter gets a copy": 0.15,
+    "node restarts while another rejoins": 0.25,
+}
+# Such a flip hides records, which no checksum shows. Few of the random ones hit a count.
+ELEMENT_COUNT_SHARE = 0.4
+ELEMENT_COUNT_OFFSET = 10
 
 
-def run_trials(directory: Path, flip_count: int, generator: np.random.Generator) -> Iterator[Trial]:
+def run_trials(
+    directory: Path,
+    flip_count: int,
+    generator: np.random.Generator,
+    mode_shares: Mapping[str, float],
+) -> Iterator[Trial]:
     """After a violation, the remaining trials get a new cluster."""
     while flip_count:
         with run_fleet(directory / str(flip_count), DEVICE_COUNT, QUORUM, node_count=3) as fleet:
             asyncio.run(truncate_etcd_log(fleet.cluster))
             while flip_count:
                 flip_count -= 1
-                yield (trial := _run_trial(fleet, generator))
+                yield (trial := _run_trial(fleet, generator, mode_shares))
                 if trial.outcome.startswith(VIOLATION):
                     break
             else:
@@ -62,16 +83,19 @@ def run_trials(directory: Path, flip_count: int, generator: np.random.Generator)
                     raise ViolationError(f"the audit failed: {result}")
 
 
-def _run_trial(fleet: ScriptedFleet, generator: np.random.Generator) -> Trial:
+def _run_trial(
+    fleet: ScriptedFleet, generator: np.random.Generator, mode_shares: Mapping[str, float]
+) -> Trial:
     cluster = fleet.cluster
     nodes = list(cluster.nodes.values())
     node, other_node, _ = (nodes[index] for index in generator.permutation(len(nodes)))
-    mode = str(generator.choice(list(MODE_SHARES), p=list(MODE_SHARES.values())))
+    mode = str(generator.choice(list(mode_shares), p=list(mode_shares.values())))
     for device in fleet.devices[:QUORUM]:
         _contribute_update(device)
     expected = dict(read_values(cluster, node.name))
     log_size = node.log_path.stat().st_size
-    flip = _inject_flip(cluster, node, other_node, mode, generator)
+    inject_flip = _inject_flip if mode in MODE_SHARES else _inject_flip_with_failure
+    flip = inject_flip(cluster, node, other_node, mode, generator)
     try:
         check_values(read_values(cluster, node.name), expected)
         cluster.wait_until_ready()
@@ -105,6 +129,43 @@ def _inject_flip(
         other_node.kill()  # Without a stop record, it discards its data once the others have it.
     cluster.start()
     return flip
+
+
+def _inject_flip_with_failure(
+    cluster: LocalCluster,
+    node: LocalNode,
+    other_node: LocalNode,
+    mode: str,
+    generator: np.random.Generator,
+) -> BitFlip:
+    if mode == "a paused voter gets a copy":
+        other_node.pause()
+        asyncio.run(truncate_etcd_log(cluster))
+    elif mode != "power loss":
+        other_node.kill()
+    if mode == "power loss with a lagging voter":  # The others' logs then begin after its end.
+        asyncio.run(write_log_entries(cluster, FIXED_OPTIONS["snapshot-count"]))
+    if mode.startswith("power loss"):
+        kill_nodes(cluster, *cluster.nodes)
+    elif mode == "node restarts while another rejoins":
+        node.drain()
+    node.pause()
+    node.wait_until_paused()
+    flip_bit = _flip_element_count if generator.random() < ELEMENT_COUNT_SHARE else flip_random_bit
+    flip = flip_bit(node.data_directory, generator)
+    node.resume()
+    other_node.resume()
+    cluster.start()
+    return flip
+
+
+def _flip_element_count(data_directory: Path, generator: np.random.Generator) -> BitFlip:
+    """Clear the lowest set bit of the count of a page with etcd's records."""
+    data = (path := get_database_path(data_directory / "etcd")).read_bytes()
+    pages = [span for span in list_spans(data) if span.bucket == REVISION_BUCKET and not span.key]
+    offset = pages[generator.integers(len(pages))].offsets.start + ELEMENT_COUNT_OFFSET
+    flip_bits(path, offset, mask := data[offset] & -data[offset])
+    return BitFlip("element count", path, offset, mask.bit_length() - 1)
 
 
 def _contribute_update(device: ScriptedDevice) -> None:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed.cluster.etcd import database_file, members, monitor, report_exchange, versions
+from sparsefed.cluster.etcd import database_records, members, monitor, report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import tls_stream
 from sparsefed.operations.changes import routes
@@ -63,7 +63,7 @@ def delay_promotion(path):
 
 def skip_record_checks():
     """Leave a damaged record to the comparison with the other members."""
-    database_file._check_record = lambda *_: None
+    database_records.RecordChecker.add_record = lambda *_: None
 
 
 def report_etcd_version(text):

@@ -17,10 +17,8 @@ from itertools import islice, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from aetcd.rpc import kv_pb2
-from google.protobuf.message import DecodeError
-
-from sparsefed.storage.checksummed_store import is_damaged
+from sparsefed.cluster.etcd.database_records import CorruptDatabaseError as CorruptDatabaseError
+from sparsefed.cluster.etcd.database_records import RecordChecker
 
 _PAGE_HEADER = struct.Struct("<QHH4x")  # Number, flags, element count.
 _META = struct.Struct("<24xI4xQ24xQ")  # Page size, root page, transaction.
@@ -40,10 +38,6 @@ class ByteRange(NamedTuple):
     offsets: range
     bucket: bytes
     key: bytes | None = None
-
-
-class CorruptDatabaseError(Exception):
-    """The file's trees or records are inconsistent."""
 
 
 def get_database_path(data_directory: Path) -> Path:
@@ -70,13 +64,18 @@ def search_file(path: Path, prefix: bytes, pattern: bytes) -> list[tuple[bytes, 
 
 def read_applied_index(data_directory: Path) -> int:
     """Return the index up to which etcd skips its log, or 0 if the file has none."""
-    matches = search_file(get_database_path(data_directory), b"consistent_index", rb"(.{8})")
+    return _read_counter(data_directory, b"consistent_index")
+
+
+def _read_counter(data_directory: Path, name: bytes) -> int:
+    matches = search_file(get_database_path(data_directory), name, rb"(.{8})")
     return max((int.from_bytes(value, "big") for (value,) in matches), default=0)
 
 
 def check_database_file(data_directory: Path) -> None:
     """Raise CorruptDatabaseError for a damaged tree or record. etcd may write meanwhile."""
     start_key: bytes | None = b""
+    checker = RecordChecker()
     with get_database_path(data_directory).open("rb", buffering=0) as file:
         while start_key is not None:
             if not (meta_pages := os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0)):
@@ -91,22 +90,9 @@ def check_database_file(data_directory: Path) -> None:
                     if data[: len(meta_pages)] == meta_pages:  # A commit frees pages for reuse.
                         start_key = next_key
                         for revision_key, value in records:
-                            _check_record(revision_key, value)
-
-
-def _check_record(revision_key: bytes, value: bytes) -> None:
-    """Check one of etcd's KeyValue messages. That of a deletion has only a key."""
-    revision = int.from_bytes(revision_key[:8], "big")
-    try:
-        record = kv_pb2.KeyValue.FromString(value)
-    except DecodeError as error:
-        raise CorruptDatabaseError(f"a record of revision {revision} is invalid") from error
-    record.DiscardUnknownFields()
-    expected_revision = 0 if revision_key[17:] else revision
-    if record.mod_revision != expected_revision or record.ByteSize() != len(value):
-        raise CorruptDatabaseError(f"a record of revision {revision} has an invalid field")
-    if is_damaged(record.key, record.value):
-        raise CorruptDatabaseError(f"checksum mismatch at {record.key!r}")
+                            checker.add_record(revision_key, value)
+    # Read last, because a compaction may have begun meanwhile.
+    checker.check_deletions(_read_counter(data_directory, b"scheduledCompactRev"))
 
 
 def _read_records(
