@@ -141,6 +141,23 @@ async def test_repaired_databases_are_used_without_a_restart(cluster, client):
     await check_recovery(cluster, client)
 
 
+def test_missing_history_file_gets_its_start_time_back(cluster):
+    """Without it, the disk would count as older than one from before a restore."""
+    node = cluster.nodes["node0"]
+    path = node.data_directory / "etcd/history.json"
+    expected = path.read_bytes()
+
+    node.drain()
+    path.unlink()
+    node.start()
+    cluster.wait_until_ready()
+    assert path.read_bytes() == expected
+
+    path.unlink()
+    wait_until(path.exists)
+    assert path.read_bytes() == expected
+
+
 def test_membership_cache_rewrites_a_file_that_becomes_corrupt(tmp_path):
     path = tmp_path / "membership.json"
     initial_nodes = (NodeConfig(name="a", host="a"),)

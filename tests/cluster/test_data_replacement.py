@@ -143,7 +143,8 @@ async def test_learner_that_is_removed_before_it_knows_a_peer_rejoins(cluster, c
     kill_nodes(cluster, "node2")
     old_ids = {member.member_id for member in await list_members(client)}
     node.start()
-    etcd_id = wait_for_result(lambda: node.get_process_id("etcd"))
+    wait_until(lambda: len(list_logged_member_ids(node)) == 2)
+    etcd_id = node.get_process_id("etcd")
     os.kill(etcd_id, signal.SIGSTOP)  # Like one with an empty log, it learns nothing from peers.
     assert {member.member_id for member in await list_members(client)} - old_ids
 

@@ -114,6 +114,7 @@ async def test_damaged_leader_and_its_copies_do_not_outvote_the_others(tmp_path,
             source.drain()
             hide_deletion(source)
             source.start()
+            wait_until(lambda: "etcd_restart" in source.log_path.read_text())
             wait_until(lambda: source.get_process_id("etcd"))
             with pause_process(source, "member"):  # Delays its repair.
                 with ExitStack() as stack:

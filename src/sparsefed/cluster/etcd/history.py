@@ -7,7 +7,7 @@ Releases before 0.3.0 reused one token, so records in the database identify thei
 
 import re
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import combinations
 from pathlib import Path
 
@@ -65,10 +65,33 @@ def save_vote_time(data_directory: Path) -> None:
         write_checksummed_json(data_directory / _FILE_NAME, History(vote_time=time.time()))
 
 
+def repair_start_time(data_directory: Path, histories: Iterable[History | None]) -> None:
+    """Take a lost start time from one of `histories` with the cluster ID of the member's log."""
+    if read_history_times(data_directory).start_time:
+        return
+    for history in histories:
+        if (
+            history
+            and history.start_time
+            and history.identifiers.get("cluster_id") == _read_cluster_id(data_directory)
+        ):
+            times = History(start_time=history.start_time)
+            write_checksummed_json(data_directory / _FILE_NAME, times)
+            return
+
+
+def _find_last_log_path(data_directory: Path) -> Path:
+    return max(data_directory.glob("member/wal/*.wal"))
+
+
+def _read_cluster_id(data_directory: Path) -> str:
+    return f"{read_cluster_id(_find_last_log_path(data_directory)):x}"
+
+
 def read_history(data_directory: Path) -> History:
     """Return the history of a stopped member that has a log."""
-    log_path = max(data_directory.glob("member/wal/*.wal"))
-    identifiers = {"cluster_id": f"{read_cluster_id(log_path):x}"}
+    log_path = _find_last_log_path(data_directory)
+    identifiers = {"cluster_id": _read_cluster_id(data_directory)}
     if (times := read_history_times(data_directory)).start_time:
         return History(start_time=times.start_time, identifiers=identifiers)
     for key in (RESTORE_KEY, EPOCH_KEY, MEMBERSHIP_KEY):

@@ -20,7 +20,12 @@ from sparsefed.cluster.etcd.data_directory import (
 )
 from sparsefed.cluster.etcd.database_file import get_database_path
 from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses
-from sparsefed.cluster.etcd.history import read_history, save_vote_time
+from sparsefed.cluster.etcd.history import (
+    read_history,
+    read_history_times,
+    repair_start_time,
+    save_vote_time,
+)
 from sparsefed.cluster.etcd.log import CorruptLogError
 from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
@@ -124,10 +129,11 @@ class MemberMonitor:
             reports = await self._exchange.collect_reports()
             nodes = self._exchange.membership.voters
             names = {node.name for node in nodes if etcd_members.get_peer_url(node) in urls}
-            if own_name not in names or not any(
-                not report.is_etcd_running or (report.is_corrupt and name < own_name)
-                for name, report in reports.items()
-                if name in names
+            if own_name not in names or all(
+                (report := reports.get(name))
+                and report.is_etcd_running
+                and not (report.is_corrupt and name < own_name)
+                for name in names
             ):
                 return
             await asyncio.sleep(POLL_SECONDS)
@@ -287,6 +293,10 @@ class MemberMonitor:
         metadata, node = EtcdStore(self._client), self._node
         (entry,) = await metadata.read([MEMBERSHIP_KEY])
         with suppress(OSError):  # A full disk must not keep the member from voting.
+            if not read_history_times(node.etcd_directory).start_time:
+                reports = (await self._exchange.collect_reports()).values()
+                histories = [report.running_history or report.history for report in reports]
+                repair_start_time(node.etcd_directory, histories)
             save_vote_time(node.etcd_directory)
         history = await asyncio.to_thread(read_history, node.etcd_directory)
         if entry is None:
@@ -305,6 +315,11 @@ class MemberMonitor:
         )
         if not self.has_voted:
             await self._adopt_history()
+        else:  # The file may be lost while the member runs.
+            with suppress(OSError):
+                repair_start_time(
+                    self._node.etcd_directory, [self._exchange.report.running_history]
+                )
         self.has_voted, self._revision = True, status.revision
         self._disconnected_names.clear()
         if status.has_errors and (member_ids := await self._alarm.list_member_ids()):
