@@ -23,4 +23,6 @@ the quorum that would remove it.
 **Cost.** A start reads the whole database in Python first: 0.8 s of CPU time for 100,000 records. A replaced database
 stays on the disk until the copy is verified. `docs/storage.md` has the two limits that remain.
 
+A damaged member no longer serves its other keys while a second of three voters is down.
+
 **Tests.** `tests/cluster/test_database_copies.py`.
