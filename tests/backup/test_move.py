@@ -9,7 +9,7 @@ from tests.support.separate_nodes import create_config
 def test_model_that_no_new_cluster_may_have_is_moved_unchanged(tmp_path):
     """Release 0.1.0 had no `block_counts` for an LSTM's gates."""
     source = create_config(tmp_path / "source", node_count=1).directory
-    manifest = Manifest((TensorSpec("lstm.weight_ih_l0", (256, 16), scaled_axes=(0,)),))
+    manifest = Manifest((TensorSpec("lstm.weight_hh_l0", (256, 64), scaled_axes=(0,)),))
     (source / "manifest.json").write_text(manifest.to_json())
 
     assert main(["init", str(tmp_path / "moved"), f"--from={source}", "--node=a=localhost"]) == 0
