@@ -1,6 +1,7 @@
 """A single node's store returns what was committed, or raises CorruptMetadataError."""
 
 import asyncio
+import os
 import shutil
 import sqlite3
 from contextlib import asynccontextmanager, closing
@@ -220,6 +221,24 @@ async def test_commit_that_a_crash_left_unrecorded_is_recorded_before_it_is_serv
 
     assert await read_values(path) == {"key": b"value"}
     assert RevisionFile(path).read() == revision
+
+
+async def test_recovered_commit_is_made_durable_before_it_is_recorded(path, monkeypatch):
+    async with open_store(path) as store:
+        revision = await store.transact({}, {"key": b"value"})
+        path = copy_files(path, "killed")  # The log may be in the page cache only.
+    RevisionFile(path).write(revision - 1)
+    sync_file, recorded_revisions = os.fsync, []
+
+    def observe_sync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), path.with_suffix(".sqlite-wal").stat()):
+            recorded_revisions.append(RevisionFile(path).read())
+        sync_file(descriptor)
+
+    monkeypatch.setattr(os, "fsync", observe_sync)
+
+    assert await read_values(path) == {"key": b"value"}
+    assert recorded_revisions == [revision - 1]
 
 
 async def test_no_flipped_bit_changes_a_result(path):

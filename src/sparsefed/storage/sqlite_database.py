@@ -1,5 +1,6 @@
 """The schema of a single node's SQLite file, and the checks that show damage or lost commits."""
 
+import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -8,6 +9,7 @@ from pathlib import Path
 import xxhash
 
 from sparsefed.errors import InputError
+from sparsefed.files import sync_directory
 from sparsefed.storage.checksummed_store import get_content, is_damaged
 from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailableError
 from sparsefed.storage.revision_file import RevisionFile
@@ -82,12 +84,21 @@ def migrate_schema(connection: sqlite3.Connection, path: Path) -> None:
     """Create or upgrade the tables. The caller holds the writers' lock."""
     schema_version = _read_schema_version(connection, path)
     if schema_version < SCHEMA_VERSION:
-        RevisionFile(path).write(_check_history(connection, path))
+        record_recovered_revision(path, _check_history(connection, path))
         script = "".join(_MIGRATIONS[schema_version:])
         connection.executescript(
             f"BEGIN IMMEDIATE; {script} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
         )
         _compare_checksum(connection, path)
+
+
+def record_recovered_revision(path: Path, revision: int) -> None:
+    """A killed writer may have left the commit of `revision` in the page cache only."""
+    # SQLite holds no lock on its log, so closing this descriptor releases none.
+    with suppress(FileNotFoundError), Path(f"{path}-wal").open("rb") as log_file:
+        os.fsync(log_file.fileno())
+    sync_directory(path.parent)
+    RevisionFile(path).write(revision)
 
 
 def read_revision(connection: sqlite3.Connection, path: Path, committed_revision: int) -> int:

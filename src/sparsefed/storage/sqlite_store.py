@@ -29,6 +29,7 @@ from sparsefed.storage.sqlite_database import (
     convert_errors,
     migrate_schema,
     read_revision,
+    record_recovered_revision,
     register_functions,
     restrict_file_modes,
 )
@@ -133,7 +134,7 @@ class SqliteBackend:
         recorded_revision = self._revision_file.read()
         revision = read_revision(self._connection, self._path, recorded_revision)
         if revision > recorded_revision:
-            self._revision_file.write(revision)
+            record_recovered_revision(self._path, revision)
         return revision
 
     def _select(self, condition: str, parameters: Sequence[str | int]) -> list[Entry]:
