@@ -1,6 +1,8 @@
 """etcd's own voters agree with the membership, so that the tolerated failures stay tolerated."""
 
 import asyncio
+import os
+import signal
 
 import pytest
 from aetcd.rpc import rpc_pb2
@@ -114,3 +116,24 @@ def test_repeat_of_an_interrupted_addition_without_a_name_adds_one_node(
     assert [node.name for node in load_config(directory).nodes][3:] == ["node3"]
     assert main(["cluster", "add-node", f"--config={directory}"]) == 0
     assert [node.name for node in load_config(directory).nodes][3:] == ["node3", "node4"]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_cluster_that_is_left_with_one_etcd_voter_recovers(cluster, is_restarted):
+    first_url, second_url, _ = map(etcd_members.get_peer_url, cluster.config.nodes)
+    async with connect_etcd(cluster, "node2") as client:
+        await write_value(client, "key", b"value")
+        cluster.nodes["node0"].kill()
+        await retry_until_available(lambda: etcd_members.remove_member(client, first_url))
+        # Its etcd commits the removal, and the paused process does not rejoin.
+        os.kill(cluster.nodes["node1"].get_process_id("member"), signal.SIGSTOP)
+        await retry_until_available(lambda: etcd_members.remove_member(client, second_url))
+        assert len(await list_member_urls(client)) == 1
+
+    for name in ["node1", "node2"] if is_restarted else ["node1"]:
+        cluster.nodes[name].kill()
+    cluster.start()
+    cluster.wait_until_ready()
+
+    async with connect_etcd(cluster) as client:
+        assert await read_value(client, "key") == b"value"

@@ -40,6 +40,8 @@ CHANNEL_OPTIONS = (
 # gRPC's newer transport hands each event to a thread pool, which adds half to a call's CPU time
 # (journal/idle-cost.md). gRPC reads this variable when it creates its first channel.
 os.environ.setdefault("GRPC_EXPERIMENTS", "-event_engine_client")
+# gRPC would write each failed handshake to the JSON log as plain text. The caller gets the error.
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
 
 
 class _InterruptedError(MetadataUnavailableError):
@@ -89,6 +91,8 @@ class EtcdClient:
         self._shared_probe: asyncio.Task[EtcdEndpoint] | None = None
         self._raft_term = 0
         self._highest_revision = 0
+        self.accepts_sole_voter = False
+        """Whether a read needs no second member while etcd has one voter. Only for joining."""
 
     async def read(
         self, method: str, request: Any, timeout_seconds: float = READ_TIMEOUT_SECONDS
@@ -176,6 +180,15 @@ class EtcdClient:
     async def probe_quorum(self) -> EtcdEndpoint:
         """Return a member that has just completed a linearizable read."""
         return (await self.read_members("Range", PROBE_REQUEST))[0].endpoint
+
+    async def fetch_members(self) -> Any:
+        """etcd 3.4 answers from local state, so ask a member that has just proved to be current."""
+        endpoint = await self.probe_quorum()
+        request = rpc_pb2.MemberListRequest()
+        return (await endpoint.call("MemberList", request, READ_TIMEOUT_SECONDS)).members
+
+    async def has_sole_voter(self) -> bool:
+        return sum(not member.isLearner for member in await self.fetch_members()) == 1
 
     def list_endpoints(self) -> list[EtcdEndpoint]:
         """Return the voters in the order in which they are tried."""

@@ -94,6 +94,11 @@ class EtcdBackend:
             return await self._read_from_two_members(request, timeout_seconds)
         except FailoverError:  # The client now tries the outvoted member last.
             return await self._read_from_two_members(request, timeout_seconds)
+        except MetadataUnavailableError:
+            if not (self._client.accepts_sole_voter and await self._client.has_sole_voter()):
+                raise
+            [answer] = await self._client.read_members("Txn", request, timeout_seconds)
+            return _decode_ranges(answer)
 
     async def _read_from_two_members(self, request: Any, timeout_seconds: float) -> Ranges:
         answers = await self._client.read_members("Txn", request, timeout_seconds, member_count=2)

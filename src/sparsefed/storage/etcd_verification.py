@@ -88,7 +88,7 @@ async def verify_learner(
     witnesses: Witnesses,
     has_vote: bool = False,
 ) -> None:
-    """Return if the learner at `address` has the same data as two or more voters.
+    """Return if the learner at `address` has the same data as two voters, or as the only one.
 
     Raise CorruptMemberError if its data is wrong, or MetadataUnavailableError if that is unknown.
     A later call with the same `progress` resumes the comparison. `has_vote` is for a member that a
@@ -169,7 +169,8 @@ class _Verification:
         delay_seconds_per_key: float = 0.0,
     ) -> int:
         """Compare the keys from `progress.start_key` on, and return their number."""
-        member, peer_count = self._member, 2 if self._role is _Role.LEARNER else 1
+        has_two_peers = self._role is _Role.LEARNER and not await self._client.has_sole_voter()
+        member, peer_count = self._member, 2 if has_two_peers else 1
         start, ends, key_count = progress.start_key, deque([_UNBOUNDED]), 0
         # The comparison may find the cause of these errors.
         with suppress(FailoverError, CorruptMetadataError):

@@ -51,10 +51,8 @@ def compute_founding_id(node: NodeConfig, token: str) -> int:
 
 
 async def list_members(client: EtcdClient) -> list[EtcdMember]:
-    # etcd 3.4 answers from local state, so ask a member that has just proved to be current.
-    endpoint = await client.probe_quorum()
-    response = await endpoint.call("MemberList", rpc_pb2.MemberListRequest(), READ_TIMEOUT_SECONDS)
-    return [EtcdMember(item.ID, item.peerURLs[0], item.isLearner) for item in response.members]
+    members = await client.fetch_members()
+    return [EtcdMember(item.ID, item.peerURLs[0], item.isLearner) for item in members]
 
 
 async def fetch_member_status(client: EtcdClient) -> MemberStatus:

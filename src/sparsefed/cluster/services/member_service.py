@@ -107,6 +107,7 @@ async def run_member_service(node: Node) -> None:
         routes = [*exchange.list_routes(), *witnesses.list_routes(), create_secret_route(node)]
         await stack.enter_async_context(node.serve_reports(routes))
         client = node.create_etcd_client(list_voters=exchange.list_possible_voters)
+        client.accepts_sole_voter = True  # Otherwise no second voter could ever join it.
         stack.push_async_callback(client.aclose)
         await MemberService(node, client, session, exchange, witnesses).run()
 
