@@ -7,13 +7,20 @@ from collections.abc import Iterable
 from pathlib import Path
 
 
-def write_atomically(path: Path, chunks: Iterable[bytes | memoryview], mode: int = 0o600) -> None:
-    """Replace `path` durably. After a crash it holds either its old content or all of `chunks`."""
+def write_atomically(
+    path: Path, chunks: Iterable[bytes | memoryview], mode: int = 0o600, keeps_owner: bool = False
+) -> None:
+    """Replace `path` durably. After a crash it holds either its old content or all of `chunks`.
+
+    With `keeps_owner`, root gives the file the owner of the old one, or else of its directory.
+    """
     descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     temporary_path = Path(name)
     try:
         with os.fdopen(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
+            if keeps_owner:
+                _copy_owner(path if path.exists() else path.parent, descriptor)
             file.writelines(chunks)
             file.flush()
             os.fsync(descriptor)
@@ -22,6 +29,24 @@ def write_atomically(path: Path, chunks: Iterable[bytes | memoryview], mode: int
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def create_directory(path: Path, mode: int = 0o700) -> None:
+    """Create `path` and its parents if they are absent. Root gives each its parent's owner."""
+    if not path.is_dir():
+        create_directory(path.parent, 0o777)
+        path.mkdir(mode, exist_ok=True)
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+        try:
+            _copy_owner(path.parent, descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _copy_owner(source: Path, descriptor: int) -> None:
+    status = source.stat()
+    if os.geteuid() == 0 and status.st_uid != 0:
+        os.fchown(descriptor, status.st_uid, status.st_gid)
 
 
 def delete_temporary_files(path: Path) -> None:

@@ -1,16 +1,20 @@
 """Which retired device secrets can be exchanged after several rotations."""
 
 import secrets
+import subprocess
+from contextlib import ExitStack
 
 import pytest
 
 from sparsefed.cluster.config.credential_files import encode_secrets, read_secrets
+from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.coordinator.state import cluster_secrets
 from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.errors import InputError
 from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import exchange_secret, send_check_in
+from tests.support.devices.device_processes import SPARSEFED
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
@@ -69,6 +73,32 @@ def test_first_contact_with_the_secret_of_a_repeated_enrollment_retires_the_old_
 
     assert exchange_secret(copy) == 401
     wait_until(lambda: cluster.client.get_fleet().retired_secret_count == 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a check-in does not show which holder has sent it")
+def test_delayed_request_of_the_device_itself_is_no_reuse(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    rotate_secret(cluster)
+    assert exchange_secret(device) == 200
+
+    assert send_check_in(device.credential) != 200
+    assert cluster.list_events("device_secret_rejected") == []
+
+
+@pytest.mark.parametrize("credential", ["operator-token", "cluster-secret"])
+def test_rotation_waits_for_another_command_in_the_directory(cluster, credential):
+    config = cluster.config
+    saved = config.load_operator_token(), config.load_secret()
+    command = [*SPARSEFED, "rotate", credential, "--config", config.directory]
+
+    with ExitStack() as stack:
+        with lock_current_config(config.directory, print):
+            process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            assert b"Waiting for another command" in process.stdout.readline()
+            assert (config.load_operator_token(), config.load_secret()) == saved
+        assert process.wait() == 0
+
+    assert (config.load_operator_token(), config.load_secret()) != saved
 
 
 def test_file_holds_the_maximum_number_of_rotations(tmp_path):

@@ -1,3 +1,5 @@
+import json
+import os
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -223,6 +225,36 @@ def test_removed_node_loses_all_access(cluster, tmp_path, monkeypatch):
     assert removed.load_secret() != cluster.config.load_secret()
     assert removed.load_authority("device") != agent.credential.authority_certificate
     assert send_check_in(old_credential) == 401
+
+
+def test_node_that_was_down_during_its_removal_exits(cluster):
+    address = f"node3=127.0.0.1:{reserve_port_block()}"
+    cluster.run_cli("cluster", "add-node", address, "--non-voting")
+    node = deploy_node(load_config(cluster.config.directory), "node3")
+    cluster.run_cli("cluster", "remove-node", "node3")
+
+    node.start()
+    try:
+        wait_until(lambda: not node.is_running)
+        assert node.wait() == 0
+    finally:
+        node.kill()
+
+    events = [json.loads(line)["event"] for line in node.log_path.read_text().splitlines()]
+    assert "node_is_not_a_member" in events
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write another user's private files")
+def test_rotations_by_root_keep_the_owner_of_the_directory(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        directory = cluster.config.directory
+        for path in [directory, *directory.rglob("*")]:
+            os.chown(path, 65534, 65534)
+
+        for credential in ("certificates", "operator-token", "cluster-secret"):
+            cluster.run_cli("rotate", credential)
+
+    assert [path for path in directory.rglob("*") if path.stat().st_uid != 65534] == []
 
 
 @pytest.mark.parametrize("name", ["one_node", "three_nodes"])

@@ -22,8 +22,9 @@ from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.watches import repeat_on_change
 
-PUBLIC_PATHS = frozenset({"/healthz", "/readyz"})
-"""Load balancers probe these. They reveal no model or device data."""
+MEMBER_CHECK_PATH = "/is-member"
+PUBLIC_PATHS = frozenset({"/healthz", "/readyz", MEMBER_CHECK_PATH})
+"""Load balancers and removed nodes probe these. They reveal no model or device data."""
 DASHBOARD_PATH = "/"
 METRICS_PATH = "/metrics"
 

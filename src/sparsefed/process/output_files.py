@@ -33,14 +33,16 @@ def check_output(path: Path) -> None:
         raise InputError("--output - writes binary data; redirect it to a file or a pipe")
 
 
-def write_output(path: Path, chunks: Iterable[bytes | memoryview], mode: int = 0o644) -> None:
+def write_output(
+    path: Path, chunks: Iterable[bytes | memoryview], mode: int = 0o644, keeps_owner: bool = False
+) -> None:
     """Write to the standard output, or replace the file once all `chunks` are durable."""
     if path == STANDARD_STREAM:
         # sys.stdout.buffer is unbuffered with PYTHONUNBUFFERED, and may then write only a part.
         with open(sys.stdout.fileno(), "wb", closefd=False) as file:
             file.writelines(chunks)
     else:
-        write_atomically(resolve_output_file(path, "the output"), chunks, mode)
+        write_atomically(resolve_output_file(path, "the output"), chunks, mode, keeps_owner)
 
 
 def get_message_stream(output_path: Path) -> TextIO:

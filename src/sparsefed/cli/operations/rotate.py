@@ -9,8 +9,8 @@ from datetime import UTC, datetime
 from functools import partial
 
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, ClusterConfig, load_config
-from sparsefed.cluster.etcd.administration import lock_current_config
+from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, ClusterConfig
+from sparsefed.cluster.etcd.administration import lock_config, lock_current_config
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret, rotate_operator_token
 from sparsefed.errors import InputError
@@ -61,7 +61,10 @@ def add_overlap_argument(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    arguments.run_action(load_config(arguments.config), arguments)
+    # Without the lock, a command whose response is late would save a replaced credential.
+    lock = lock_current_config if arguments.run_action is _rotate_certificates else lock_config
+    with lock(arguments.config, print_progress) as config:
+        arguments.run_action(config, arguments)
     return 0
 
 
@@ -124,8 +127,7 @@ def _apply_secret_rotation(
 
 def _rotate_certificates(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     """Replace all authorities and certificates. The nodes restart, one at a time."""
-    with lock_current_config(arguments.config, print_progress) as locked_config:
-        rotate_certificates(locked_config, print_progress, is_preparation=arguments.prepare)
+    rotate_certificates(config, print_progress, is_preparation=arguments.prepare)
     path = config.get_authority_path("operator")
     print(f"Copy {path} to Prometheus and the other operators.")
     if arguments.prepare:

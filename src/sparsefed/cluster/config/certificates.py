@@ -20,7 +20,7 @@ from sparsefed.cluster.config.cluster_config import (
 )
 from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import create_directory, write_atomically
 from sparsefed.protocol.credentials import label_authority
 
 PrivateKey = ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey
@@ -152,5 +152,5 @@ def _encode_key(key: PrivateKey) -> bytes:
 
 
 def _write_private_file(path: Path, content: bytes) -> None:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    write_atomically(path, [content], mode=0o600)
+    create_directory(path.parent)
+    write_atomically(path, [content], keeps_owner=True)

@@ -204,7 +204,7 @@ def save_config(config: ClusterConfig) -> None:
     fields = msgspec.to_builtins(config, enc_hook=str)
     del fields["directory"]
     content = msgspec.toml.encode(_omit_none(fields))
-    write_output(config.directory / CONFIG_FILE_NAME, [content])
+    write_output(config.directory / CONFIG_FILE_NAME, [content], keeps_owner=True)
 
 
 def save_nodes(config: ClusterConfig, members: Sequence[NodeConfig]) -> ClusterConfig:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.errors import InputError
-from sparsefed.files import sync_directory, write_atomically
+from sparsefed.files import create_directory, sync_directory, write_atomically
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.revocations import Revocation, compute_page_name, decode_pages
 
@@ -36,11 +36,11 @@ def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
     for page in pages:
         path = directory / f"{compute_page_name(page)}.json"
         if not path.exists() or path.read_bytes() != page:
-            directory.mkdir(exist_ok=True)
+            create_directory(directory, 0o777)
             if os.geteuid() == 0:  # The node's user must still be able to add files.
                 owner = config.directory.stat()
                 os.chown(directory, owner.st_uid, owner.st_gid)
-            write_atomically(path, [page], mode=0o644)
+            write_atomically(path, [page], mode=0o644, keeps_owner=True)
             sync_directory(config.directory)
 
 

@@ -39,29 +39,36 @@ POLL_SECONDS = 0.2
 
 
 @contextmanager
-def lock_current_config(
-    path: Path, report_progress: Callable[[str], None]
-) -> Iterator[ClusterConfig]:
-    """Yield the configuration with the cluster's nodes, to one command at a time.
-
-    Raise InputError if the directory's certificates are not the cluster's.
-    """
+def lock_config(path: Path, report_progress: Callable[[str], None]) -> Iterator[ClusterConfig]:
+    """Yield the configuration to one command at a time."""
     descriptor = os.open(load_config(path).directory, os.O_RDONLY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            report_progress("Waiting for another command that changes nodes or certificates.")
+            report_progress("Waiting for another command that changes nodes or credentials.")
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-        register_authorities(config := load_config(path))
+        yield load_config(path)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def lock_current_config(
+    path: Path, report_progress: Callable[[str], None]
+) -> Iterator[ClusterConfig]:
+    """Like `lock_config`, with the cluster's nodes.
+
+    Raise InputError if the directory's certificates are not the cluster's.
+    """
+    with lock_config(path, report_progress) as config:
+        register_authorities(config)
         # A single node has no such route.
         with create_operator_client(config) as client, suppress(UnknownRouteError):
             config = save_nodes(
                 config, client.request("GET", MEMBERSHIP_PATH, None, Membership).nodes
             )
         yield config
-    finally:
-        os.close(descriptor)
 
 
 def check_new_node(config: ClusterConfig, node: NodeConfig) -> None:

@@ -33,8 +33,12 @@ async def _apply_membership(node: Node, metadata: MetadataStore, registered: asy
             registered.set()
         await _activate_common_release(membership, metadata)
     else:
-        _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
-        node.life_cycle.apply_event(Event.STOP_REQUESTED)
+        stop_removed_node(node)
+
+
+def stop_removed_node(node: Node) -> None:
+    _logger.warning("node_is_not_a_member", remedy="sparsefed cluster add-node")
+    node.life_cycle.apply_event(Event.STOP_REQUESTED)
 
 
 async def _register_incarnation(node: Node, metadata: MetadataStore) -> None:

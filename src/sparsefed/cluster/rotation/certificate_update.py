@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import serialization
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
 from sparsefed.cluster.rotation.progress import RotationProgress
 from sparsefed.errors import InputError
-from sparsefed.files import sync_directory, write_atomically
+from sparsefed.files import create_directory, sync_directory, write_atomically
 from sparsefed.protocol.credentials import get_authority_generation
 
 _PARSE_ERRORS = (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm)
@@ -46,9 +46,9 @@ def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate
     try:
         for path, (text, mode) in files.items():
             if not path.exists() or path.read_bytes() != text.encode():
-                path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                create_directory(path.parent)
                 sync_directory(config.directory)
-                write_atomically(path, [text.encode()], mode)
+                write_atomically(path, [text.encode()], mode, keeps_owner=True)
     except OSError as error:
         raise InputError(
             f"{node_name} must be able to write to {config.directory}: {error}"

@@ -1,19 +1,23 @@
 """Explains a missing quorum that is due to certificates from before a rotation.
 
 Both sides of a failed handshake see only an unknown authority, so they compare its generation.
-That certificate is not authenticated, and decides nothing but the text of /readyz.
+That certificate is not authenticated, and decides nothing but the text of /readyz. `remove-node`
+keeps the operator authority, so a node that has missed its removal can verify that listener.
 """
 
 import asyncio
 import ssl
 from typing import NoReturn
 
+import aiohttp
 from cryptography import x509
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd.report_exchange import REPORT_PATH
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, call_peer, create_peer_session
+from sparsefed.cluster.node.registration import stop_removed_node
 from sparsefed.cluster.node.runtime import REASON_BYTES, Node
+from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 
 _CHECK_SECONDS = 2.0
 
@@ -25,11 +29,14 @@ async def report_outdated_certificates(node: Node) -> NoReturn:
         generations = {node.name: own_generation}
         for voter in node.membership.list_known_voters() if node.is_waiting_for_quorum() else []:
             generations[voter.name] = await _fetch_generation(node, voter, own_generation)
+            if generations[voter.name] > own_generation and await _is_removed(node, voter):
+                stop_removed_node(node)
         newest_generation = max(generations.values())
         names = ", ".join(name for name, item in generations.items() if item < newest_generation)
         reason = names and (
             f"the certificates of {names} are from before a rotation. An operator must copy the "
-            f"current configuration directory to {names} and restart it, with its data directory"
+            f"current configuration directory to {names} and restart it, with its data directory, "
+            "unless it was removed from the cluster"
         )
         node.state.certificate_reason = reason.encode()[:REASON_BYTES]
         await asyncio.sleep(_CHECK_SECONDS)
@@ -47,6 +54,24 @@ async def _fetch_generation(node: Node, voter: NodeConfig, own_generation: int) 
     async with create_peer_session(node.cluster_config, node.name) as session:
         report = await call_peer(session, voter, PeerService.COLD_START, REPORT_PATH, object)
     return own_generation if report else generation
+
+
+async def _is_removed(node: Node, voter: NodeConfig) -> bool:
+    """Return False unless `voter` proves its identity and does not list `node` as a member."""
+    context = ssl.create_default_context(cadata=node.cluster_config.load_authority("operator"))
+    try:
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CHECK_SECONDS)) as session,
+            session.get(
+                f"https://{voter.operator_address}{MEMBER_CHECK_PATH}",
+                params={"name": node.name},
+                ssl=context,
+                raise_for_status=True,
+            ) as response,
+        ):
+            return await response.read() == b"false"
+    except (aiohttp.ClientError, OSError):
+        return False
 
 
 def _get_issuer_generation(certificate: str) -> int:

@@ -30,7 +30,8 @@ def rotate_operator_token(config: ClusterConfig) -> str:
         with suppress(InputError):
             fallback_tokens.append(_install_token(config, next_path, []))
     current_token = config.load_operator_token() if config.operator_token_path.exists() else ""
-    write_atomically(next_path, [generate_next_token(current_token, config.cluster_id).encode()])
+    token = generate_next_token(current_token, config.cluster_id)
+    write_atomically(next_path, [token.encode()], keeps_owner=True)
     return _install_token(config, next_path, fallback_tokens)
 
 
@@ -40,7 +41,7 @@ def rotate_cluster_secret(
     """A `rotation` with the current secret changes only the overlap."""
     rotated = _send_change(config, CLUSTER_SECRET_PATH, rotation, ClusterSecrets, fallback_tokens)
     if config.secret_path.exists():
-        write_output(config.secret_path, [encode_secrets(rotated)], mode=0o600)
+        write_output(config.secret_path, [encode_secrets(rotated)], 0o600, keeps_owner=True)
     return rotated
 
 
@@ -53,7 +54,7 @@ def _install_token(config: ClusterConfig, next_path: Path, fallback_tokens: Sequ
     except InputError:
         next_path.unlink()
         raise
-    write_output(config.operator_token_path, [token.encode()], mode=0o600)
+    write_output(config.operator_token_path, [token.encode()], 0o600, keeps_owner=True)
     next_path.unlink()
     sync_directory(config.directory)
     return token

@@ -124,7 +124,7 @@ def _get_gateway_path(staging: ClusterConfig) -> Path:
 
 
 def _copy_file(source: Path, target: Path) -> None:
-    write_atomically(target, [source.read_bytes()])
+    write_atomically(target, [source.read_bytes()], keeps_owner=True)
 
 
 def _delete_directory(directory: Path) -> None:

@@ -22,6 +22,7 @@ from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
 from sparsefed.cluster.services.etcd_voters import list_voting_names
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.errors import InputError
+from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 from sparsefed.operations.change_guard import ChangeGuard, guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.storage.blobs import get_incarnation_key
@@ -39,12 +40,18 @@ class MembershipChanges:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(MEMBERSHIP_PATH, self._handle_query),
+            web.get(MEMBER_CHECK_PATH, self._handle_member_check),
             web.post(ADD_NODE_PATH, self._handle_addition),
             web.post(REMOVE_NODE_PATH, self._handle_removal),
         ]
 
     async def _handle_query(self, _request: web.Request) -> web.Response:
         return create_json_response(await self._read_membership())
+
+    async def _handle_member_check(self, request: web.Request) -> web.Response:
+        """Needs no token, because `remove-node` rotates every credential of the node that asks."""
+        names = {node.name for node in (await self._read_membership()).nodes}
+        return create_json_response(request.query.get("name") in names)
 
     async def _handle_addition(self, request: web.Request) -> web.Response:
         """Record the node, which joins etcd and fetches its blobs when it starts."""
