@@ -13,6 +13,10 @@ members with the membership. `add-node` chose the next free name, which its firs
 both lists every 5 s and removes unknown members, which also repairs a cluster that 0.3.0 has damaged. `add-node` finds
 its earlier attempt by the address, or without an argument in `pending_node.json`.
 
+A cluster with one etcd voter left could not grow, because a join read from two members. The member service now accepts
+one answer while etcd has a sole voter. Requests still need two, so nothing is acknowledged until a second has joined.
+
 **Cost.** Two small etcd calls per voter every 5 s. While a third remaining voter rejoins, a removal is refused or waits.
+A sole voter's data has only its checksums as a witness.
 
 **Tests.** `tests/cluster/test_etcd_voters.py`.
