@@ -88,7 +88,15 @@ def test_data_directory_of_another_cluster_is_refused(cluster, tmp_path, truncat
 
 
 @pytest.mark.parametrize(
-    "name", ["cache/file", "etcd/file", "identity.json", "membership.json", "metadata.sqlite"]
+    "name",
+    [
+        "cache/file",
+        "etcd/file",
+        "etcd.previous/file",
+        "identity.json",
+        "membership.json",
+        "metadata.sqlite",
+    ],
 )
 def test_files_of_another_program_are_kept(cluster, tmp_path, name):
     path = tmp_path / name

@@ -68,7 +68,7 @@ def _check_directory_is_unused(node: Node) -> None:
     for path in (
         node.blob_directory,
         node.cache_directory,
-        node.etcd_directory,
+        *map(node.etcd_directory.with_suffix, ["", ".previous", ".discarded"]),
         node.sqlite_path,
         node.membership.path,
         node.data_directory / IDENTITY_FILE_NAME,
