@@ -13,7 +13,7 @@ from sparsefed.coordinator.state.records import Screening
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.operations.quality import Comparison, update_model_health
 from sparsefed.protocol.messages import Verdict, compute_digest
-from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.coordinator_harness import ROUND_SECONDS, CoordinatorHarness
 
 DEVICE_COUNT = 6
 
@@ -112,3 +112,13 @@ async def test_last_good_version_is_retained_until_a_later_one_is_good(harness, 
     await update_model_health(metadata, [Comparison(132, is_worse=False)] * 8)
     await harness.run_round()
     assert (await harness.read_view()).head.oldest_version == 128
+
+
+async def test_device_with_rare_turns_probes_in_one_of_eight(fleet):
+    await run_until_quarantine(fleet)
+    selections = []
+    for _ in range(2 * PROBE_PERIOD_COUNT):
+        await fleet.advance_time(10 * ROUND_SECONDS)
+        await fleet.run_round(fleet.devices[1:])
+        selections.append(await run_round(fleet))
+    assert sum(selections) == 2

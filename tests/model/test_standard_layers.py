@@ -110,3 +110,19 @@ def test_checkpoint_error_names_the_conversion(tmp_path):
     torch.save({"1.bias": torch.ones(8)}, path := tmp_path / "model.pt")
     with pytest.raises(InputError, match=r"PyTorch checkpoint.*safetensors\.torch\.save_file"):
         read_initial_weights(path, Manifest([BIAS]))
+
+
+@pytest.mark.parametrize(
+    ("name", "shape", "message"),
+    [
+        ("layers.1.weight", (32,), "set initial_value"),
+        ("norm_out.weight", (32,), "set initial_value"),
+        ("attention.c_attn.weight", (96, 32), r"block_counts to \[3, 1\]"),
+        ("attention.c_attn.weight", (32, 96), r"block_counts to \[1, 3\]"),
+        ("attention.qkv_proj.weight", (96, 32), r"block_counts to \[3, 1\]"),
+    ],
+)
+def test_layer_without_a_bias_or_the_usual_name_is_recognized(name, shape, message):
+    manifest = Manifest([TensorSpec(name, shape, scaled_axes=tuple(range(len(shape))))])
+    with pytest.raises(InputError, match=message):
+        check_new_manifest(manifest, has_initial_weights=False)

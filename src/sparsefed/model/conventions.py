@@ -9,8 +9,9 @@ from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest, TensorSpec
 
 _RECURRENT_TENSOR = re.compile(r"(?:weight|bias)_[ih]h(?=_|$)")
-_ATTENTION_TENSOR = re.compile(r"(?:in_proj_|qkv\.)(?:weight|bias)$")
-_NORMALIZATION_SCALE = re.compile(r"(?:norm|(?:^|[._])[bgl]n)[^.]{0,2}\.weight$", re.IGNORECASE)
+_ATTENTION_TENSOR = re.compile(
+    r"(?:in_proj_|(?:qkv|c_attn|query_key_value)(?:_proj)?\.)(?:weight|bias)$"
+)
 _INTEGER_BUFFERS = ("num_batches_tracked", "position_ids")
 
 
@@ -20,12 +21,16 @@ def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None
     for tensor in manifest.tensors:
         if tensor.local:
             continue
-        is_sliced = 0 in tensor.scaled_axes and manifest.widths[tensor.first_shell] < 1
+        # Some libraries store a projection transposed.
+        is_transposed = len(tensor.shape) == 2 and tensor.shape[1] == 3 * tensor.shape[0]
+        axis = int(is_transposed and bool(_ATTENTION_TENSOR.search(tensor.name)))
+        is_sliced = axis in tensor.scaled_axes and manifest.widths[tensor.first_shell] < 1
         is_zero = not (has_initial_weights or tensor.initial_scale) and tensor.initial_value is None
         if is_sliced and not tensor.block_counts and (count := _count_blocks(tensor, shapes)) > 1:
+            block_counts = [count if index == axis else 1 for index in range(len(tensor.shape))]
             cause = (
                 f"stacks {count} gates or projections, and a narrow slice would hold only the "
-                f"first; set block_counts to {[count, *[1] * (len(tensor.shape) - 1)]}"
+                f"first; set block_counts to {block_counts}"
             )
         elif is_zero and _is_normalization_scale(tensor, shapes):
             cause = "is a scale that would start at 0; set initial_value to 1, or explicitly to 0"
@@ -44,8 +49,8 @@ def _count_blocks(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> int
 
 
 def _is_normalization_scale(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> bool:
-    """In other layers, the weight has more axes than the bias."""
+    """In other layers, the weight has several axes, and more than the bias."""
     prefix, _, name = tensor.name.rpartition(".")
     sibling_shapes = [shapes.get(f"{prefix}.{sibling}") for sibling in ("bias", "running_var")]
-    has_name = len(tensor.shape) == 1 and bool(_NORMALIZATION_SCALE.search(tensor.name))
-    return has_name or (name == "weight" and tensor.shape in sibling_shapes)
+    is_vector = bool(prefix) and len(tensor.shape) == 1
+    return name == "weight" and (is_vector or tensor.shape in sibling_shapes)

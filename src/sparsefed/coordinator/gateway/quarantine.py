@@ -17,7 +17,7 @@ OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 3
 """An anomalous update adds 1 to a device's score, and any other subtracts 1."""
 PROBE_PERIOD_COUNT = 8
-"""After an anomalous update, a quarantined device skips this many of its turns."""
+"""After an anomalous update, a quarantined device probes in one of this many turns."""
 _SAMPLED_UPDATE_COUNT = 200  # Per round, over all gateways.
 
 _logger = structlog.get_logger()
@@ -27,7 +27,16 @@ def is_excluded(record: DeviceRecord, time: float) -> bool:
     """Return whether the device is in quarantine, and is not due for a probe update."""
     if (quarantine := record.quarantine) is None:
         return False
-    return quarantine.probe_time is None or time < quarantine.probe_time
+    is_early = quarantine.probe_time is None or time < quarantine.probe_time
+    return is_early or quarantine.remaining_turn_count > 0
+
+
+def count_turn(record: DeviceRecord) -> DeviceRecord:
+    """Return `record` after one of the device's turns has passed."""
+    if (quarantine := record.quarantine) is None or quarantine.remaining_turn_count == 0:
+        return record
+    quarantine = replace(quarantine, remaining_turn_count=quarantine.remaining_turn_count - 1)
+    return replace(record, quarantine=quarantine)
 
 
 def screen_update(
@@ -52,10 +61,11 @@ def screen_update(
         score = min(screening.score + 1, QUARANTINE_SCORE)
         period_seconds = context.view.schedule.get_period_seconds(record.tier)
         probe_time = context.time + PROBE_PERIOD_COUNT * period_seconds
-        if quarantine is not None:
-            quarantine = replace(quarantine, probe_time=probe_time)
-        elif score == QUARANTINE_SCORE:
+        if quarantine is None and score == QUARANTINE_SCORE:
             quarantine = Quarantine(context.time, assessment.anomaly, probe_time)
+        if quarantine is not None:
+            turn_count = PROBE_PERIOD_COUNT - 1
+            quarantine = replace(quarantine, probe_time=probe_time, remaining_turn_count=turn_count)
     screening = replace(screening, score=score, sketch=assessment.sketch)
     return replace(record, screening=screening, quarantine=quarantine)
 

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.gateway.quarantine import is_excluded
+from sparsefed.coordinator.gateway.quarantine import count_turn, is_excluded
 from sparsefed.coordinator.gateway.sites import (
     compute_gap_seconds,
     find_site_exclusion,
@@ -93,6 +93,8 @@ def advance_due_time(
 ) -> DeviceRecord:
     """Make the device due in its next regular slot that does not start before `earliest_time`."""
     schedule = context.view.schedule
+    if is_due(context, record) and record.selected_version is None:
+        record = count_turn(record)
     if is_due(context, record) and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)

@@ -397,6 +397,8 @@ class Quarantine(Record, frozen=True):
     """An `aggregation.screening.Anomaly`, or "operator"."""
     probe_time: float | None
     """None if only an operator ends the quarantine."""
+    remaining_turn_count: int = 0
+    """The turns to skip in any case. A site's settings or a slower pace make turns rarer."""
 
 
 class DeviceRecord(Record, frozen=True):
