@@ -24,7 +24,11 @@ async def pause_fleet(harness):
 
 
 async def pause_site(harness):
-    sites = records.encode_value(records.Sites({"site": SiteSettings(paused=True)}))
+    await store_site(harness, SiteSettings(paused=True))
+
+
+async def store_site(harness, settings):
+    sites = records.encode_value(records.Sites({"site": settings}))
     control = replace((await harness.read_view()).control, sites_digest=compute_digest(sites))
     puts = {records.SITES_KEY: sites, records.CONTROL_KEY: records.encode_value(control)}
     await harness.context.metadata.transact({}, puts)

@@ -56,6 +56,7 @@ WIDE_ROUND_SHARE = 0.25
 """Outer shells take nine tenths of a wide device's work and upload, for a few of the moves."""
 _LARGE_PARAMETER_COUNT = 1_000_000  # Below this, a contact's overhead outweighs the outer shells.
 _MOVE_RESOLUTION = 2.0**-10
+_COHORT_TOLERANCE = 1e-9
 
 
 def create_plan(
@@ -212,7 +213,12 @@ class _Planner:
             (settings.quorum or 0) / (2 * QUORUM_SHARE),
         )
         if settings.round_seconds is None:
-            round_count = self._limit_rounds(round_count, min(required_size, self._fleet_size))
+            supplied_size = min(required_size, self._fleet_size)
+            if self._compute_cohort_size(1) < supplied_size * (1 - _COHORT_TOLERANCE):
+                # A round lasts at most a day, and every accepted budget pays for a contact a day.
+                limits = self._contact_limits
+                self._contact_limits = {tier: max(limit, 1.0) for tier, limit in limits.items()}
+            round_count = self._limit_rounds(round_count, supplied_size)
         affordable_size = self._compute_cohort_size(round_count)
         if settings.cohort_size is None:
             minimum_contacts_size = self._fleet_size * MINIMUM_DAILY_CONTACTS / round_count
@@ -312,7 +318,7 @@ class _Planner:
         lengths = range(math.ceil(SECONDS_PER_DAY / round_count), SECONDS_PER_DAY + 1)
         index = bisect.bisect_left(
             lengths,
-            cohort_size * (1 - 1e-9),
+            cohort_size * (1 - _COHORT_TOLERANCE),
             key=lambda seconds: self._compute_cohort_size(SECONDS_PER_DAY / seconds),
         )
         return SECONDS_PER_DAY / lengths[index]

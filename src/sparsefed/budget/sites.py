@@ -1,22 +1,32 @@
 """A site's own budget, training hours and pause."""
 
+import bisect
+import functools
+import importlib.resources
 import math
 import re
 from collections.abc import Mapping
-from datetime import datetime, time, timedelta
+from datetime import datetime, time, timedelta, tzinfo
 
 import msgspec
+import structlog
 
 from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
+from sparsefed.budget.pace import Pace
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.slack import compute_download_slack_bytes, compute_margin_bytes
 from sparsefed.telemetry.read_options import load_time_zone
 
 _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|24:00)", re.ASCII)
-# The wire meter holds back up to a tenth of a budget.
-_SPENDABLE_SHARE = 0.9
+# The estimate of a difference assumes that moves cancel, and a route through anchors is longer. A
+# device that can pay for no more than a day's versions would never catch up.
+_DOWNLOAD_HEADROOM_FACTOR = 1.5
+_POSIX_ZONE_PREFIX = "posix/"  # Some systems have a second copy of each zone there.
+
+_logger = structlog.get_logger()
 
 
 class SiteSettings(
@@ -31,9 +41,14 @@ class SiteSettings(
     paused: bool = False
 
     def check_hours(self) -> None:
-        """Raise InputError unless `find_training_window` can use the values."""
+        """Raise InputError unless `find_training_window` can use the values on every node."""
         if self.time_zone is not None:
-            load_time_zone(self.time_zone)
+            names = importlib.resources.files("tzdata").joinpath("zones").read_text("ascii").split()
+            if self.time_zone.removeprefix(_POSIX_ZONE_PREFIX) not in names:
+                raise InputError(
+                    f"time_zone {self.time_zone[:100]!r} is not an IANA time zone of the package "
+                    "tzdata, such as Europe/Prague"
+                )
         if self.training_hours is None:
             return
         if not _HOURS_PATTERN.fullmatch(self.training_hours):
@@ -44,10 +59,14 @@ class SiteSettings(
             raise InputError("training_hours needs the site's time_zone, such as Europe/Prague")
 
     def find_training_window(self, unix_time: float) -> tuple[float, float]:
-        """Return the Unix start and end of the first training hours that end after `unix_time`."""
+        """Return the Unix start and end of the first training hours that end after `unix_time`.
+
+        They never start on a node that lacks the time zone.
+        """
         if self.training_hours is None or self.time_zone is None:
             return float("-inf"), float("inf")
-        zone = load_time_zone(self.time_zone)
+        if (zone := _find_time_zone(self.time_zone)) is None:
+            return math.inf, math.inf
         start, end = map(time.fromisoformat, self.training_hours.replace("24:", "00:").split("-"))
         date = datetime.fromtimestamp(unix_time, zone).date() - timedelta(days=1)
         while True:
@@ -65,18 +84,35 @@ class SiteSettings(
 DEFAULT_SITE_SETTINGS = SiteSettings()
 
 
+@functools.cache
+def _find_time_zone(name: str) -> tzinfo | None:
+    try:
+        return load_time_zone(name.removeprefix(_POSIX_ZONE_PREFIX))
+    except InputError as error:
+        remedy = "change the site's time zone, or upgrade tzdata and restart this node"
+        _logger.error("time_zone_missing", error=str(error), remedy=remedy)
+        return None
+
+
 def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
     """Return the smallest daily budget with which a device trains the narrowest slice daily."""
     shell = plan.shells[0]
     download_bytes = estimate_download_bytes(
         manifest, plan.recipe.downlink, 0, shell.move_limit, plan.rounds_per_day
     )
+    if plan.pace != Pace.FAST:  # The fast pace never lasts for a whole day.
+        download_bytes *= _DOWNLOAD_HEADROOM_FACTOR
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
-    return min(math.ceil(contact_bytes / _SPENDABLE_SHARE), plan.daily_bytes)
+    response_bytes = compute_contact_bytes(download_bytes)
+
+    def is_sufficient(size: int) -> bool:
+        has_slack = size - compute_download_slack_bytes(size) >= response_bytes
+        return has_slack and size - compute_margin_bytes(size) >= contact_bytes
+
+    return bisect.bisect_left(range(plan.daily_bytes), True, key=is_sufficient)
 
 
-def check_site_budgets(sites: Mapping[str, SiteSettings], manifest: Manifest, plan: Plan) -> None:
-    minimum_bytes = compute_minimum_site_bytes(manifest, plan)
+def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:
     for name, site in sites.items():
         size = site.daily_bytes
         if size is not None and not minimum_bytes <= size <= MAXIMUM_DAILY_BYTES:

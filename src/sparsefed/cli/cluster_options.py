@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 import numpy as np
 
-from sparsefed.budget.recipe import Recipe
+from sparsefed.budget.recipe import PRESETS, Recipe
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cli.options import SETTING_OPTIONS, format_option
 from sparsefed.cli.telemetry_options import split_names
@@ -33,6 +33,7 @@ _FORECASTER_OPTIONS = (
     "target_scale",
 )
 _CONFIG_OPTIONS = ("gateway_count", "device_addresses", "simulated_start_time")
+_CREATION_SETTINGS = (*SETTING_OPTIONS, "preset")
 _MODEL_FILE_OPTIONS = ("scenario", "manifest")
 
 
@@ -55,6 +56,7 @@ def add_creation_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add_model_arguments(parser)
     add = parser.add_argument_group("training (default: the planner chooses)").add_argument
+    add("--preset", choices=list(PRESETS), help="a baseline, with the lattice that it needs")
     for name, (parse_number, description) in SETTING_OPTIONS.items():
         add(format_option(name), type=parse_number, help=description)
     add = parser.add_argument_group("simulation").add_argument
@@ -112,7 +114,7 @@ def derive_manifest(arguments: argparse.Namespace, current: Manifest, recipe: Re
 
 def list_conflicts(arguments: argparse.Namespace, config: ClusterConfig) -> list[str]:
     """Return the names of the given creation options that `config` was not created with."""
-    expected = _select_options(arguments, *SETTING_OPTIONS, *_CONFIG_OPTIONS, "voter_count")
+    expected = _select_options(arguments, *_CREATION_SETTINGS, *_CONFIG_OPTIONS, "voter_count")
     actual = msgspec.structs.asdict(config.settings) | msgspec.structs.asdict(config)
     actual["device_addresses"] = list(config.device_addresses)
     actual["voter_count"] = sum(node.voter for node in config.nodes)
@@ -144,7 +146,7 @@ def create_cluster_from_arguments(
         voter_count=arguments.voter_count,
         initial_weights=weights_path and read_initial_weights(weights_path, model.manifest),
         settings=msgspec.structs.replace(
-            model.settings, **_select_options(arguments, *SETTING_OPTIONS)
+            model.settings, **_select_options(arguments, *_CREATION_SETTINGS)
         ),
         **options | _select_options(arguments, *_CONFIG_OPTIONS),
     )
@@ -154,7 +156,7 @@ def derive_cluster_from_arguments(
     arguments: argparse.Namespace, directory: Path, nodes: list[NodeConfig], source: ClusterConfig
 ) -> ClusterConfig:
     """Create a cluster of other nodes that can restore the backups of `source`."""
-    inherited = (*_FORECASTER_OPTIONS, *_MODEL_FILE_OPTIONS, *SETTING_OPTIONS)
+    inherited = (*_FORECASTER_OPTIONS, *_MODEL_FILE_OPTIONS, *_CREATION_SETTINGS)
     if given := _select_options(arguments, *inherited, "seed", "initial_weights"):
         option = format_option(min(given))
         raise InputError(f"--from defines the model and the settings, so it excludes {option}")
@@ -192,6 +194,8 @@ def parse_node(text: str, default_name: str, has_peers: bool = True) -> NodeConf
 def _create_model(arguments: argparse.Namespace) -> _Model:
     forecaster_options = _select_forecaster_options(arguments, *_MODEL_FILE_OPTIONS)
     if arguments.scenario is not None:
+        if arguments.preset is not None:
+            raise InputError("--scenario defines the preset, so it excludes --preset")
         from sparsefed.simulation.scenario.setup import (
             prepare_run,  # Slow to import, and rarely needed.
         )
@@ -203,7 +207,9 @@ def _create_model(arguments: argparse.Namespace) -> _Model:
     seed = forecaster_options.pop("seed", 0)
     config = ForecasterConfig(**forecaster_options)
     daily_bytes = get_default_daily_bytes(config.parameter_count)
-    return _Model(create_manifest(config, seed), Settings(daily_bytes=daily_bytes))
+    has_fine_lattice = PRESETS[arguments.preset or "default"].needs_fine_lattice
+    manifest = create_manifest(config, seed, has_fine_lattice)
+    return _Model(manifest, Settings(daily_bytes=daily_bytes))
 
 
 def _is_same_model(manifest: Manifest, stored: Manifest) -> bool:

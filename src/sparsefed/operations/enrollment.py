@@ -23,6 +23,7 @@ from sparsefed.coordinator.state.records import (
     get_device_key,
     get_factory_index_key,
 )
+from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
@@ -206,6 +207,7 @@ class Registrar:
         if batch.device_counts != view.control.device_counts:
             settings = view.control.settings
             control = replan_control(self._context.manifest, view, settings, batch.device_counts)
+            check_sites_after_change(view.sites, self._context.manifest, view.control, control)
             batch.puts[CONTROL_KEY] = encode_value(control)
         if len(batch.puts) + GUARD_OPERATION_COUNT > MAXIMUM_OPERATION_COUNT:
             raise InputError(

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
+from sparsefed.cluster.config.lattice import check_lattice
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.node.current_model import (
     load_current_model,
@@ -45,6 +46,7 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.epochs import register_model
+from sparsefed.coordinator.state.records import HEAD_KEY
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
@@ -140,6 +142,8 @@ async def _initialize_cluster(
             await check_secret(node, context.metadata)
             await store_saved_revocations(config, context.metadata)
             await record_first_configuration(context.metadata, interface)
+            if not any(await context.metadata.read([HEAD_KEY])):
+                check_lattice(context.manifest, config.settings)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):

@@ -17,7 +17,7 @@ from sparsefed.coordinator.fleet.activity import (
     get_held_version,
 )
 from sparsefed.coordinator.fleet.index import DeviceIndex
-from sparsefed.coordinator.state.records import DeviceRecord, ErrorReport, ErrorReports
+from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport, ErrorReports
 from sparsefed.coordinator.state.surges import AlarmSums, SurgeTotals, get_regression_percent
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import list_fault_names
@@ -28,6 +28,8 @@ LAG_BOUNDS = (0, 1, 3, 7, 15, 31, 63, 127, 255, 511)
 """Inclusive upper bounds of the version lag buckets. One more bucket has no bound."""
 BUDGET_BOUNDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
 """The same for the share of the daily budget that a device has used."""
+# With fewer, the first devices that return from an outage would choose the fleet's row interval.
+_REMOVED_MISSED_CONTACT_COUNT = 16
 
 
 class GroupSummary(msgspec.Struct):
@@ -107,6 +109,12 @@ def _add_counts(counts: dict[Any, int], other_counts: dict[Any, int]) -> None:
         counts[key] = counts.get(key, 0) + count
 
 
+def _is_removed(contact: Contact, view: ClusterView) -> bool:
+    """Return whether the device has been silent for so long that it probably no longer exists."""
+    period_seconds = max(contact.next_check_in - contact.time, view.control.plan.round_seconds)
+    return view.time > contact.time + _REMOVED_MISSED_CONTACT_COUNT * period_seconds
+
+
 class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     time: float
     """The cluster's time at the start of the scan."""
@@ -184,7 +192,8 @@ class FleetScan:
         self._current_model_count += lag <= view.head.version - view.head.model_version
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
         self._version_counts[record.agent_version] += 1
-        if record.interval_seconds > 0:
+        is_voting = record.quarantine is None and not _is_removed(contact, view)
+        if record.interval_seconds > 0 and is_voting:
             self._interval_counts[record.interval_seconds] += 1
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
@@ -227,7 +236,7 @@ class FleetScan:
 
     @cached_property
     def median_interval_seconds(self) -> int:
-        """The fleet's row interval, or 0 if no device has reported one."""
+        """The fleet's row interval, or 0 if no device that is in use has reported one."""
         return statistics.median_low([*self._interval_counts.elements()] or [0])
 
     @cached_property

@@ -35,7 +35,7 @@ async def update_fleet_values(
         view.control,
         alarm_curve=curve,
         alarm_limit=scan.alarm_sums.device_limit,
-        interval_seconds=scan.median_interval_seconds,
+        interval_seconds=scan.median_interval_seconds or view.control.interval_seconds,
     )
     if control == view.control:
         return False

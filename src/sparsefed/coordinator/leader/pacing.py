@@ -12,7 +12,7 @@ from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.control import refresh_plan
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     encode_value,
@@ -41,10 +41,7 @@ async def update_pace(
         control = replace(control, progress=progress)
     else:
         return False
-    changed_view = dataclasses.replace(view, control=control, time=now)
-    control = replan_control(
-        context.manifest, changed_view, control.settings, control.device_counts
-    )
+    control = refresh_plan(context.manifest, dataclasses.replace(view, control=control, time=now))
     puts = {CONTROL_KEY: encode_value(control)}
     is_written = await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts)
     if is_written and control.plan.pace != view.control.plan.pace:

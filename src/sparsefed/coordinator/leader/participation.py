@@ -13,7 +13,7 @@ from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import replan_control
+from sparsefed.coordinator.state.control import refresh_plan
 from sparsefed.coordinator.state.records import CONTROL_KEY, Control, Head, encode_value
 from sparsefed.coordinator.state.segments import count_updates
 from sparsefed.coordinator.state.versions import read_versions
@@ -128,7 +128,7 @@ class ParticipationMonitor:
         previous_plan = view.control.plan
         view = dataclasses.replace(view, control=control, time=now)
         manifest, metadata = self._context.manifest, self._context.metadata
-        control = replan_control(manifest, view, control.settings, control.device_counts)
+        control = refresh_plan(manifest, view)
         puts = {CONTROL_KEY: encode_value(control)}
         if await metadata.transact(view.get_comparisons(CONTROL_KEY), puts) is None:
             return False

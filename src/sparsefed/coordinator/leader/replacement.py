@@ -10,7 +10,6 @@ from msgspec.structs import asdict, replace
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings, apply_changes
-from sparsefed.budget.sites import check_site_budgets
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
@@ -24,6 +23,7 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
 from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
@@ -48,7 +48,7 @@ def plan_new_model(
     control = apply_settings(manifest, view, apply_changes(settings, changes))
     if not resumed:
         check_checkpoint_size(manifest)
-        check_site_budgets(view.sites, manifest, control.plan)
+    check_sites(view.sites, manifest, control)
     return control
 
 

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any
 
+import structlog
 from msgspec.structs import replace
 
 from sparsefed.budget.pace import Pace
@@ -12,7 +13,6 @@ from sparsefed.budget.planner import check_cohort_size, check_upload_budget, cre
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import downgrade_recipe
 from sparsefed.budget.settings import Settings
-from sparsefed.budget.sites import check_site_budgets, compute_minimum_site_bytes
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.head_transitions import request_rollback
 from sparsefed.coordinator.state.records import (
@@ -27,6 +27,7 @@ from sparsefed.coordinator.state.records import (
     encode_value,
 )
 from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.errors import InputError
@@ -38,11 +39,15 @@ REPLACED_MODEL_MESSAGE = "another command has replaced the model meanwhile"
 
 _POLL_SECONDS = 0.05
 
+_logger = structlog.get_logger()
+
 
 async def initialize_cluster(
     context: CoordinatorContext, settings: Settings, simulated_start_time: float | None
 ) -> None:
     """Create the cluster-wide records, unless they exist."""
+    if any(await context.metadata.read([HEAD_KEY])):
+        return  # `settings` are no longer in force, and need not fit this release.
     start = time.time() if simulated_start_time is None else simulated_start_time
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
@@ -89,6 +94,20 @@ def replan_control(
     )
 
 
+def refresh_plan(manifest: Manifest, view: ClusterView) -> Control:
+    """Return `view.control` with the plan for its pace and participants.
+
+    Settings that an earlier release has accepted may not fit this planner. They keep their plan.
+    """
+    control = view.control
+    try:
+        return replan_control(manifest, view, control.settings, control.device_counts)
+    except InputError as error:
+        remedy = "change the settings with 'sparsefed configure'"
+        _logger.warning("previous_plan_kept", error=str(error), remedy=remedy)
+        return control
+
+
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
     """Return the control record for new `settings`. Raise InputError if they cannot fit."""
     control = replan_control(manifest, view, settings, view.control.device_counts)
@@ -104,15 +123,20 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
-        # A budget that is already too small, such as one from 0.2.0, must not block other changes.
-        minimum_bytes = compute_minimum_site_bytes(manifest, view.control.plan)
-        funded_sites = {
-            name: site
-            for name, site in view.sites.items()
-            if (site.daily_bytes or 0) >= minimum_bytes
-        }
-        check_site_budgets(funded_sites, manifest, control.plan)
+        check_sites_after_change(view.sites, manifest, view.control, control)
     return control
+
+
+def apply_settings_to_current_model(
+    manifest: Manifest, view: ClusterView, settings: Settings
+) -> Control:
+    """Like `apply_settings`, but `paused` changes even if the stored settings no longer fit."""
+    try:
+        return apply_settings(manifest, view, settings)
+    except InputError:
+        if replace(settings, paused=view.control.settings.paused) != view.control.settings:
+            raise
+        return replace(view.control, settings=settings)
 
 
 def amend_replacement(head: Head, changes: Mapping[str, Any]) -> Head:
@@ -139,7 +163,8 @@ async def change_settings(
         view = await read_view(context)
         if observed_revision not in (None, view.revisions[CONTROL_KEY]):
             return None
-        control = apply_settings(context.manifest, view, change(view.control.settings))
+        settings = change(view.control.settings)
+        control = apply_settings_to_current_model(context.manifest, view, settings)
         puts = {CONTROL_KEY: encode_value(control)}
         if (head := amend_replacement(view.head, explicit_changes or {})) != view.head:
             puts[HEAD_KEY] = encode_value(head)

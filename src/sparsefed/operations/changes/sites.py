@@ -3,9 +3,10 @@
 import msgspec
 from msgspec.structs import asdict, replace
 
-from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings, check_site_budgets
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import CONTROL_KEY, SITES_KEY, Sites, encode_value
+from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.messages import SiteRequest
@@ -20,9 +21,10 @@ async def change_site(context: CoordinatorContext, request: SiteRequest) -> Site
     view = await read_view(context)
     fields = asdict(view.sites.get(request.site, DEFAULT_SITE_SETTINGS)) | request.changes
     settings = msgspec.convert(fields, SiteSettings)
-    settings.check_hours()
+    if request.changes.keys() & {"training_hours", "time_zone"}:
+        settings.check_hours()
     if "daily_bytes" in request.changes:
-        check_site_budgets({request.site: settings}, context.manifest, view.control.plan)
+        check_sites({request.site: settings}, context.manifest, view.control)
     sites = {**view.sites, request.site: settings}
     if settings == DEFAULT_SITE_SETTINGS:
         del sites[request.site]
