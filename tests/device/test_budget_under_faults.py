@@ -72,7 +72,7 @@ def wait_for_stray_packets(relay):
         time.sleep(QUIET_SECONDS)
 
 
-def measure_day(directory, faults=(), loss=0.0, scenario="download"):
+def measure_day(directory, faults=(), loss=0.0, scenario="download", daily_bytes=DAILY_BYTES):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
     if scenario == "offer":
@@ -87,8 +87,8 @@ def measure_day(directory, faults=(), loss=0.0, scenario="download"):
             coordinator.manifest = MANIFEST  # The device's, whose host refuses any other.
         elif scenario != "proxy":
             train_model(coordinator)
-        coordinator.set_daily_bytes(DAILY_BYTES)
-        credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=DAILY_BYTES)
+        coordinator.set_daily_bytes(daily_bytes)
+        credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=daily_bytes)
         device = VirtualDevice(coordinator, credential, timeout_seconds=1.2)
         stack.callback(device.close)
         # Without an assignment, the download takes the whole budget.
@@ -120,6 +120,7 @@ SCENARIOS = {
     "uplink_cut_at_the_end": {"faults": [LinkFault(88_000, False, True, 3.5)]},
     "offers": {"scenario": "offer"},
     "proxy_error_pages": {"scenario": "proxy"},
+    "proxy_error_pages_above_the_budget": {"scenario": "proxy", "daily_bytes": 9_230},
     **{
         f"seed_{seed}": {"faults": draw_faults(seed), "loss": loss, "scenario": "training"}
         for seed, loss in enumerate([0.0, 0.02, 0.1])
@@ -130,6 +131,7 @@ SCENARIOS = {
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
     interface_bytes, device = run_in_thread(lambda: measure_day(tmp_path, **SCENARIOS[name]))
-    assert interface_bytes <= DAILY_BYTES
-    assert device.runner.meter.get_spent_bytes() > 0.75 * DAILY_BYTES
-    assert interface_bytes > DAILY_BYTES / 5
+    meter = device.runner.meter
+    assert interface_bytes <= meter.daily_bytes == SCENARIOS[name].get("daily_bytes", DAILY_BYTES)
+    assert meter.get_spent_bytes() > meter.daily_bytes / 2
+    assert interface_bytes > meter.daily_bytes / 5

@@ -122,14 +122,15 @@ class MeteredSocket:
 
         The peer's first response has at most `response_bytes` (None: unknown), whatever is left.
         """
+        # The smallest budgets must still pay for a contact.
+        limit_bytes, receive_bytes = self._meter.daily_bytes // 3, self._buffer_bytes
         if response_bytes is None:
-            first_bytes = min(
-                self._estimate_stray_bytes(self._buffer_bytes), self._meter.daily_bytes // 4
-            )
+            receive_bytes = min(receive_bytes, limit_bytes)
+            first_bytes = self._estimate_stray_bytes(receive_bytes)
         else:
             first_bytes = self._estimate_stray_bytes(response_bytes)
             first_bytes += self._estimate_retransmitted_bytes(response_bytes)
-        self._meter.require_bytes(_OPENING_WIRE_BYTES, first_bytes)
+        self._meter.require_bytes(_OPENING_WIRE_BYTES, min(first_bytes, limit_bytes))
         self._meter.reserve(wire_bytes, estimate_wire_bytes(self._buffer_bytes))
         for level, option, value in (
             (socket.IPPROTO_TCP, socket.TCP_MAXSEG, _MAXIMUM_SEGMENT_BYTES),
@@ -137,7 +138,7 @@ class MeteredSocket:
             # The acknowledgement of the SYN-ACK then travels with the first data.
             (socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0),
             # Linux doubles both sizes.
-            (socket.SOL_SOCKET, socket.SO_RCVBUF, self._buffer_bytes // 2),
+            (socket.SOL_SOCKET, socket.SO_RCVBUF, receive_bytes // 2),
             (socket.SOL_SOCKET, socket.SO_SNDBUF, self._buffer_bytes // 2),
         ):
             self._socket.setsockopt(level, option, value)
@@ -147,6 +148,14 @@ class MeteredSocket:
         self._socket.connect(address)
         self._socket.settimeout(_POLL_SECONDS)
         self.start_request()
+
+    def widen_window(self) -> None:
+        """Use the whole buffer, which `connect` may have reduced for a response of unknown size."""
+        if self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < self._buffer_bytes - 1:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, self._buffer_bytes // 2)
+            self._socket.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, self._buffer_bytes // 2
+            )
 
     def is_established(self) -> bool:
         return self._read_counters().state == _TCP_ESTABLISHED
@@ -230,7 +239,8 @@ class MeteredSocket:
         A reset alone is cheaper, but no counter shows its loss and the retransmissions that follow.
         """
         counters = self._read_counters()
-        if counters.unacked or self._count_in_flight_bytes(counters) > _SEGMENT_PAYLOAD_BYTES:
+        is_idle = self._count_in_flight_bytes(counters) <= _SEGMENT_PAYLOAD_BYTES
+        if counters.unacked or not counters.segs_in or not is_idle:
             return False
         self.start_request()
         seconds = min(self._compute_timeout_seconds(counters), _CONNECT_TIMEOUT_SECONDS)

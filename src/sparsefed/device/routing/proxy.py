@@ -57,3 +57,4 @@ class Proxy:
             raise ProxyError(
                 f"the proxy answered CONNECT {target.decode()} with HTTP status {response.status}"
             )
+        connection.widen_window()
