@@ -135,3 +135,10 @@ def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
     assert interface_bytes <= meter.daily_bytes == SCENARIOS[name].get("daily_bytes", DAILY_BYTES)
     assert meter.get_spent_bytes() > meter.daily_bytes / 2
     assert interface_bytes > meter.daily_bytes / 5
+
+
+@pytest.mark.xfail(strict=True, reason="the budget cannot spare three retransmitted segments")
+def test_smallest_budget_holds_if_the_uplink_fails_in_a_download(tmp_path):
+    faults = [LinkFault(2_800, False, True, 3.5)]
+    interface_bytes, _ = run_in_thread(lambda: measure_day(tmp_path, faults, daily_bytes=9_230))
+    assert interface_bytes <= 9_230
