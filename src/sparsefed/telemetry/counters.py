@@ -44,11 +44,14 @@ def counts_traffic(name: str, values: _Floats) -> bool:
     return bool(_COUNTER_NAME.search(name) or (is_fluctuating and not is_small_decrease.any()))
 
 
-def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
+def compute_increases(
+    times: _Floats, counter: _Floats, is_restart: NDArray[np.bool_] | None = None
+) -> _Floats:
     """Return the increase between each two consecutive samples, or NaN at a reset or bad poll.
 
     A decrease is a wrap at 32 or 64 bits only if neighboring samples reach the rate that it
     implies. In doubt it is a reset: a missing value does less harm than an invented surge.
+    No wrap ends at a sample with `is_restart`, where another counter was reset.
     """
     is_failed = np.isin(counter, _LIMITS)
     counter = counter % 2**32 if _is_signed(counter) else counter
@@ -62,6 +65,8 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     highest_rates = np.where(highest_rates < 0, rates.max(axis=1), highest_rates)
     wrapped = increases[rows] + (2.0**64 if (counter >= 2**32).any() else 2.0**32)
     has_wrapped = (wrapped >= 0) & (wrapped <= _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows])
+    if is_restart is not None:
+        has_wrapped &= ~is_restart[rows + 1]
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     # Near a wrap, a failed poll looks like traffic. But no counter stops exactly on its limit.
@@ -72,6 +77,15 @@ def compute_increases(times: _Floats, counter: _Floats) -> _Floats:
     is_failed |= (counter <= 0) & np.isin(runs, runs[rows[is_near_wrap] + 1])
     increases[is_failed[:-1] | is_failed[1:]] = np.nan
     return increases
+
+
+def find_resets(times: _Floats, counter: _Floats) -> NDArray[np.bool_]:
+    """Return the samples at which `counter`, which may have NaNs, decreases without a wrap."""
+    rows, is_reset = np.flatnonzero(~np.isnan(counter)), np.zeros(len(counter), np.bool_)
+    values = counter[rows]
+    is_decrease = np.diff(values % 2**32 if _is_signed(values) else values) < 0
+    is_reset[rows[1:]] = is_decrease & np.isnan(compute_increases(times[rows], values))
+    return is_reset
 
 
 def _is_signed(values: _Floats) -> bool:

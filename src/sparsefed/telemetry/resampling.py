@@ -185,6 +185,9 @@ class TelemetryFile(Diagnostics):
         start_time, all_rows = time_grid.assign_rows(samples["time"], interval, phase)
         counter_indices = {find_column(columns, name) for name in options.counter_columns}
         gauge_indices = {find_column(columns, name) for name in options.gauge_columns}
+        is_restart = np.zeros(len(samples), np.bool_)
+        for index in filter(counter_indices.__contains__, range(len(columns))):
+            is_restart |= counters.find_resets(samples["time"], samples["values"][:, index])
         grid = np.empty((all_rows[-1] + 1, len(columns)), np.float32)
         for index, column in enumerate(samples["values"].T):
             is_observed = ~np.isnan(column)
@@ -192,7 +195,7 @@ class TelemetryFile(Diagnostics):
             if index in counter_indices:
                 # An increase belongs to the time between its two samples, which can be uneven.
                 times = samples["time"][is_observed]
-                increases = counters.compute_increases(times, values)
+                increases = counters.compute_increases(times, values, is_restart[is_observed])
                 is_known = ~np.isnan(increases) & (np.diff(rows) <= 1)
                 rows, values = rows[1:][is_known], increases[is_known]
                 weights = np.diff(times)[is_known].round(3) / interval
