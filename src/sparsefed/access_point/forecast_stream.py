@@ -8,14 +8,16 @@ import numpy as np
 from sparsefed.access_point.guarded_predictor import GuardedPredictor
 from sparsefed.device.local_model import LocalModel
 from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.bounds import limit_to_recorded_range
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.guard import Source
+from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, Source
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.upper_forecast import (
     CALIBRATION_INTERVAL_ROW_COUNT,
     CALIBRATION_ROW_COUNT,
+    UPPER_PEAK_FACTOR,
     UpperForecaster,
 )
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
@@ -24,7 +26,6 @@ from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 _CALIBRATION_STEP_ROW_COUNT = 32
 _MAXIMUM_POLL_ROW_COUNT = 64  # Limits the memory and the time of one poll.
 _SIGNIFICANT_DIGIT_COUNT = 6
-_GUARD_INTERVAL_ROW_COUNT = 12
 _LEVEL_CHANGE_FACTOR = 2
 
 
@@ -102,6 +103,9 @@ class ForecastStream:
         )
         uppers = self._compute_uppers(target, rows, forecasts)
         uppers = self._forecaster.create_schedule(telemetry).raise_uppers(rows, uppers)
+        column = self._config.target_column
+        uppers = limit_to_recorded_range(uppers, telemetry, column, UPPER_PEAK_FACTOR)
+        uppers = np.maximum(uppers, forecasts)
         horizon_seconds = self._config.horizon_steps * telemetry.interval_seconds
         return [
             Forecast(
@@ -192,7 +196,7 @@ class ForecastStream:
     def _generate_calibration_steps(self, telemetry: Telemetry) -> Iterator[bool]:
         # The errors of a short history change quickly.
         self._rows_until_guard = min(
-            _GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // _GUARD_INTERVAL_ROW_COUNT + 1
+            GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // GUARD_INTERVAL_ROW_COUNT + 1
         )
         yield from self._predictor.generate_refit_steps()
         if self._rows_until_calibration > 0:

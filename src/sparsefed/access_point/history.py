@@ -61,7 +61,7 @@ class TelemetryHistory:
     def add_stored_rows(self, telemetry: Telemetry) -> Telemetry:
         """Return `telemetry` with the stored values that it lacks, up to its last row."""
         self._load_rows()
-        missing_count = _get_capacity(telemetry.interval_seconds) - telemetry.row_count
+        missing_count = get_history_capacity(telemetry.interval_seconds) - telemetry.row_count
         if telemetry.row_count == 0 or len(self._rows) == 0:
             return telemetry
         values = self._align_rows(telemetry, max(missing_count, 0))
@@ -181,7 +181,7 @@ def _find_current_rows(times: NDArray[np.float64]) -> NDArray[np.bool_]:
     """Return which of the logged `times` have not expired."""
     is_current = np.asarray(np.abs(times[-1] - times) <= FOLLOWED_SECONDS)
     interval = _estimate_interval(times)
-    is_current[-_get_capacity(interval) if interval else 0 :] = True
+    is_current[-get_history_capacity(interval) if interval else 0 :] = True
     is_current[:-HISTORY_ROW_COUNT] = False
     return is_current
 
@@ -196,5 +196,6 @@ def _estimate_interval(times: NDArray[np.float64]) -> float | None:
     return None
 
 
-def _get_capacity(interval_seconds: float) -> int:
+def get_history_capacity(interval_seconds: float) -> int:
+    """Return how many rows a device keeps."""
     return min(int(FOLLOWED_SECONDS / interval_seconds) + 1, HISTORY_ROW_COUNT)

@@ -4,8 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows, fill_forward
-from sparsefed.forecasting.rolling import compute_rolling_means
+from sparsefed.forecasting.rolling import compute_rolling_means, compute_rolling_minima
 from sparsefed.forecasting.series import Series
+from sparsefed.telemetry.measurements import Telemetry
 
 PEAK_FACTOR = 3.0
 """No output exceeds this multiple of the highest row so far."""
@@ -19,6 +20,7 @@ _USUAL_PEAK_FACTOR = 3.0  # On the upper quartile of the daily peaks.
 _DOWNLOAD_FACTOR, _DOWNLOAD_ROW_COUNT = 4.0, 2
 _DISTANCE_WEIGHTS = np.array([[1.5], [1]], np.float32)  # Of the logarithms of load and age.
 _SUFFICIENT_END_RATE = 0.35
+_NEW_LEVEL_ROW_COUNT, _NEW_LEVEL_FACTOR = 3, 3.0
 
 
 def compute_change_shares(series: Series, origin_rows: Rows) -> Floats:
@@ -40,7 +42,22 @@ def compute_change_shares(series: Series, origin_rows: Rows) -> Floats:
     shares: Floats = np.square(np.minimum(_MAXIMUM_SQUARE_RATIO * actual, predicted) / predicted)
     if series.design.target_scale is None:  # Such a day is too small for the fitted scale.
         shares *= np.sqrt(actual) * scaling.deviations[0] > _IDLE_LEVEL
+    shares[_find_new_low_levels(series, row_count)] = 0
     return shares[origin_rows] * _compute_rare_load_shares(series, origin_rows)
+
+
+def _find_new_low_levels(series: Series, rows_per_day: int) -> NDArray[np.bool_]:
+    """Return the rows whose load is far below every load of the days before the last one.
+
+    A holiday or a smaller unit starts like that, and every fit predicts a return to the old level.
+    """
+    loads = np.abs(fill_forward(series.telemetry.values[:, 0]))
+    levels = -compute_rolling_minima(-loads, _NEW_LEVEL_ROW_COUNT)
+    levels = np.where(levels > 0, levels, np.nan)  # Zero is an outage as often as a level.
+    lowest_levels = np.fmin.accumulate(levels)[rows_per_day:-rows_per_day]
+    is_low = np.zeros(len(loads), np.bool_)
+    is_low[2 * rows_per_day :] = levels[2 * rows_per_day :] < lowest_levels / _NEW_LEVEL_FACTOR
+    return is_low
 
 
 def _compute_rare_load_shares(series: Series, origin_rows: Rows) -> Floats:
@@ -104,3 +121,16 @@ def limit_forecasts(
         for extreme in (np.fmin, np.fmax)
     )
     return np.asarray(forecasts.clip(factor * lowest, factor * highest))
+
+
+def limit_to_recorded_range(
+    forecasts: NDArray[np.floating], telemetry: Telemetry, column: str, factor: float = PEAK_FACTOR
+) -> NDArray[np.floating]:
+    """Clip `forecasts` to `factor` times the extremes that `column` had before it was cleaned.
+
+    A conversion of the unit can be wrong, and then raises the highest row by a factor of 1,000.
+    """
+    for name, lowest, highest in telemetry.recorded_ranges:
+        if name == column:
+            return forecasts.astype(np.float64).clip(factor * lowest, factor * highest)
+    return forecasts

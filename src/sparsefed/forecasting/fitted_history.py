@@ -62,7 +62,10 @@ class FittedHistory:
         if len(origin_rows) == 0 or history.row_count == 0:
             return None
         design = replace(config.design, target_scale=scale)
-        start = max(int(origin_rows.min()) - HISTORY_ROW_COUNT, 0)
+        first_origin = int(origin_rows.min())
+        # A device has no row before its history, although a simulation has.
+        first_row = min(int(telemetry.find_nearest_rows(history.start_time)), first_origin)
+        start = max(first_origin - HISTORY_ROW_COUNT, first_row, 0)
         inputs = select_inputs(config, telemetry, start, int(origin_rows.max()) + 1)
         self._fits = {key: fit for key, fit in self._fits.items() if fit[0]() is history}
         if scale not in self._fits:

@@ -10,7 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.bounds import compute_change_shares, limit_forecasts
+from sparsefed.forecasting.bounds import (
+    compute_change_shares,
+    limit_forecasts,
+    limit_to_recorded_range,
+)
 from sparsefed.forecasting.candidates import (
     compute_candidates,
     fit_sample_guard,
@@ -135,7 +139,8 @@ class Forecaster:
         candidate_count = LOCAL_CANDIDATE_COUNT + (model is not None)
         source = guard.get_source(candidate_count if shares.max() > SOURCE_SHARE else 1)
         forecasts = limit_forecasts(forecasts, target, origin_rows)
-        return self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts), source
+        forecasts = self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts)
+        return limit_to_recorded_range(forecasts, telemetry, self._config.target_column), source
 
     def predict_regression(self, telemetry: Telemetry, origin_rows: Rows) -> Values:
         """Return the forecasts of the device's regression alone, as a baseline."""
@@ -144,7 +149,8 @@ class Forecaster:
             return fill_forward(target)[origin_rows]
         series, rows = self._get_series(telemetry, origin_rows)
         forecasts = series.scaling.restore_target(series.linear_forecasts[rows])
-        return limit_forecasts(forecasts, target, origin_rows)
+        limited = limit_forecasts(forecasts, target, origin_rows)
+        return limit_to_recorded_range(limited, telemetry, self._config.target_column)
 
     def create_schedule(self, telemetry: Telemetry) -> Schedule:
         config, get_target = self._config, self._get_whole_target

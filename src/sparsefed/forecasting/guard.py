@@ -16,6 +16,8 @@ Source = Literal["model", "regression", "persistence"]
 _Matrix = NDArray[np.float64]
 
 LOCAL_CANDIDATE_COUNT = 2
+GUARD_INTERVAL_ROW_COUNT = 12
+"""A device refits its guard after this many rows."""
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
 SHORT_TERM_EVIDENCE_MARGIN = 3.0

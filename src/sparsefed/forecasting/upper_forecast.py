@@ -17,11 +17,11 @@ UPPER_QUANTILE = 0.9
 CALIBRATION_ROW_COUNT = 288
 CALIBRATION_INTERVAL_ROW_COUNT = 72
 """A calibration needs a forecast from each of its rows, so it is not repeated after every row."""
+UPPER_PEAK_FACTOR = 1.5  # After a step of several orders of magnitude, the spread is far too wide.
 
 _MINIMUM_CALIBRATION_ROW_COUNT = 20
 _UNCALIBRATED_FACTOR = 1.5
 _MAXIMUM_FACTOR = 30.0
-_PEAK_FACTOR = 1.5  # After a step of several orders of magnitude, the spread is far too wide.
 _RARE_LEVEL = 12.0  # In target scales: about 3 times the busy load.
 _IDLE_SHARE = 0.002  # Of the target scale. Any forecast covers an idle row.
 
@@ -63,5 +63,5 @@ class UpperForecaster:
         # The calibration has too few rare loads to rule out that one lasts.
         loads = np.nan_to_num(self._target[origin_rows])
         uppers = np.where(loads > self._rare_load, np.maximum(uppers, loads), uppers)
-        uppers = limit_forecasts(uppers, self._target, origin_rows, _PEAK_FACTOR)
+        uppers = limit_forecasts(uppers, self._target, origin_rows, UPPER_PEAK_FACTOR)
         return np.asarray(np.maximum(uppers, forecasts))

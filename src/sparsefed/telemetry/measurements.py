@@ -23,6 +23,8 @@ class Telemetry:
     interval_seconds: float
     columns: tuple[str, ...]
     values: NDArray[np.float32]
+    recorded_ranges: tuple[tuple[str, float, float], ...] = ()
+    """Each column whose unit was converted, with the lowest and highest value before that."""
 
     @property
     def row_count(self) -> int:
@@ -50,6 +52,12 @@ class Telemetry:
     def select_rows_until(self, time: float) -> "Telemetry":
         """Return a view of the rows whose timestamp is at most `time`."""
         return replace(self, values=self.values[: self.count_rows_until(time)])
+
+    def select_newest_rows(self, row_count: int) -> "Telemetry":
+        """Return a view of the last `row_count` rows."""
+        start = max(self.row_count - row_count, 0)
+        start_time = self.start_time + start * self.interval_seconds
+        return replace(self, start_time=start_time, values=self.values[start:])
 
     def get_column(self, name: str) -> NDArray[np.float32]:
         """Return a view of one column."""

@@ -7,8 +7,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sparsefed.forecasting.cleaning.outliers import bound_outliers
+from sparsefed.forecasting.cleaning.load_changes import is_load_change
+from sparsefed.forecasting.cleaning.outliers import CREDIBLE_FACTOR, bound_outliers
 from sparsefed.forecasting.cleaning.runs import (
     OVERFLOW_RATIO,
     Span,
@@ -70,24 +72,47 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
             DeviceFault.STUCK: sorted({*frozen_rows, *frozen_values}),
             DeviceFault.ZEROS: find_false_zeros(telemetry.values, index, rows_per_day),
         }
-        for kind, rows in _clean_column(column, constant_runs, rows_per_day):
+        features = [other for i, other in enumerate(telemetry.values.T) if i != index]
+        for kind, rows in _clean_column(column, constant_runs, features, rows_per_day):
             start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
             faults.append(ValueFault(kind, name, start_time, end_time))
         if not np.array_equal(column, values[:, index], equal_nan=True):
             values = values.copy() if values is telemetry.values else values
             values[:, index] = column
-    cleaned = telemetry if values is telemetry.values else replace(telemetry, values=values)
+    if values is telemetry.values:
+        return CleanedTelemetry(telemetry, tuple(faults))
+    converted = {fault.column for fault in faults if fault.kind is DeviceFault.UNIT_CHANGE}
+    ranges = tuple(
+        (name, float(np.nanmin(column, initial=0)), float(np.nanmax(column, initial=0)))
+        for name, column in zip(telemetry.columns, telemetry.values.T, strict=True)
+        if name in converted
+    )
+    cleaned = replace(telemetry, values=values, recorded_ranges=ranges)
     return CleanedTelemetry(cleaned, tuple(faults))
 
 
-def _clean_column(column: Floats, constant_runs: _RunsByKind, rows_per_day: int) -> _Findings:
+def find_suspect_rows(telemetry: Telemetry) -> NDArray[np.bool_]:
+    """Return the rows that `clean_telemetry` may change at once, and restore a few rows later."""
+    values = np.nan_to_num(telemetry.values)
+    peaks = np.maximum.accumulate(np.abs(values))
+    is_suspect = np.isin(values, _INTEGER_LIMITS)
+    # A column with twice that share is signed, and its negative values stay.
+    negative_shares = (values < 0).cumsum(axis=0) / np.arange(1, len(values) + 1)[:, None]
+    is_suspect |= (negative_shares > 0) & (negative_shares <= 2 * _MAXIMUM_NEGATIVE_SHARE)
+    is_suspect[1:] |= peaks[1:] / CREDIBLE_FACTOR > peaks[:-1]
+    return np.asarray(is_suspect.any(axis=1))
+
+
+def _clean_column(
+    column: Floats, constant_runs: _RunsByKind, features: list[Floats], rows_per_day: int
+) -> _Findings:
     """Correct `column` in place, and yield each fault with its rows."""
     for start, stop in list_runs(np.isnan(column), get_minimum_run_length(rows_per_day)):
         yield DeviceFault.GAP, np.arange(start, stop)
     yield from _replace_overflows(column)
     yield from _remove_constant_runs(column, constant_runs)
     yield from _remove_counter_runs(column, rows_per_day)
-    yield from _convert_units(column, rows_per_day)
+    yield from _convert_units(column, features, rows_per_day)
     for rows in bound_outliers(column, rows_per_day):
         yield DeviceFault.SPIKE, rows
 
@@ -121,7 +146,7 @@ def _remove_counter_runs(column: Floats, rows_per_day: int) -> _Findings:
         yield DeviceFault.COUNTER, rows[start:stop]
 
 
-def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
+def _convert_units(column: Floats, features: list[Floats], rows_per_day: int) -> _Findings:
     """Convert the rows before a lasting change of unit, and remove those of a temporary one."""
     is_dense = _is_dense(column)
     for _ in range(_MAXIMUM_UNIT_CHANGE_COUNT):
@@ -129,6 +154,8 @@ def _convert_units(column: Floats, rows_per_day: int) -> _Findings:
         if (change := find_unit_change(values, rows, rows_per_day, is_dense)) is None:
             return
         (start, stop), factor = change
+        if is_load_change(column, features, rows[start:stop], factor, rows_per_day):
+            return
         if stop == len(rows):
             rows = rows[:start]
         else:

@@ -9,7 +9,7 @@ import numpy as np
 from sparsefed.forecasting.cleaning.runs import OVERFLOW_RATIO
 from sparsefed.forecasting.features import Floats, Rows
 
-_CREDIBLE_FACTOR = 20.0
+CREDIBLE_FACTOR = 20.0
 """Above the other rows' peak, for one episode. Each further episode multiplies it by itself."""
 _MAXIMUM_EPISODE_COUNT = 4.5  # A factor of about a million is never traffic, however often.
 _MAXIMUM_DAY_COUNT = 1.5  # Longer episodes are the usual load of a link that is often idle.
@@ -50,7 +50,7 @@ def _find_highest_episodes(
     peaks = np.sort(np.maximum.reduceat(magnitudes, np.arange(0, len(magnitudes), block_length)))
     maximum_length = min(_MAXIMUM_DAY_COUNT * rows_per_day, len(magnitudes) / 4)
     for peak in np.maximum(peaks[len(peaks) // 2 :], minimum_peak)[::-1].tolist():
-        if not 0 < peak < peaks[-1] / _CREDIBLE_FACTOR:
+        if not 0 < peak < peaks[-1] / CREDIBLE_FACTOR:
             continue
         rows = np.flatnonzero(magnitudes > _BOUND_FACTOR * peak)
         is_separate = np.diff(rows) > _SEPARATION_DAY_SHARE * rows_per_day
@@ -58,7 +58,7 @@ def _find_highest_episodes(
         count = sum(1 if len(episode) > 1 else 0.5 for episode in episodes)
         if _is_scheduled(episodes, rows_per_day):
             count = _MAXIMUM_EPISODE_COUNT
-        limit = peak * _CREDIBLE_FACTOR ** min(max(count, 1), _MAXIMUM_EPISODE_COUNT)
+        limit = peak * CREDIBLE_FACTOR ** min(max(count, 1), _MAXIMUM_EPISODE_COUNT)
         limit *= max(7 * rows_per_day / len(magnitudes), 1)  # Few rows prove little.
         is_outlying = all(float(magnitudes[episode].max()) > limit for episode in episodes)
         if is_outlying and sum(np.ptp(episode) for episode in episodes) <= maximum_length:

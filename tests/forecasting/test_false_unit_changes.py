@@ -1,0 +1,67 @@
+"""Real loads that move by the factor of a unit."""
+
+import numpy as np
+import pytest
+
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.protocol.faults import DeviceFault
+from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
+
+MANIFEST = create_manifest(ForecasterConfig(15_000))
+HOLIDAY_ROW = 8 * ROWS_PER_DAY
+
+
+def create_holiday(has_fewer_clients):
+    telemetry = generate_office(1, 11, 2, 20)
+    telemetry.values[HOLIDAY_ROW:, 0] /= 1_000
+    if has_fewer_clients:
+        telemetry.values[HOLIDAY_ROW:, 1] //= 8
+    return telemetry
+
+
+def create_opening(open_row_count):
+    """An empty office comes into use. Its nightly job is due 2 rows after the last one."""
+    telemetry = generate_office(1, 11, 0.02, 0)
+    telemetry.values[-open_row_count:, 0] *= 400
+    telemetry.values[:, 1] = 3
+    telemetry.values[np.isin(np.arange(telemetry.row_count) % ROWS_PER_DAY, [1, 2, 3]), 0] = 20
+    return telemetry
+
+
+@pytest.mark.parametrize("hour_count", [0.25, 1, 3, 6, 11])
+def test_first_hours_of_a_holiday_are_forecast_at_its_level(hour_count):
+    telemetry, row = create_holiday(False), HOLIDAY_ROW + int(12 * hour_count)
+    [line], _ = replay_rows(MANIFEST, telemetry, [row])
+    assert line.forecast < 2 * telemetry.values[row - 3 : row + 4, 0].max()
+
+
+@pytest.mark.parametrize(
+    "has_fewer_clients",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="a new unit gives the same rows")
+        ),
+    ],
+)
+def test_holiday_is_no_change_of_unit(has_fewer_clients):
+    assert clean_telemetry(create_holiday(has_fewer_clients)).faults == ()
+
+
+def test_new_unit_on_a_weekend_is_converted():
+    telemetry = generate_office(1, 14, 2, 20)
+    telemetry.values[12 * ROWS_PER_DAY :, 0] /= 1_000
+    assert [fault.kind for fault in clean_telemetry(telemetry).faults] == [DeviceFault.UNIT_CHANGE]
+
+
+def test_job_that_keeps_its_size_refutes_a_change_of_unit():
+    assert clean_telemetry(create_opening(ROWS_PER_DAY + 12)).faults == ()
+
+
+def test_false_change_of_unit_keeps_the_bounds_of_the_recorded_rows():
+    telemetry = create_opening(ROWS_PER_DAY - 24)  # The job has not run since.
+    [line], faults = replay_rows(MANIFEST, telemetry, [telemetry.row_count - 1])
+    assert faults == {DeviceFault.UNIT_CHANGE}
+    limit = 3.0001 * telemetry.values[:, 0].max()
+    assert max(line.forecast, line.upper_forecast, line.regression_forecast) <= limit
