@@ -40,6 +40,9 @@ def list_arguments(directory, shard_index, scenario_path=None):
 
 
 def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, capsys):
+    (earlier_run := tmp_path / "output" / "0" / "shard-0000").mkdir(parents=True)
+    for name in ("shard.json", "forecasts.csv"):
+        (earlier_run / name).write_text("of an earlier run")
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(cluster.create_operator_client())
         shards = [
@@ -59,6 +62,7 @@ def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, 
             assert shard.returncode == 0, errors
 
     assert main(["report", str(tmp_path / "output")]) == 0
+    assert not list((tmp_path / "output").rglob("forecasts.csv"))
     report = json.loads((tmp_path / "output" / "report.json").read_text())
     assert report["device_count"] == report["quality"][-1]["device_count"] == 32
     assert report["rounds"]["committed"] > version + 2

@@ -30,11 +30,11 @@ def targets(tmp_path):
     return np.array(columns)
 
 
-def write_export(directory, manifest, index_limit=2):
+def write_export(directory, manifest, index_limit=2, version=7):
     size = manifest.shell_bounds[2]
     lattice = np.random.default_rng(0).integers(-index_limit, index_limit + 1, size)
     tensors = unflatten_slice(manifest, compute_weights(manifest, lattice), 2)
-    metadata = {"version": "7", "width": "0.5", "manifest": manifest.to_json()}
+    metadata = {"version": str(version), "width": "0.5", "manifest": manifest.to_json()}
     safetensors.numpy.save_file(tensors, directory / "weights", metadata)
 
 
@@ -110,3 +110,65 @@ def test_gain_does_not_depend_on_the_unit_of_the_files(tmp_path, targets, capsys
     assert [result["gain_scale"] for result in results] == [1, 1e3, 1e6]
     errors = [result["baselines"]["regression"]["log_rmse"] for result in results]
     assert errors[0] < 0.9 * errors[1]  # It stays the error of log1p(target).
+
+
+def read_scores(directory, capsys):
+    assert run_evaluate(directory, "--json") == 0
+    return json.loads(capsys.readouterr().out)
+
+
+def list_gains(scores):
+    return [errors["gain"] for errors in (*scores["quality"], *scores["baselines"].values())]
+
+
+def test_gains_of_the_baselines_do_not_depend_on_the_unit(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()), index_limit=0)
+    expected = list_gains(read_scores(tmp_path, capsys))
+    for path in (tmp_path / "telemetry").iterdir():
+        rows = np.loadtxt(path, delimiter=",", skiprows=1) * [1, 1e6, 1]
+        np.savetxt(path, rows, "%.10g", ",", header=",".join(["timestamp", *COLUMNS]), comments="")
+    scores = read_scores(tmp_path, capsys)
+    assert list_gains(scores) == pytest.approx(expected, abs=1e-3)
+    assert scores["baselines"]["regression"]["gain"] == 0
+
+
+@pytest.mark.parametrize("line_index", [500, -100])
+def test_row_that_an_agent_removes_hardly_changes_a_score(tmp_path, targets, capsys, line_index):
+    write_export(tmp_path, create_manifest(ForecasterConfig()))
+    expected, path = read_scores(tmp_path, capsys), tmp_path / "telemetry" / "0.csv"
+    lines = path.read_text().splitlines(keepends=True)
+    time, _, client_count = lines[line_index].split(",")
+    lines[line_index] = f"{time},4294967295,{client_count}"
+    path.write_text("".join(lines))
+    scores = read_scores(tmp_path, capsys)
+    assert list_gains(scores) == pytest.approx(list_gains(expected), abs=3e-3)
+    assert scores["surges"]["onset_count"] == expected["surges"]["onset_count"]
+
+
+@pytest.mark.parametrize("index_limit", [0, 2])
+def test_version_0_is_scored_only_with_initial_weights(tmp_path, targets, capsys, index_limit):
+    write_export(tmp_path, create_manifest(ForecasterConfig()), index_limit, version=0)
+    scores = read_scores(tmp_path, capsys)
+    assert (scores["quality"][0] == scores["baselines"]["alone"]) == (index_limit == 0)
+
+
+def test_rotated_files_are_read(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()))
+    expected = read_scores(tmp_path, capsys)
+    for path in list((tmp_path / "telemetry").iterdir()):
+        header, *lines = path.read_text().splitlines(keepends=True)
+        for suffix, part in {".2": lines[:900], ".1": lines[900:2200], "": lines[2200:]}.items():
+            path.with_name(path.name + suffix).write_text("".join([header, *part]))
+    assert read_scores(tmp_path, capsys) == expected
+    with (tmp_path / "telemetry" / "1.csv.2").open("a") as file:
+        file.write("noon,1,1\n")
+    assert run_evaluate(tmp_path) == 1
+    assert "1.csv.2" in capsys.readouterr().err
+
+
+def test_file_that_starts_in_the_test_period_is_not_scored(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()))
+    expected = read_scores(tmp_path, capsys)
+    header, *lines = (tmp_path / "telemetry" / "0.csv").read_text().splitlines(keepends=True)
+    (tmp_path / "telemetry" / "3.csv").write_text("".join([header, *lines[-400:]]))
+    assert list_gains(read_scores(tmp_path, capsys)) == list_gains(expected)

@@ -1,6 +1,7 @@
 """Reads a whole telemetry file, and refuses any invalid or ambiguous value."""
 
 from collections.abc import Sequence
+from itertools import count, takewhile
 from pathlib import Path
 
 from sparsefed.errors import InputError
@@ -19,11 +20,28 @@ def read_telemetry(
     return inspect_telemetry(path, columns, options).telemetry
 
 
+def read_rotated_telemetry(
+    path: Path, columns: Sequence[str] | None, options: ReadOptions
+) -> Telemetry:
+    """Like `read_telemetry`, but also read `<path>.1`, `<path>.2` and so on, the oldest first."""
+    rotated_paths = takewhile(Path.exists, (Path(f"{path}.{number}") for number in count(1)))
+    parser = SampleParser(columns, options)
+    for rotated_path in reversed(list(rotated_paths)):
+        _parse_file(rotated_path, parser)
+        for kind, message in parser.diagnostics.faults.items():
+            if kind is not FileFault.AMBIGUOUS:  # A later file can resolve that.
+                raise InputError(format_fault(rotated_path, message))
+    return _read_last_file(path, parser, options).telemetry
+
+
 def inspect_telemetry(
     path: Path, columns: Sequence[str] | None = None, options: ReadOptions = DEFAULT_READ_OPTIONS
 ) -> TelemetryFile:
     """Return `columns` of the file `path`, with a description of how they were read."""
-    parser = SampleParser(columns, options)
+    return _read_last_file(path, SampleParser(columns, options), options)
+
+
+def _read_last_file(path: Path, parser: SampleParser, options: ReadOptions) -> TelemetryFile:
     _parse_file(path, parser)
     file = TelemetryFile(parser)
     if file.faults:

@@ -6,12 +6,17 @@ from functools import partial
 
 import numpy as np
 
+from sparsefed.access_point.heap import compute_row_limit
+from sparsefed.access_point.history import get_history_capacity
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, Guard
+from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.devices.cached_history import CachedHistory
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
@@ -23,20 +28,44 @@ class BuiltInModel:
     """The rows of `telemetry` after the first `training_row_count` are test rows."""
 
     def __init__(
-        self, scenario: Scenario, manifest: Manifest, telemetry: Telemetry, training_row_count: int
+        self,
+        scenario: Scenario,
+        manifest: Manifest,
+        telemetry: Telemetry,
+        training_row_count: int,
+        tier: int = TIERS[-1],
     ) -> None:
         self._section = scenario.telemetry
         self._has_coordinator = scenario.training.preset != "local"
-        self._manifest = manifest
-        self._views = CleanedViews(telemetry, training_row_count)
+        self._manifest, self._training_row_count = manifest, training_row_count
+        config = ForecasterConfig.from_manifest(manifest)
+        row_limit = min(
+            get_history_capacity(telemetry.interval_seconds),
+            compute_row_limit(tier, len(config.columns)),
+        )
+        self._views = CleanedViews(telemetry, training_row_count, row_limit)
         self._cached_history = None
         if self._section.cache_fits:
-            config = ForecasterConfig.from_manifest(manifest)
             rows = self._views.get_history(training_row_count)
             self._cached_history = CachedHistory(config, lambda: rows)
 
     def create_trainer(self, get_row_count: Callable[[], int]) -> Forecaster:
         return self._create_forecaster(lambda: self._views.get_history(get_row_count()))
+
+    def get_scored_telemetry(self) -> Telemetry:
+        """Return the rows that forecasts are scored on.
+
+        An agent whose first fit falls into the test period leaves persistence, which a device with
+        frozen fits cannot. Such a device has no scored value.
+        """
+        rows, row_count = self._views.get_scored_telemetry(), self._training_row_count
+        test_target = rows.get_column(self._section.target_column)[row_count:]
+        if (
+            np.isfinite(test_target).sum() < MINIMUM_TRAINING_ROW_COUNT
+            or self.create_trainer(lambda: row_count).has_training_data()
+        ):
+            return rows
+        return dataclasses.replace(rows, values=np.full_like(rows.values, np.nan))
 
     def _create_forecaster(self, get_telemetry: Callable[[], Telemetry]) -> Forecaster:
         forecaster = Forecaster(self._manifest, get_telemetry)
@@ -58,6 +87,14 @@ class BuiltInModel:
                 yield mask, forecaster, view
 
         def predict(origin_rows: Rows) -> Floats:
+            forecasts = predict_with_guard(guard, origin_rows)
+            # A device uses the short-term guard until its next fit.
+            is_next = np.isin(origin_rows + 1 - row_count, range(GUARD_INTERVAL_ROW_COUNT))
+            if guard.short_term and is_next.any():
+                forecasts[is_next] = predict_with_guard(guard.short_term, origin_rows[is_next])
+            return forecasts
+
+        def predict_with_guard(guard: Guard, origin_rows: Rows) -> Floats:
             forecasts = np.empty(len(origin_rows), np.float32)
             for mask, forecaster, view in generate_forecasters(origin_rows):
                 values, _ = forecaster.predict_target(model, guard, view, origin_rows[mask])

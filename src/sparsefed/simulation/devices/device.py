@@ -68,7 +68,9 @@ class SimulatedDevice(ABC):
         self._model = (
             OwnModel(scenario, setup.manifest, rows)
             if scenario.model.factory
-            else BuiltInModel(scenario, setup.manifest, rows, self._count_readable_rows(math.inf))
+            else BuiltInModel(
+                scenario, setup.manifest, rows, self._count_readable_rows(math.inf), profile.tier
+            )
         )
 
     @abstractmethod
@@ -102,7 +104,17 @@ class SimulatedDevice(ABC):
         """Return the device's outputs, with its weights and all local fits as of `time`."""
         weights = self._get_trained_weights() if uses_model else None
         model = None if weights is None else (weights, self.get_held_model()[1])
-        return self._model.create_predictor(model, self._count_readable_rows(time))
+        predictor = self._model.create_predictor(model, self._count_readable_rows(time))
+        plan = self._context.plan
+        tier = plan.tiers[self.profile.tier]
+        period_seconds = tier.later_period_seconds or tier.period_slots * plan.round_seconds
+        return dataclasses.replace(predictor, contact_delay_seconds=period_seconds / 2)
+
+    def get_scored_telemetry(self) -> Telemetry:
+        """Return the rows that forecasts are scored on. Only the built-in model has a cleaner."""
+        if isinstance(self._model, OwnModel):
+            return self.telemetry
+        return dataclasses.replace(self.telemetry, values=self._model.get_scored_telemetry().values)
 
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster | OwnModel:
         return self._model.create_trainer(lambda: self._count_readable_rows(get_time()))

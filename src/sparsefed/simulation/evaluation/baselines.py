@@ -9,10 +9,15 @@ from numpy.typing import NDArray
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.designs import REFERENCE_FORMAT
-from sparsefed.forecasting.features import compute_floors
+from sparsefed.forecasting.features import LOG_LIMIT, compute_floors
 from sparsefed.forecasting.fitted_history import fit_history, select_inputs
 from sparsefed.forecasting.series import create_series
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
+from sparsefed.telemetry.measurements import (
+    Telemetry,
+    apply_log_scale,
+    invert_log_scale,
+    list_origin_rows,
+)
 from sparsefed.units import SECONDS_PER_DAY
 
 RIDGE_LAG_COUNT = 12
@@ -63,12 +68,16 @@ def fit_reference_regression(
 
 
 def fit_ridge(
-    telemetry: Telemetry, target_column: str, horizon_steps: int, training_row_count: int
+    telemetry: Telemetry,
+    target_column: str,
+    horizon_steps: int,
+    training_row_count: int,
+    target_scale: float = 1.0,
 ) -> Callable[[_Rows], _Values]:
     """Fit a ridge regression on the first `training_row_count` rows, and return its predictor.
 
     The penalty is the best of `RIDGE_PENALTIES` on the last quarter of those rows. A device with
-    too few rows for that split uses persistence.
+    too few rows for that split uses persistence. The fit uses `target / target_scale`.
     """
     target = telemetry.get_column(target_column)
     training_rows = list_origin_rows(target[:training_row_count], horizon_steps)
@@ -76,24 +85,32 @@ def fit_ridge(
     if split == 0:
         return partial(predict_persistence, target)
 
-    features = _standardize_features(telemetry.values, training_row_count)
+    scales = np.where(np.array(telemetry.columns) == target_column, target_scale, 1.0)
+    logs = apply_log_scale(telemetry.values, scales)
+    features = _standardize_features(logs, training_row_count)
     inputs = _build_inputs(telemetry, features, training_rows)
-    outputs = apply_log_scale(target[training_rows + horizon_steps]).astype(np.float64)
+    outputs = apply_log_scale(target[training_rows + horizon_steps], target_scale).astype(
+        np.float64
+    )
     weights, intercepts = _solve_ridge(inputs[:split], outputs[:split], RIDGE_PENALTIES)
     errors = inputs[split:] @ weights + intercepts - outputs[split:, None]
     penalty = RIDGE_PENALTIES[np.square(errors).sum(axis=0).argmin()]
 
     weights, intercepts = _solve_ridge(inputs, outputs, (penalty,))
     floors = compute_floors(target, zero=0.0)
-    return lambda rows: np.maximum(
-        (_build_inputs(telemetry, features, rows) @ weights + intercepts)[:, 0], floors[rows]
-    )
+
+    def predict(rows: _Rows) -> _Values:
+        forecasts = (_build_inputs(telemetry, features, rows) @ weights + intercepts)[:, 0]
+        forecasts = np.maximum(forecasts, floors[rows]).clip(-LOG_LIMIT, LOG_LIMIT)
+        return apply_log_scale(target_scale * invert_log_scale(forecasts))
+
+    return predict
 
 
-def _standardize_features(values: _Values, training_row_count: int) -> _Values:
+def _standardize_features(logs: _Values, training_row_count: int) -> _Values:
     """Return standardized logs. A missing value repeats the previous one, or else is the mean."""
-    features = np.zeros(values.shape)
-    for index, column in enumerate(apply_log_scale(values).T):
+    features = np.zeros(logs.shape)
+    for index, column in enumerate(logs.T):
         rows = np.flatnonzero(~np.isnan(column))
         sample = column[rows[rows < training_row_count]].astype(np.float64)
         if len(sample) and np.ptp(sample) > 0:

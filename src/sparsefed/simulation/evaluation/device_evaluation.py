@@ -48,6 +48,8 @@ class DevicePredictor:
     predict_surges: Callable[[Rows], Surges] | None = None
     """None: the flag is a calibrated threshold on the forecast."""
     uses_fleet_threshold: bool = False
+    contact_delay_seconds: float = 0.0
+    """The mean time until the device learns of a new or withdrawn threshold."""
 
 
 def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
@@ -107,13 +109,14 @@ class DeviceEvaluation:
 
         margin = scenario.telemetry.surge_margin
         self._history = self._target[: self._training_row_count]
-        self._margin = compute_default_margin(self._history) if margin is None else margin
+        margin_rows = self._history if np.isfinite(self._history).any() else self._target
+        self._margin = compute_default_margin(margin_rows) if margin is None else margin
         self._thresholds = compute_onset_thresholds(self._target, self.origin_rows, self._margin)
         outcomes = self._target[self.origin_rows + self._horizon_steps]
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
         self._scaled_outcomes = apply_log_scale(outcomes, gain_scale)
-        references = self._fit_reference(gain_scale)(self.origin_rows)
+        references = self._fit_reference()(self.origin_rows)
         self._reference_squared_error = self._sum_scaled_errors(references)
 
     def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
@@ -145,9 +148,13 @@ class DeviceEvaluation:
                 horizon_steps,
                 telemetry.interval_seconds,
             ),
-            "regression": self._fit_reference(1.0),
+            "regression": self._fit_reference(),
             "ridge": baselines.fit_ridge(
-                telemetry, self._target_column, horizon_steps, self._training_row_count
+                telemetry,
+                self._target_column,
+                horizon_steps,
+                self._training_row_count,
+                self._gain_scale,
             ),
         }
 
@@ -211,15 +218,16 @@ class DeviceEvaluation:
             self._false_alarms_per_day,
             predictor.uses_fleet_threshold,
             table.tobytes(),
+            round(predictor.contact_delay_seconds / telemetry.interval_seconds),
         )
 
-    def _fit_reference(self, target_scale: float) -> Predictor:
+    def _fit_reference(self) -> Predictor:
         return baselines.fit_reference_regression(
             self._telemetry,
             self._target_column,
             self._horizon_steps,
             self._training_row_count,
-            target_scale,
+            self._gain_scale,
         )
 
     def _sum_scaled_errors(self, forecasts: Forecasts) -> float:

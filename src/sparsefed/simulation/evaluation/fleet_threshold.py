@@ -43,6 +43,8 @@ class SurgeRows(msgspec.Struct, frozen=True):
     uses_fleet_threshold: bool
     rows: bytes
     """Of `ROW_TYPE`, with the flags of the device's own threshold."""
+    contact_delay_row_count: int = 0
+    """The first rows of a day keep the earlier threshold, also a withdrawn one, until a contact."""
 
 
 def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np.void]]:
@@ -50,16 +52,17 @@ def replay_fleet_threshold(devices: Sequence[SurgeRows]) -> dict[str, NDArray[np
     tables = [(device, np.frombuffer(device.rows, ROW_TYPE).copy()) for device in devices]
     members = [pair for pair in tables if pair[0].uses_fleet_threshold]
     test_days = {day for _, rows in members for day in rows["origin_day"][rows["is_test"]].tolist()}
-    for day in sorted(test_days):
+    for day in sorted(test_days | {day - 1 for day in test_days}):
         sums = AlarmSums()
         reports = [update_surge_report(None, _create_counts(*pair, day), day) for pair in members]
         for report in reports:
             sums.add_report(report, day)
-        for (_, rows), report in zip(members, reports, strict=True):
+        for (device, rows), report in zip(members, reports, strict=True):
             encoded = compute_threshold(sums.compute_curve(), sums.device_limit, report)
             if threshold := decode_threshold(encoded):
-                is_today = rows["origin_day"] == day
-                rows["flag"][is_today] = rows["score"][is_today] > threshold
+                bounds = np.searchsorted(rows["origin_day"], [day, day + 1])
+                held = rows[slice(*bounds + device.contact_delay_row_count)]
+                held["flag"] = held["score"] > threshold
     return {device.device_id: rows[rows["is_test"]] for device, rows in tables}
 
 

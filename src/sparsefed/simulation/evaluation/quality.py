@@ -99,7 +99,7 @@ class QualityRecorder:
 
     def write_forecasts(self, path: Path, models: Iterable[tuple[str, DevicePredictor]]) -> None:
         """Write `forecasts.csv` for `models`, which pairs device IDs with their final models."""
-        with path.open("w", encoding="utf-8", newline="") as file:
+        with io.StringIO() as file:
             writer = csv.writer(file, lineterminator="\n")
             writer.writerow(FORECAST_COLUMNS)
             for device_id, predictor in models:
@@ -112,6 +112,7 @@ class QualityRecorder:
                     surges.flags.astype(int).tolist(),
                 )
                 writer.writerows((cell, *row) for row in zip(*columns, strict=True))
+            path.write_bytes(merge_forecasts([file.getvalue()], [self.sums]).encode())
 
     def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
         forecasts = device.predict_rows(predict, device.origin_rows)

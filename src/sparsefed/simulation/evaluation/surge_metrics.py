@@ -77,7 +77,7 @@ def summarize_surges(shards: Sequence[SurgeSums]) -> dict[str, Any]:
     return {
         "onset_recall": _divide(len(lead_seconds), onset_count),
         "false_alarms_per_day": false_alarms_per_day,
-        "median_lead_seconds": float(np.median(lead_seconds)) if lead_seconds else 0.0,
+        "median_lead_seconds": float(np.median(lead_seconds)) if lead_seconds else None,
         "onset_count": onset_count,
         "onsets_per_day": _divide(onset_count, device_days),
         "upper_forecast_coverage": _divide(

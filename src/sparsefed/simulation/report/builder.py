@@ -73,7 +73,7 @@ def _create_report(shards: Sequence[ShardResult], audit: AuditResult) -> dict[st
             "daily_bytes": first.daily_bytes,
             "maximum_wire_bytes": audit.maximum_wire_bytes,
             "maximum_charged_bytes": audit.maximum_charged_bytes,
-            "overhead_share": 1 - payload_bytes / wire_bytes if wire_bytes else 0.0,
+            "overhead_share": 1 - payload_bytes / wire_bytes if wire_bytes else None,
             "mean_wire_bytes": wire_bytes / sum(device.budget_day_count for device in devices),
             "over_budget_refusals": sum(device.over_budget_count for device in devices),
         },
@@ -132,8 +132,6 @@ def _merge_forecasts(
 ) -> None:
     """`output_path` may be one of the inputs, so it is replaced only after they are read."""
     paths = [directory / results.FORECASTS_FILE_NAME for directory in directories]
-    if paths == [output_path]:  # A report on one shard leaves that shard's own output as it is.
-        return
     if contents := [path.read_bytes().decode() for path in paths if path.is_file()]:
         text = merge_forecasts(contents, [shard.quality for shard in shards])
         write_output(output_path, [text.encode()])

@@ -29,7 +29,7 @@ def summarize_participation(devices: Sequence[DeviceTotals]) -> dict[str, Any]:
     ]
     rates = [_compute_update_rate([device]) for device in by_bandwidth]
     return {
-        "median_updates_per_day": float(np.median(rates or [0.0])),
+        "median_updates_per_day": float(np.median(rates)) if rates else None,
         "silent_device_count": sum(device.acknowledged_count == 0 for device in devices),
         "tiers": {
             str(tier): _compute_update_rate([d for d in by_bandwidth if d.tier == tier])

@@ -12,8 +12,10 @@ from safetensors import SafetensorError, safe_open
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.forecaster import ModelSlice
+from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT
 from sparsefed.model.layout import flatten_slice
 from sparsefed.model.manifest import Manifest
+from sparsefed.model.weights import compute_weights
 from sparsefed.process.worker_pool import open_parallel_map
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
@@ -41,6 +43,13 @@ class Export(NamedTuple):
     manifest: Manifest
     config: ForecasterConfig
     model: ModelSlice
+
+    @property
+    def is_trained(self) -> bool:
+        """Whether an agent would use the weights. It ignores a seeded version 0."""
+        weights, manifest = self.model[0], self.manifest
+        lattice = np.zeros(len(weights), manifest.index_dtype)
+        return self.version > 0 or not np.array_equal(weights, compute_weights(manifest, lattice))
 
 
 def read_export(path: Path) -> Export:
@@ -95,7 +104,10 @@ def evaluate_export(
         scores = summarize_quality(list(map_function(evaluate_device, range(len(paths)))))
     test_start = format_timestamp(fleet.test_start_time)
     if scores["quality"][0]["log_rmse"] is None:
-        raise InputError(f"no file has a {fleet.target_column!r} to forecast after {test_start}")
+        raise InputError(
+            f"no file has a {fleet.target_column!r} to forecast after {test_start}, "
+            f"and {MINIMUM_TRAINING_ROW_COUNT} earlier rows to fit to"
+        )
     return {
         "version": export.version,
         "width": export.manifest.widths[export.model[1] - 1],
@@ -116,10 +128,12 @@ def _evaluate_device(
     export, device_id = read_export(weights_path), fleet.device_ids[device_index]
     telemetry = fleet.load_device(device_index, site_index=0)
     row_count = telemetry.count_rows_until(fleet.test_start_time)
-    model = BuiltInModel(scenario, export.manifest, telemetry, row_count)
+    tier = TIERS[export.model[1] - 1]
+    model = BuiltInModel(scenario, export.manifest, telemetry, row_count, tier)
     recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale)
+    alone = model.create_predictor(None, row_count)
     # A file names no site, so each device is its own.
-    tier, alone = TIERS[export.model[1] - 1], model.create_predictor(None, row_count)
-    recorder.add_device(device_id, device_id, tier, telemetry, alone)
-    recorder.record_final(scenario.days, device_id, model.create_predictor(export.model, row_count))
+    recorder.add_device(device_id, device_id, tier, model.get_scored_telemetry(), alone)
+    final = model.create_predictor(export.model, row_count) if export.is_trained else alone
+    recorder.record_final(scenario.days, device_id, final)
     return recorder.sums

@@ -70,6 +70,9 @@ class Shard:
         setup = self._setup = assignment.setup
         self._client = create_operator_client(assignment.config, assignment.timeout_seconds)
         self._last_answer_time = -math.inf
+        # If this run fails or writes no forecasts, a report must not find an earlier run's.
+        for name in (results.RESULT_FILE_NAME, results.FORECASTS_FILE_NAME):
+            (assignment.output_directory / name).unlink(missing_ok=True)
         self._history = HistoryWriter(assignment.output_directory, _describe_run(assignment))
         self._task_loop = TaskLoop()
         self._devices = self._create_devices()
@@ -82,10 +85,10 @@ class Shard:
         )
         self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
         for device in self._evaluated:
-            profile = device.profile
+            profile, telemetry = device.profile, device.get_scored_telemetry()
             predict_alone = device.create_predictor(setup.end_time, uses_model=False)
             self._quality.add_device(
-                device.device_id, profile.site, profile.tier, device.telemetry, predict_alone
+                device.device_id, profile.site, profile.tier, telemetry, predict_alone
             )
 
     def run_window(self, start_time: float, end_time: float) -> ShardProgress:

@@ -12,7 +12,7 @@ from sparsefed.forecasting.features import compute_target_scale
 from sparsefed.simulation.scenario import telemetry_directory, traffic
 from sparsefed.simulation.scenario.definition import Scenario, list_telemetry_files
 from sparsefed.telemetry.measurements import Telemetry
-from sparsefed.telemetry.reader import read_telemetry
+from sparsefed.telemetry.reader import read_rotated_telemetry
 from sparsefed.units import SECONDS_PER_DAY
 
 _SCALE_SAMPLE_COUNT = 32
@@ -50,7 +50,7 @@ class FleetTelemetry:
         scenario, section = self._scenario, self._scenario.telemetry
         if self._paths:
             path = self._paths[device_index]
-            return read_telemetry(path, self.feature_columns, section.get_read_options())
+            return read_rotated_telemetry(path, self.feature_columns, section.get_read_options())
         change_day = section.pattern_change_day
         return traffic.generate_telemetry(
             scenario.seed,
@@ -99,7 +99,7 @@ class FleetTelemetry:
         if file_count > 1:
             raise InputError(f"{directory} has {file_count} files for the device {device_id!r}")
         self.feature_columns = self._add_target(
-            section.feature_columns or read_telemetry(paths[0], options=options).columns
+            section.feature_columns or read_rotated_telemetry(paths[0], None, options).columns
         )
         periods = telemetry_directory.scan_files(paths, self.feature_columns, options)
         self.interval_seconds = telemetry_directory.get_common_interval(periods)

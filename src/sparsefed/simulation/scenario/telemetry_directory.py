@@ -9,7 +9,7 @@ from sparsefed.errors import InputError
 from sparsefed.process.worker_pool import open_parallel_map
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions
-from sparsefed.telemetry.reader import read_telemetry
+from sparsefed.telemetry.reader import read_rotated_telemetry
 
 _BYTES_PER_PROCESS = 8 * 2**20  # Parsing this much takes longer than starting a process.
 
@@ -63,5 +63,5 @@ def check_overlap(
 
 
 def _scan_file(columns: Sequence[str], options: ReadOptions, path: Path) -> FilePeriod:
-    telemetry = read_telemetry(path, columns, options)
+    telemetry = read_rotated_telemetry(path, columns, options)
     return FilePeriod(telemetry.start_time, telemetry.end_time, telemetry.interval_seconds, path)
