@@ -97,3 +97,10 @@ def test_faults_are_not_scored_but_a_bounded_crowd_is():
     expected[[500, row], 0] = expected[[499, row - 1], 0]
     views = CleanedViews(telemetry, TRAINING_ROW_COUNT)
     np.testing.assert_array_equal(views.get_scored_telemetry().values, expected)
+
+
+@pytest.mark.xfail(strict=True, reason="an agent refits during the test period")
+def test_later_forecast_equals_that_of_an_agent(tmp_path):
+    telemetry, row_count = generate_office(1, 10, 2, 20), TRAINING_ROW_COUNT + ROWS_PER_DAY
+    forecast = simulate_forecast(telemetry, TRAINING_ROW_COUNT, row_count)
+    assert forecast == pytest.approx(emit_forecast(tmp_path, telemetry, row_count), rel=1e-4)
