@@ -32,7 +32,7 @@ class ReportingHost(sparsefed.Host):
         line = {
             "model_version": self._version,
             "width": MANIFEST.widths[shell_count - 1],
-            "forecast": compute_forecast(network, self._series),
+            "forecast": compute_forecast(network, self._series) if self._model.is_trained else None,
             "error_ratio": self._trainer.measure_error_ratio(weights, shell_count),
         }
         print(json.dumps(line), flush=True)

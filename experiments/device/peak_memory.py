@@ -6,6 +6,7 @@ Rows arrive during and between contacts. Each interpreter continues with the pre
 """
 
 import argparse
+import itertools
 import sys
 import tempfile
 import time
@@ -19,7 +20,13 @@ from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.traffic import generate_telemetry
-from tests.support.devices.device_processes import enroll_device, read_line_until, start_process
+from tests.support.devices.device_processes import (
+    SPARSEFED,
+    enroll_device,
+    read_line_until,
+    run_command,
+    start_process,
+)
 from tests.support.telemetry_files import write_telemetry_file
 
 SETTINGS = Settings(daily_bytes=4 * 10**9, round_seconds=6, quorum=1, recipe=Recipe(server_rate=16))
@@ -34,15 +41,21 @@ def create_telemetry(column_count, day_count):
     return replace(parts[0], start_time=start_time, columns=columns, values=values)
 
 
-def measure_agent(command, telemetry_path, rows, version_count):
-    """Return the agent's memory in MB after `version_count` versions."""
+def measure_agent(command, telemetry_path, rows, version_count, replacement_commands):
+    """Return the agent's memory in MB after `version_count` versions of each model."""
+    replacement_commands = list(replacement_commands)
     with start_process(*command, "--telemetry", telemetry_path) as agent:
         last_version = read_line_until(agent)["model_version"] + version_count
         for row in rows:
             time.sleep(0.4)
             with telemetry_path.open("a") as file:
                 file.write(row)
-            if read_line_until(agent)["model_version"] >= last_version:
+            if read_line_until(agent)["model_version"] < last_version:
+                continue
+            if replacement_commands:
+                run_command(*replacement_commands.pop())
+                last_version += version_count + 2
+            else:
                 lines = Path(f"/proc/{agent.pid}/status").read_text().splitlines()
                 fields = [line.split() for line in lines if line.startswith(("VmHWM", "RssFile"))]
                 return " ".join(f"{name} {int(size) * 1024 / 1e6:.1f}" for name, size, _ in fields)
@@ -56,6 +69,7 @@ def main():
     parser.add_argument("--column-count", type=int, default=2)
     parser.add_argument("--day-count", type=int, default=30, help="in the telemetry file")
     parser.add_argument("--version-count", type=int, default=3)
+    parser.add_argument("--replacement-count", type=int, default=0, help="for each interpreter")
     parser.add_argument("--python", nargs="+", default=[sys.executable])
     arguments = parser.parse_args()
     telemetry = create_telemetry(arguments.column_count, arguments.day_count)
@@ -69,9 +83,16 @@ def main():
         lines = path.read_text().splitlines(keepends=True)
         path.write_text("".join(lines[:-FUTURE_ROW_COUNT]))
         rows = iter(lines[-FUTURE_ROW_COUNT:])
+        seeds = itertools.count(1)
+        options = "--allow-below-quorum", "--config", cluster.config.directory
         for python in arguments.python:
+            replacements = [
+                (*SPARSEFED, "replace-model", "--seed", next(seeds), *options)
+                for _ in range(arguments.replacement_count)
+            ]
             command = python, "-m", "sparsefed", "device", directory
-            print(python, measure_agent(command, path, rows, arguments.version_count), flush=True)
+            memory = measure_agent(command, path, rows, arguments.version_count, replacements)
+            print(python, memory, flush=True)
 
 
 if __name__ == "__main__":

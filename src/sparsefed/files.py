@@ -1,5 +1,6 @@
 """Crash-safe file replacement."""
 
+import errno
 import glob
 import os
 import tempfile
@@ -53,6 +54,19 @@ def delete_temporary_files(path: Path) -> None:
     """Delete what killed processes left in `write_atomically(path)`."""
     for temporary_path in path.parent.glob(f".{glob.escape(path.name)}.????????.tmp"):
         temporary_path.unlink(missing_ok=True)
+
+
+def sync_parent_directory(path: Path) -> None:
+    """Make the creation of the directory `path` durable.
+
+    `path` may be a mount point or a link in a directory that this process cannot sync, such as one
+    on squashfs (EINVAL) or with mode 711 (EACCES). The process has then not created it.
+    """
+    try:
+        sync_directory(path.parent)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.EACCES):
+            raise
 
 
 def sync_directory(path: Path) -> None:

@@ -232,7 +232,7 @@ def test_surge_counts_follow_a_restore_that_drops_the_version(caplog):
     feed, untrained_feed = Feed(initial_weights=None), Feed(initial_weights=None)
     checksum = compute_shell_checksum(feed.model.get_lattice())
     feed.model.receive_part(Part(0, 0, 1, 0, 0, 0, checksum), b"")
-    assert feed.model.is_trained
+    assert feed.model.is_usable
     feed.poll(2_500), untrained_feed.poll(2_500)
 
     feed.model.adopt_identity(Identity(compute_model_digest(MANIFEST), 1, (None,)))

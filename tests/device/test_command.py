@@ -174,6 +174,23 @@ def test_history_survives_a_shutdown_that_erases_the_telemetry_file(
     assert lines[0] == lines[1]
 
 
+def test_replacement_does_not_end_an_agent_whose_file_has_lost_a_column(
+    cluster, command, telemetry_path
+):
+    with start_process(*command) as device:
+        read_line_until(device, lambda line: line["model_version"] >= 1)
+        target = TELEMETRY.select_columns(TELEMETRY.columns[:1])
+        write_telemetry_file(telemetry_path.with_name("next.csv"), target).replace(telemetry_path)
+        options = ["--seed", 7, "--allow-below-quorum", "--config", cluster.config.directory]
+        run_command(*SPARSEFED, "replace-model", *options)
+        model_path = telemetry_path.with_name("ap") / "state" / "version-offset"
+        wait_until(model_path.exists)  # The reopened agent writes it.
+        timestamp = format_timestamp(TELEMETRY.end_time + TELEMETRY.interval_seconds)
+        with telemetry_path.open("a") as file:
+            print(timestamp, 5, sep=",", file=file)
+        read_line_until(device, lambda line: line["origin_timestamp"] == timestamp)
+
+
 def test_second_agent_on_one_directory_is_refused(command):
     with start_process(*command) as device:
         read_line_until(device)

@@ -155,6 +155,33 @@ def test_device_passes_two_isolated_nodes_and_then_backs_off(device, nodes, monk
     assert [node.connection_count for node in nodes] == [1, 1, 1]
 
 
+def test_device_that_reboots_after_each_attempt_reaches_its_last_address(device, nodes):
+    with socket.socket() as first, socket.socket() as second:
+        for unused_socket in (first, second):
+            unused_socket.bind(("127.0.0.1", 0))
+        refusing = [f"127.0.0.1:{item.getsockname()[1]}" for item in (first, second)]
+        replace_credential(device, addresses=(*refusing, nodes[0].address))
+        while not device.observer.exchanges and len(device.observer.failures) < 6:
+            failure_count = len(device.observer.failures)
+            device.run_step()
+            if len(device.observer.failures) > failure_count:
+                device.reboot()
+    assert len(device.observer.failures) == 2
+
+
+def test_restarts_reach_every_ip_address_of_every_name(device, monkeypatch):
+    def resolve_name(host, port, **_):
+        return [(socket.AF_INET, 0, 0, "", (f"127.0.0.{index}", port)) for index in (1, 2)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    addresses = set()
+    for failure_count in range(10, 14):
+        router = Router(["first.test:1", "second.test:2"])
+        router.resume_failover(failure_count)
+        addresses.add(router.resolve_endpoint(router.select_endpoint(0), device.runner.meter, 0))
+    assert len(addresses) == 4
+
+
 def test_devices_of_a_failed_node_spread_evenly_over_the_others():
     ports = Counter()
     for device_number in range(60):

@@ -31,12 +31,32 @@ def test_reports_follow_a_new_model_and_then_come_every_six_hours(start_fleet):
     assert len(list_reports(device)) in (3, 4)
 
 
+def test_regression_ratio_counts_without_an_error_ratio(start_fleet):
+    _, [device] = start_fleet()
+    device.trainer.measure_error_ratio = lambda *_: None
+    device.trainer.measure_regression_ratio = lambda *_: 2.0
+    run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)
+    reports = {(m.error_percent, m.regression_percent) for m, _ in list_check_ins(device)}
+    assert reports == {(None, None), (200, 200)}
+
+
+def test_report_is_repeated_after_a_failed_check_in(start_fleet):
+    _, [device] = start_fleet()
+    run_devices([device], START_TIME + 3 * SECONDS_PER_HOUR)
+    reporter = Reporter(device.agent.model, device.trainer, device.host)
+    check_in, reply = list_check_ins(device)[-1]
+    first, second = (reporter.add_reports(check_in) for _ in range(2))
+    reporter.receive_reply(second, reply)
+    third = reporter.add_reports(check_in)
+    assert [message.error_percent for message in (first, second, third)] == [80, 80, None]
+
+
 def test_reply_without_a_threshold_withdraws_the_last_one(start_fleet):
     _, [device] = start_fleet()
     run_devices([device], START_TIME + SECONDS_PER_HOUR)
-    (check_in, reply), thresholds = list_check_ins(device)[0], []
+    (_, reply), thresholds = list_check_ins(device)[0], []
     device.host.record_surge_threshold = thresholds.append
     reporter = Reporter(device.agent.model, device.trainer, device.host)
     for value in (250_000, 0):
-        reporter.receive_reply(check_in, dataclasses.replace(reply, surge_threshold=value))
+        reporter.receive_threshold(dataclasses.replace(reply, surge_threshold=value))
     assert thresholds == [pytest.approx(0.25), None]

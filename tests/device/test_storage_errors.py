@@ -258,6 +258,13 @@ def test_first_write_makes_the_new_state_directory_durable(tmp_path, monkeypatch
     assert temporary_file.parent == directory
 
 
+def test_directory_is_writable_below_a_file_system_without_fsync(tmp_path, monkeypatch):
+    """Like squashfs, procfs has no fsync for its directories."""
+    monkeypatch.chdir(tmp_path)
+    DirectoryStorage(Path("/proc/self/cwd")).replace("addresses", [b"data"])
+    assert (tmp_path / "addresses").read_bytes() == b"data"
+
+
 def test_first_write_removes_the_temporary_file_of_an_interrupted_one(tmp_path):
     (tmp_path / ".update.abc.tmp").touch()
     storage = DirectoryStorage(tmp_path)

@@ -157,6 +157,24 @@ def test_memory_does_not_grow_with_the_file(path, follower):
     assert peak_bytes < 8 * 2**20
 
 
+@pytest.mark.parametrize("order", ["oldest_first", "newest_first", "repeated_row"])
+def test_expired_rows_do_not_add_to_the_peak_memory_of_a_start(path, order):
+    def measure_start(row_count):
+        lines = format_rows(0, row_count, interval_seconds=300).splitlines(keepends=True)
+        if order == "repeated_row":
+            lines.insert(100, lines[100])
+        path.write_text(HEADER + "".join(lines[:: -1 if order == "newest_first" else 1]))
+        tracemalloc.start()
+        with closing(TelemetryFollower(path, ["load"])) as follower:
+            loads = follower.start().values[:, 0]
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+        assert loads.tolist() == list(range(row_count - 28 * 288 - 1, row_count))
+        return peak_bytes
+
+    assert measure_start(50_000) < 1.2 * measure_start(25_000)
+
+
 @pytest.mark.parametrize("content", [format_rows(0, 3), "timestamp,clients\n0,1\n"])
 def test_unreadable_rotated_file_does_not_prevent_the_start(path, content):
     path.with_name("telemetry.csv.1").write_text(content)

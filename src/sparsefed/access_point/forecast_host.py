@@ -49,6 +49,7 @@ class ForecastHost(Host):
     """Writes each due forecast to `output`, and the newest one to `forecast_path`.
 
     The device is busy while `busy_path` exists. No method but the constructor raises an error.
+    With `is_reopened`, a fault of the telemetry file is reported as it is while the agent runs.
     """
 
     def __init__(
@@ -60,6 +61,7 @@ class ForecastHost(Host):
         busy_path: Path | None = None,
         forecast_path: Path | None = None,
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
+        is_reopened: bool = False,
     ) -> None:
         config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
@@ -71,6 +73,7 @@ class ForecastHost(Host):
             self,
             self._fault_log,
             compute_row_limit(agent.credential.tier, len(config.columns)),
+            is_reopened,
         )
         self.forecaster = Forecaster(agent.manifest, source.get_telemetry, source.get_whole_target)
         self.stream = ForecastStream(
@@ -116,7 +119,7 @@ class ForecastHost(Host):
     def get_surge_counts(self) -> SurgeCounts | None:
         """Count again after each day, and with the first trained version."""
         telemetry = self.source.get_telemetry()
-        state = get_last_finished_day(telemetry), self._model.is_trained
+        state = get_last_finished_day(telemetry), self._model.is_usable
         if state != self._counted_state and telemetry.row_count and not self.stream.has_backlog:
             self._counted_state = state
             with self._record_errors(DeviceFault.OUTPUT, "count the surges"):

@@ -111,7 +111,7 @@ class GuardedPredictor:
         model = self._model
         trim_heap()
         try:
-            if model.is_trained:
+            if model.is_usable:
                 return model.training_slice or (model.get_weights(), model.shell_count)
         except (OSError, MemoryError) as error:
             self._log_error("the regression", error)

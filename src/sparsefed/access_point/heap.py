@@ -1,6 +1,7 @@
 """What keeps an agent's process within the memory of its tier."""
 
 import ctypes
+import gc
 
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.protocol.tiers import TIERS
@@ -26,6 +27,12 @@ def compute_row_limit(tier: int, column_count: int) -> int:
     if tier != TIERS[0]:
         return HISTORY_ROW_COUNT
     return _SMALLEST_TIER_CELL_COUNT // (max(column_count, 2) + _TARGET_COST_COLUMN_COUNT)
+
+
+def collect_garbage() -> None:
+    """Free reference cycles now. Their large arrays do not make Python's collector run sooner."""
+    gc.collect()
+    trim_heap()
 
 
 def trim_heap() -> None:

@@ -30,7 +30,10 @@ _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
 
 
 class TelemetrySource:
-    """`columns` starts with the target. Only the constructor raises InputError for a bad file."""
+    """`columns` starts with the target. No method raises InputError for a bad file.
+
+    The constructor does, unless `is_reopened` says that the process has already accepted the file.
+    """
 
     def __init__(
         self,
@@ -41,6 +44,7 @@ class TelemetrySource:
         host: Host,
         fault_log: FaultLog,
         row_limit: int,
+        is_reopened: bool = False,
     ) -> None:
         self._row_limit = row_limit
         self._path = path
@@ -51,7 +55,8 @@ class TelemetrySource:
         self._follower.known_interval = self._history.estimate_interval()
         self._follower.known_time = self._history.get_last_time()
         self._new_times: NDArray[np.float64] = np.empty(0)
-        self._recent_rows = _select_newest_rows(rows := self._follower.start(), HISTORY_ROW_COUNT)
+        rows = self._follower.poll() if is_reopened else self._follower.start()
+        self._recent_rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
         self._adopt_rows(rows)
 
     def get_telemetry(self) -> Telemetry:

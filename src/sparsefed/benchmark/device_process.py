@@ -134,7 +134,7 @@ def measure_contact(
     measurements.forecast_seconds = host.forecast_durations[-1]
     # The benchmark's server rate makes the model bad, so the guard may give it no share.
     source = json.loads(output.getvalue().splitlines()[-1])["source"]
-    has_model = agent.model.is_trained and source != "persistence"
+    has_model = agent.model.is_usable and source != "persistence"
     measurements.forecast_source = "model" if has_model else source
     # Unlike ru_maxrss, this peak does not include the parent's memory before the exec.
     measurements.peak_rss_bytes = _read_process_field("status", "VmHWM") * 1024

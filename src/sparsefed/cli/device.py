@@ -12,7 +12,7 @@ from pathlib import Path
 
 from sparsefed.access_point.failed_start import FailedStartHost
 from sparsefed.access_point.forecast_host import ForecastHost, check_model_columns
-from sparsefed.access_point.heap import limit_heap_growth
+from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.agent import Agent
@@ -82,10 +82,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     # The saved state is valid at every instant, so any operation may be interrupted.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     options, output = get_read_options(arguments), NonBlockingOutput(sys.stdout)
+    has_started = False
 
     def create_host(agent: Agent) -> ForecastHost | FailedStartHost:
+        nonlocal has_started
+        collect_garbage()  # The previous host and its agent have reference cycles.
         try:
-            return ForecastHost(
+            host = ForecastHost(
                 agent,
                 arguments.telemetry,
                 options,
@@ -93,10 +96,13 @@ def run_command(arguments: argparse.Namespace) -> int:
                 arguments.busy_file,
                 forecast_path,
                 arguments.false_alarms_per_day,
+                is_reopened=has_started,
             )
         except InputError as error:
             check_model = partial(check_model_columns, arguments.telemetry, options)
             return FailedStartHost(agent, error, check_model)
+        has_started = True
+        return host
 
     while True:
         with contextlib.suppress(EnrollmentChanged):

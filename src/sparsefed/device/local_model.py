@@ -103,6 +103,11 @@ class LocalModel:
     @property
     def is_trained(self) -> bool:
         """Whether the active weights are the cluster's, and are more than a random start."""
+        return self.is_usable
+
+    @property
+    def is_usable(self) -> bool:
+        """Like `is_trained`, but also for a later version in which no weight has moved yet."""
         has_weights = self.published_version > 0 or self._initial_weights is not None
         return (
             has_weights and self.is_loaded and not self.is_outdated and self._has_cluster_digest()

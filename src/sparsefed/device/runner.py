@@ -37,6 +37,7 @@ from sparsefed.protocol.messages import (
     Action,
     CheckIn,
     Part,
+    Reason,
     Reply,
     UpdateHeader,
 )
@@ -92,6 +93,7 @@ class Runner:
         self._seconds_per_byte = 0.0
         self._reporter = Reporter(agent.model, trainer, self._host)
         transport.router.first_index = agent.credential.device_number
+        transport.resume_failover(self._schedule.failure_count)
         self._addresses = AnnouncedAddresses(
             address_storage or agent.storage, agent.observer, transport.router
         )
@@ -218,16 +220,22 @@ class Runner:
             agent.observer.record_reply(message, reply)
         else:
             agent.receive_mismatch(reply.identity, reply)
-            # The device keeps its epoch and its model until it has accepted a check-in's offer.
-            if not find_offer(agent, reply) and (
-                isinstance(message, CheckIn) or agent.model.has_model(reply.identity)
-            ):
-                agent.model.adopt_identity(reply.identity)
         self._schedule.adopt_regular_contact(reply)
         self.meter.synchronize(reply)
         self._host.record_coordinator_time(reply.time)
         agent.receive_verdict(reply)
         self._addresses.receive_reply(reply)
+        if is_check_in := isinstance(message, CheckIn):
+            self._reporter.receive_threshold(reply)
+            if reply.reason is Reason.REVOKED and self._renewal is not None:
+                self._renewal.replace_revoked_credential(self.meter, self._host)
+        # The device keeps its epoch and its model until it has accepted a check-in's offer.
+        if (
+            reply.identity is not None
+            and not find_offer(agent, reply)
+            and (is_check_in or agent.model.has_model(reply.identity))
+        ):
+            agent.model.adopt_identity(reply.identity)
         if reply.assignment is not None:
             self._deadline = self._host.get_uptime() + reply.assignment.deadline - reply.time
         elif agent.updates.pending is None:

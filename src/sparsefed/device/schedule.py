@@ -81,6 +81,11 @@ class ContactSchedule:
                     0, min(_SPREAD_SECONDS, self._round_seconds / 4)
                 )
 
+    @property
+    def failure_count(self) -> int:
+        """The number of consecutive failed attempts, including those before this start."""
+        return self._failure_count
+
     def adopt_regular_contact(self, reply: Reply) -> None:
         """Adopt the regular contact that `reply`, which has just arrived, names."""
         wait_seconds = min(reply.next_check_in - reply.time, _MAXIMUM_WAIT_SECONDS)

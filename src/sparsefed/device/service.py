@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import NoReturn
 
 from sparsefed.device.agent import Agent
-from sparsefed.device.enrollment.exchange import open_renewal_storage
 from sparsefed.device.enrollment.first_boot import FirstBoot
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
 from sparsefed.device.enrollment.ownership import (
@@ -20,6 +19,7 @@ from sparsefed.device.enrollment.ownership import (
     open_first_boot_storage,
 )
 from sparsefed.device.enrollment.renewal import open_renewal
+from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.observer import LoggingObserver, Observer
 from sparsefed.device.routing.proxy import Proxy
@@ -112,7 +112,7 @@ def run_agent(
         if storage:
             discard_copied_meter(storage, agent.observer)
             renewal = open_renewal(storage.directory.parent, agent, transport)
-            address_storage = open_renewal_storage(storage.directory.parent)
+            address_storage = EnrollmentStorage(storage.directory.parent)
         return Runner(
             agent, transport, trainer, host, renewal=renewal, address_storage=address_storage
         )

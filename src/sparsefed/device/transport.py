@@ -33,6 +33,7 @@ _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
 # The kernel measures only the link to the proxy, which hides a slow link behind it.
 _SHORTEST_PROXY_TIMEOUT_SECONDS = 5.0
 _TIMEOUT_GROWTH_FACTOR = 4
+_MAXIMUM_TIMEOUT_GROWTH_COUNT = 3
 # A cluster with this many further addresses can serve while a second node is dead too.
 _SPARE_ADDRESS_COUNT = 3
 _SPARE_HANDSHAKE_SECONDS = 0.5
@@ -258,6 +259,15 @@ class Transport:
         is_unavailable = status == HTTPStatus.SERVICE_UNAVAILABLE and may_retry
         is_node_fault = isinstance(error, OSError) or is_unavailable
         return is_node_fault and alternative_count > 0
+
+    def resume_failover(self, failure_count: int) -> None:
+        """Continue after the `failure_count` consecutive failures of earlier processes.
+
+        A device that restarts between its attempts would otherwise repeat only the first one.
+        """
+        self.router.resume_failover(failure_count)
+        for _ in range(min(failure_count - 1, _MAXIMUM_TIMEOUT_GROWTH_COUNT)):
+            self._scale_timeout(_TIMEOUT_GROWTH_FACTOR)
 
     def _scale_timeout(self, factor: float) -> None:
         shortest_seconds, longest_seconds = self._initial_timeouts

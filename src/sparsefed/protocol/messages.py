@@ -268,6 +268,9 @@ class IssuedCredential:
     authority_certificate: str | None = None
     """Set if the connection has used a retired one."""
     location_digest: bytes = b""
+    is_first_contact: bool = False
+    """For a factory key: the cluster is in epoch 0, and has had no check-in of this device. Any
+    state on the device is then of another cluster."""
 
 
 def compute_fingerprint(identity: Identity) -> int:

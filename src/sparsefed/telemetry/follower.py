@@ -22,6 +22,7 @@ FOLLOWED_SECONDS = 28 * SECONDS_PER_DAY
 MAXIMUM_FOLLOWED_ROW_COUNT = 50_000
 
 _MINIMUM_KEPT_ROW_COUNT = 10_000
+_DISCARD_INTERVAL_ROW_COUNT = 5_000
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS)
 
 
@@ -81,9 +82,15 @@ class TelemetryFollower:
         self._lines.close()
 
     def _read_lines(self, lines: LineFollower) -> None:
+        read_count = 0
         for batch in lines.read_batches():
             self._has_new_lines = True
             self._parser.add_lines(*batch)
+            read_count += len(batch[1])
+            if read_count >= _DISCARD_INTERVAL_ROW_COUNT and self._parser.batches:
+                # The rows of a long file would otherwise be the peak of the agent's memory.
+                read_count = 0
+                self._discard_expired_samples(0)
             if (excess := sum(map(len, self._parser.batches)) - MAXIMUM_FOLLOWED_ROW_COUNT) > 0:
                 samples = self._parser.merge_batches()
                 is_reversed = is_newest_first(samples["time"])
@@ -116,12 +123,17 @@ class TelemetryFollower:
         self._content_faults, self._date_message = file.faults, message
 
     def _discard_expired_samples(self, used_count: int) -> None:
-        """Keep enough for `FOLLOWED_SECONDS` at the usual rate, whatever the last date is."""
+        """Keep enough for `FOLLOWED_SECONDS` at the usual rate, whatever the last date is.
+
+        The order or some dates may be wrong, so both the last and the newest samples stay.
+        """
         samples = self._parser.merge_batches()
         if len(samples) <= _MINIMUM_KEPT_ROW_COUNT:
             return
-        steps = np.sort(np.diff(samples["time"]))
-        if steps[0] > 0:  # In any other order, the first samples may be recent.
-            usual_count = int(FOLLOWED_SECONDS / steps[len(steps) // 2]) + 1
-            kept_count = max(usual_count, used_count, _MINIMUM_KEPT_ROW_COUNT)
-            self._parser.batches = [samples[-kept_count:].copy()]
+        times = np.sort(samples["time"])
+        if (usual_step := np.sort(np.diff(times))[len(times) // 2]) > 0:
+            usual_count = int(FOLLOWED_SECONDS / usual_step) + 1
+            kept_count = min(max(usual_count, used_count, _MINIMUM_KEPT_ROW_COUNT), len(times))
+            is_kept = samples["time"] >= min(times[-kept_count], times[-1] - FOLLOWED_SECONDS)
+            is_kept[-kept_count:] = True
+            self._parser.batches = [samples.compress(is_kept)]

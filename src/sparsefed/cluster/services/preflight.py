@@ -16,7 +16,7 @@ from sparsefed.cluster.node.disk_identity import claim_data_directory
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.errors import InputError
-from sparsefed.files import sync_directory
+from sparsefed.files import sync_parent_directory
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import check_openssl_version
 
@@ -30,8 +30,8 @@ def prepare_node(node: Node) -> Iterator[None]:
     if node.runs_etcd:
         check_etcd_version()
     node.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for directory in node.data_directory.parents[:2]:
-        sync_directory(directory)
+    for directory in (node.data_directory, node.data_directory.parent):
+        sync_parent_directory(directory)
     with (node.data_directory / "lock").open("ab") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -45,25 +45,35 @@ async def decide_check_in(
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
     metered = replace(metered, surge_report=report)
-    control = context.view.control
-    threshold = compute_threshold(control.alarm_curve, control.alarm_limit, report)
     if ledger.has_outdated_reserve(record.ledger, metered.ledger):
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.
-        reply = context.create_reply(metered, action=Action.CHECK_IN, surge_threshold=threshold)
+        reply = context.create_reply(metered, action=Action.CHECK_IN)
+        reply = _add_announcements(context, metered, check_in, reply)
         contact = _create_contact(context, metered, check_in, reply)
         return Decision(reply, _record_contact(metered, check_in, contact))
     decision = await _decide_reply(context, metered, check_in, read_difference)
-    addresses = control.settings.device_addresses or ()
-    if check_in.address_checksum != compute_address_checksum(addresses):
-        decision = decision._replace(reply=dataclasses.replace(decision.reply, addresses=addresses))
-    if threshold:
-        reply = dataclasses.replace(decision.reply, surge_threshold=threshold)
-        decision = decision._replace(reply=reply)
+    reply = _add_announcements(context, metered, check_in, decision.reply)
+    decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     if decision.record is None and (has_lost_meter or report != record.surge_report):
         return decision._replace(record=metered)
     return decision
+
+
+def _add_announcements(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
+) -> Reply:
+    """Add the device addresses and the surge threshold, which every check-in gets."""
+    control = context.view.control
+    addresses = control.settings.device_addresses or ()
+    if check_in.address_checksum != compute_address_checksum(addresses):
+        reply = dataclasses.replace(reply, addresses=addresses)
+    if threshold := compute_threshold(
+        control.alarm_curve, control.alarm_limit, record.surge_report
+    ):
+        reply = dataclasses.replace(reply, surge_threshold=threshold)
+    return reply
 
 
 async def _decide_reply(
@@ -127,12 +137,13 @@ def refuse_identity(
     reply = context.create_reply(
         record,
         action=Action.CHECK_IN,
-        reason=Reason.IDENTITY_MISMATCH,
+        reason=Reason.REVOKED if record.revoked else Reason.IDENTITY_MISMATCH,
         identity=identity,
         is_sequence_acknowledged=record.receipt.verdict is Verdict.ACKNOWLEDGED,
     )
     if isinstance(message, UpdateHeader):
         return Decision(reply)
+    reply = _add_announcements(context, record, message, reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)
     if identity.epoch_id and not record.revoked:  # A restore can change the model too.
         reply = dataclasses.replace(reply, model_offer=_create_offer(context, record, message))

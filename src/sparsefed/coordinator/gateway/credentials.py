@@ -5,6 +5,7 @@ so the retry after a lost response gets the same secret, and nobody else does.
 """
 
 import contextlib
+import dataclasses
 from functools import partial
 from typing import NamedTuple, NoReturn
 
@@ -17,6 +18,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import (
     SECRETS_KEY,
     ClusterSecrets,
@@ -104,15 +106,20 @@ class DeviceCredentials:
         if not (holders := await self._context.device_lookup.find_key_holders([digest])):
             _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
         holder = min(holders, key=lambda device: device.record.revoked)
+        epoch = await read_epoch(self._context.metadata)
         while True:
             read = await self._read_device(holder.number)
             if read.record.nonce_digest == compute_digest(request.nonce):
-                return _create_credential(read, read.record)
+                credential = _create_credential(read, read.record)
+                break
             record = replace(read.record, enrollment_id=generate_enrollment_id())
-            if credential := await self._issue_secret(read, record, request.nonce):
+            if issued := await self._issue_secret(read, record, request.nonce):
                 is_repeat = record.contact is not None
                 _logger.info("factory_key_used", device_id=record.device_id, is_repeat=is_repeat)
-                return credential
+                credential = issued
+                break
+        is_first_contact = epoch.epoch_id == 0 and read.record.contact is None
+        return dataclasses.replace(credential, is_first_contact=is_first_contact)
 
     async def _read_signer(self, prefix: RequestPrefix) -> _Read:
         read = await self._read_device(prefix.device_number)

@@ -4,12 +4,13 @@ import dataclasses
 import os
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, write_state
-from sparsefed.device.state.storage import DirectoryStorage, StateStorage
+from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.transport import Transport
 from sparsefed.files import write_atomically
 from sparsefed.protocol import framing
@@ -17,7 +18,6 @@ from sparsefed.protocol.binary import DecodeError, decode_record
 from sparsefed.protocol.credentials import (
     CREDENTIAL_FILE_NAME,
     LOCATION_FILE_NAME,
-    STATE_DIRECTORY_NAME,
     Credential,
 )
 from sparsefed.protocol.messages import (
@@ -56,7 +56,7 @@ class RenewalFile:
 
     def begin_request(self, uses_factory_key: bool) -> bytes:
         """Return the nonce, which stays the same until `save_credential`."""
-        nonce = self.record.nonce or os.urandom(_NONCE_BYTES)
+        nonce = self.record.nonce or generate_nonce()
         self._save_record(
             dataclasses.replace(self.record, nonce=nonce, uses_factory_key=uses_factory_key)
         )
@@ -74,13 +74,14 @@ class RenewalFile:
             self.record = record
 
 
-def open_renewal_storage(directory: Path) -> StateStorage:
-    """Prefer the enrollment `directory` itself, where the file outlasts a loss of state."""
-    state_directory = directory / STATE_DIRECTORY_NAME
-    for candidate in (state_directory, directory):
-        if (candidate / _FILE_NAME).exists():
-            return DirectoryStorage(candidate)
-    return DirectoryStorage(directory if os.access(directory, os.W_OK) else state_directory)
+class IssuedEnrollment(NamedTuple):
+    credential: Credential
+    is_first_contact: bool
+    """`IssuedCredential.is_first_contact`."""
+
+
+def generate_nonce() -> bytes:
+    return os.urandom(_NONCE_BYTES)
 
 
 def request_credential(
@@ -89,7 +90,7 @@ def request_credential(
     transport: Transport,
     meter: WireMeter,
     host: Host,
-) -> Credential:
+) -> IssuedEnrollment:
     """Return the successor of `credential`. After an error, the caller closes `transport`."""
     secret = credential.secret if isinstance(message, SecretExchange) else b""
     transport.connect(meter, CREDENTIAL_WIRE_BYTES, host)
@@ -103,7 +104,8 @@ def request_credential(
     fields["authority_certificate"] = (
         issued.authority_certificate or credential.authority_certificate
     )
-    return dataclasses.replace(credential, **fields)
+    is_first_contact = fields.pop("is_first_contact")
+    return IssuedEnrollment(dataclasses.replace(credential, **fields), is_first_contact)
 
 
 def write_credential(directory: Path, credential: Credential) -> None:

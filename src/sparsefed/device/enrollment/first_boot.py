@@ -9,13 +9,14 @@ from pathlib import Path
 from sparsefed.device.enrollment.exchange import (
     CREDENTIAL_WIRE_BYTES,
     RenewalFile,
-    open_renewal_storage,
     request_credential,
     write_credential,
 )
+from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
 from sparsefed.device.observer import Observer
+from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.schedule import ContactSchedule
 from sparsefed.device.state.origin import prepare_first_meter
@@ -51,13 +52,16 @@ class FirstBoot:
     def enroll_device(self, host: Host) -> Iterator[float]:
         """Write credential.json. Until then, yield each uptime at which to be resumed."""
         meter = self._open_meter(host)
-        storage = open_renewal_storage(self._directory)
+        storage = EnrollmentStorage(self._directory)
+        # After a change of the factory key, the image's addresses may have been retired.
+        AnnouncedAddresses(storage, self._observer, self._transport.router)
         file = RenewalFile(storage, self.bootstrap.secret, self._observer)
         message = FactoryEnrollment(file.begin_request(uses_factory_key=True), self._factory_key)
         schedule = ContactSchedule(MemoryStorage(), host, self._observer, random.Random())
         while True:
             yield schedule.next_contact
-            while host.is_busy():
+            busy_deadline = schedule.get_busy_deadline()
+            while host.is_busy() and host.get_uptime() < busy_deadline:
                 yield host.get_uptime() + BUSY_POLL_SECONDS
             while wait_seconds := meter.get_wait_seconds(CREDENTIAL_WIRE_BYTES):
                 yield host.get_uptime() + min(wait_seconds, _METER_SAVE_SECONDS)
@@ -70,14 +74,14 @@ class FirstBoot:
 
     def _try_request(self, message: FactoryEnrollment, meter: WireMeter, host: Host) -> bool:
         try:
-            credential = request_credential(self.bootstrap, message, self._transport, meter, host)
+            issued = request_credential(self.bootstrap, message, self._transport, meter, host)
         except (OSError, DecodeError, StatusError, BudgetExhaustedError) as error:
             self._observer.record_failure(None, error)
             self._transport.fail_over(error, host.get_uptime())
             self._transport.close(error)
             return False
-        write_credential(self._directory, credential)
-        _logger.info("enrolled as device %s", credential.device_id)
+        write_credential(self._directory, issued.credential)
+        _logger.info("enrolled as device %s", issued.credential.device_id)
         return True
 
     def _open_meter(self, host: Host) -> WireMeter:

@@ -4,19 +4,27 @@ import dataclasses
 import logging
 from http import HTTPStatus
 from pathlib import Path
+from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import (
     RenewalFile,
-    open_renewal_storage,
+    generate_nonce,
     request_credential,
     write_credential,
 )
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
-from sparsefed.device.transport import Transport, create_ssl_context
-from sparsefed.protocol.credentials import FACTORY_KEY_FILE_NAME, load_credential, read_factory_key
+from sparsefed.device.transport import StatusError, Transport, create_ssl_context
+from sparsefed.errors import InputError
+from sparsefed.protocol.credentials import (
+    FACTORY_KEY_FILE_NAME,
+    Credential,
+    load_credential,
+    read_factory_key,
+)
 from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
 from sparsefed.protocol.messages import FactoryEnrollment, SecretExchange
 
@@ -44,7 +52,7 @@ class CredentialRenewal:
         if status == RENEWAL_REQUIRED_STATUS:
             self._file.begin_request(uses_factory_key=False)
             return True
-        if status == HTTPStatus.UNAUTHORIZED and self._find_factory_key():
+        if status == HTTPStatus.UNAUTHORIZED and self._read_factory_key():
             # The operator may repair either, so the secret and the factory key alternate.
             self._file.begin_request(uses_factory_key=not self._file.record.uses_factory_key)
             return self._file.record.uses_factory_key
@@ -56,22 +64,47 @@ class CredentialRenewal:
         if record.nonce is None:
             return
         message: SecretExchange | FactoryEnrollment = SecretExchange(record.nonce)
-        if record.uses_factory_key and (path := self._find_factory_key()):
-            message = FactoryEnrollment(record.nonce, read_factory_key(path))
-        renewed = request_credential(credential, message, self._transport, meter, host)
-        has_same_record = (
-            renewed.device_number == credential.device_number and renewed.tier == credential.tier
+        if record.uses_factory_key and (factory_key := self._read_factory_key()):
+            message = FactoryEnrollment(record.nonce, factory_key)
+        renewed, is_first_contact = request_credential(
+            credential, message, self._transport, meter, host
+        )
+        # A cluster that was rebuilt from the same inventory issues the same numbers.
+        has_same_record = not is_first_contact and (
+            (renewed.device_number, renewed.device_id, renewed.tier)
+            == (credential.device_number, credential.device_id, credential.tier)
         )
         if self._directory and not has_same_record:
-            write_credential(self._directory, renewed)
-            raise EnrollmentChanged("the device was enrolled again; restart the agent")
+            _install_enrollment(self._directory, renewed)
         self._file.save_credential(renewed)
         self._apply_record()
         _logger.info("renewed the credential")
 
-    def _find_factory_key(self) -> Path | None:
-        path = self._directory and self._directory / FACTORY_KEY_FILE_NAME
-        return path if path and path.exists() else None
+    def replace_revoked_credential(self, meter: WireMeter, host: Host) -> None:
+        """Raise EnrollmentChanged if the factory key has been registered again since."""
+        if not (self._directory and (factory_key := self._read_factory_key())):
+            return
+        # The nonce is not saved: after a lost response, the next check-in is refused again.
+        message = FactoryEnrollment(generate_nonce(), factory_key)
+        try:
+            issued = request_credential(
+                self._agent.credential, message, self._transport, meter, host
+            )
+        except StatusError as error:
+            if error.status != HTTPStatus.UNAUTHORIZED:
+                raise
+            self._transport.close(error)
+        else:
+            _install_enrollment(self._directory, issued.credential)
+
+    def _read_factory_key(self) -> str | None:
+        """Return None without a usable key, so that the device keeps trying its secret."""
+        if self._directory and (path := self._directory / FACTORY_KEY_FILE_NAME).exists():
+            try:
+                return read_factory_key(path)
+            except (OSError, InputError) as error:
+                _logger.error("cannot use the factory key: %s", error)
+        return None
 
     def _apply_record(self) -> None:
         secret, authority = self._file.record.secret, self._file.record.authority_certificate
@@ -82,7 +115,13 @@ class CredentialRenewal:
             self._transport.context = create_ssl_context(authority)
 
 
+def _install_enrollment(directory: Path, credential: Credential) -> NoReturn:
+    write_credential(directory, credential)
+    _logger.info("enrolled as device %s", credential.device_id)
+    raise EnrollmentChanged("the device was enrolled again; restart the agent")
+
+
 def open_renewal(directory: Path, agent: Agent, transport: Transport) -> CredentialRenewal:
     secret = load_credential(directory).secret
-    file = RenewalFile(open_renewal_storage(directory), secret, agent.observer)
+    file = RenewalFile(EnrollmentStorage(directory), secret, agent.observer)
     return CredentialRenewal(agent, transport, file, directory)

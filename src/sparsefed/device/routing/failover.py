@@ -48,6 +48,12 @@ class Failover(Generic[ItemT]):
         self._outages[item] = outage._replace(last_uptime=uptime)
         self._failed_since_success.add(item)
 
+    def skip_items(self, items: Sequence[ItemT], attempt_count: int, uptime: float) -> None:
+        """Record as failed the items in the last, incomplete cycle of `attempt_count` attempts."""
+        distinct_items = list(dict.fromkeys(items))
+        for item in distinct_items[: attempt_count % len(distinct_items)]:
+            self.record_failure(item, uptime)
+
     def record_success(self, item: ItemT) -> None:
         if item in self._failed_since_success:
             # All items failed, so the cause was the device's link or the whole cluster.

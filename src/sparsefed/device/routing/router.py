@@ -33,6 +33,7 @@ class Router:
         self._endpoints: Failover[Endpoint] = Failover()
         self._answered_endpoint: Endpoint | None = None
         self.failure_count = 0
+        self._is_resuming = False
         self._resolved: dict[Endpoint, list[SocketAddress]] = {}
         self._socket_addresses: Failover[SocketAddress] = Failover()
         self._socket_address: SocketAddress | None = None
@@ -42,7 +43,14 @@ class Router:
         first_group = list(map(parse_address, preferred)) or self._enrolled
         self._groups = [first_group, list(map(parse_address, fallback)), self._enrolled]
 
+    def resume_failover(self, failure_count: int) -> None:
+        """Skip the addresses that `failure_count` attempts have tried, in round-robin order."""
+        self.failure_count, self._is_resuming = failure_count, failure_count > 0
+
     def select_endpoint(self, uptime: float) -> Endpoint:
+        if self._is_resuming:
+            self._is_resuming = False
+            self._endpoints.skip_items(self._list_endpoints(), self.failure_count, uptime)
         self.endpoint = self._endpoints.select_item(self._list_endpoints(), uptime)
         self._socket_address = None
         return self.endpoint
@@ -65,7 +73,11 @@ class Router:
             addresses = [SocketAddress(family, address) for family, _, _, _, address in results]
             # The resolver puts a family first that the device has a route for.
             preferred = sorted(item for item in addresses if item.family == addresses[0].family)
-            self._resolved[endpoint] = self._rotate_items(preferred) + addresses
+            addresses = self._rotate_items(preferred) + addresses
+            if endpoint not in self._resolved:
+                cycle_count = self.failure_count // len(set(self._list_endpoints()))
+                self._socket_addresses.skip_items(addresses, cycle_count, uptime)
+            self._resolved[endpoint] = addresses
         self._socket_address = self._socket_addresses.select_item(self._resolved[endpoint], uptime)
         return self._socket_address
 

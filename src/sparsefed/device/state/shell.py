@@ -49,6 +49,8 @@ class Shell:
         self, index: int, lattice: Lattice, storage: StateStorage, observer: Observer
     ) -> None:
         self.version = self.checksum = 0
+        self.is_zero = True
+        """Whether the weights equal those of version 0, whatever `version` is."""
         self.foreign_version = 0
         """The last version in a file that has the size of another model's shell."""
         self.lattice = lattice
@@ -91,6 +93,7 @@ class Shell:
         self._load_lattice()
         self._deflated_lattice = b""
         self.checksum = compute_shell_checksum(self.lattice) if self.version else 0
+        self.is_zero = not (self.version and self.lattice.any())
         self._download.load()
         self.is_loaded = True
 
@@ -145,7 +148,7 @@ class Shell:
             raise DecodeError(f"the shell's checksum is {checksum}, not {part.checksum}")
         self._save_version(part, difference, lattice)
         self.lattice[:], self._deflated_lattice = lattice, b""
-        self.version, self.checksum = part.to_version, checksum
+        self.version, self.checksum, self.is_zero = part.to_version, checksum, not lattice.any()
 
     def _save_version(self, part: Part, difference: bytes, lattice: Lattice) -> None:
         log_sizes, self._log_sizes = self._log_sizes, None

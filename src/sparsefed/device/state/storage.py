@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO, Protocol
 
-from sparsefed.files import sync_directory, write_atomically
+from sparsefed.files import sync_directory, sync_parent_directory, write_atomically
 
 COPY_OFFSET = 4096
 """A file system's block. One interrupted write cannot tear two copies that are this far apart."""
@@ -98,7 +98,7 @@ class DirectoryStorage:
             return
         # A parent that has disappeared since may be in the middle of its replacement.
         self.directory.mkdir(mode=0o700, parents=not self._is_prepared, exist_ok=True)
-        sync_directory(self.directory.parent)
+        sync_parent_directory(self.directory)
         # A power loss during `replace` leaves a temporary file that can be as large as the model.
         for path in self.directory.glob(".*.tmp"):
             path.unlink()

@@ -91,7 +91,7 @@ class FederatedDevice(SimulatedDevice):
         self._recorder.record_mass(self._agent.updates)
 
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
-        return self._agent.model.get_weights() if self._agent.model.is_trained else None
+        return self._agent.model.get_weights() if self._agent.model.is_usable else None
 
     def _run_step(self) -> None:
         link, recorder = self._link, self._recorder
