@@ -11,6 +11,7 @@ No part leads to one. A repeat that leaves the device before the last rollback a
 with an undone version gets its download also when it only asks for a verdict.
 
 **Cost.** A gateway reads the retained version records once when it starts. A device whose anchors are undone gets a
-difference that no other device may share. Dropped parts stay charged.
+difference that no other device may share. Dropped parts stay charged. The first version of the fix dropped them
+without a reason, which the audit reported as an excess charge; the reply now says `VERSION_CLOSED`.
 
 **Tests.** `tests/coordinator/test_rollback_downloads.py`.

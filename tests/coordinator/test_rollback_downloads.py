@@ -5,7 +5,7 @@ import pytest
 
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.admission import Admission
-from sparsefed.protocol.messages import Action, Verdict
+from sparsefed.protocol.messages import Action, Reason, Verdict
 from tests.coordinator.test_concurrent_settings import pause_fleet
 from tests.coordinator.test_rounds import run_rollback
 
@@ -57,6 +57,8 @@ async def test_cut_download_of_an_undone_version_is_not_resumed(harness, device,
     await pause_fleet(harness)
     version = await run_rollback(harness, GOOD_VERSION)
 
+    if is_repeat:  # The audit needs the reason for the charged bytes that are never sent.
+        assert (await device.request())[0].reason == Reason.VERSION_CLOSED
     assert await run_contact(device) == [version]
     expected = await DifferenceStore(harness.context).read_lattice(GOOD_VERSION)
     assert np.array_equal(device.lattice, expected[: len(device.lattice)])

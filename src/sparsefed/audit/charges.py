@@ -10,7 +10,12 @@ from sparsefed.budget.costs import compute_contact_bytes
 from sparsefed.protocol.messages import Reason
 
 # With these reasons, a gateway withholds parts that the ledger charged for in an earlier attempt.
-_WITHHOLDING_REASONS = (Reason.OVER_BUDGET, Reason.TOO_MANY_REPEATS, Reason.REVOKED)
+_WITHHOLDING_REASONS = (
+    Reason.OVER_BUDGET,
+    Reason.TOO_MANY_REPEATS,
+    Reason.REVOKED,
+    Reason.VERSION_CLOSED,
+)
 
 
 @dataclass(slots=True)

@@ -44,7 +44,7 @@ def find_route(
     if head.version - from_version > 2 * period_slots + ANCHOR_INTERVAL:
         for index in math.ceil(from_version / ANCHOR_INTERVAL), head.version // ANCHOR_INTERVAL:
             anchor = index * ANCHOR_INTERVAL
-            if _is_valid_step(head, rejected, from_version, anchor):
+            if is_valid_step(head, rejected, from_version, anchor):
                 route.add(anchor)
     return sorted(route)
 
@@ -89,7 +89,7 @@ def resume_download(
     remaining_parts = []
     for charged_part in parts:
         shell, versions = charged_part.shell, (charged_part.from_version, charged_part.to_version)
-        if shell >= len(progress) or not _is_valid_step(head, rejected, *versions):
+        if shell >= len(progress) or not is_valid_step(head, rejected, *versions):
             continue
         if part := _trim_part(charged_part, progress[shell]):
             if part.length > byte_limit:
@@ -118,7 +118,7 @@ def _list_steps(
     if (
         partial
         and _can_apply(partial.from_version, partial.to_version, version)
-        and _is_valid_step(head, rejected, partial.from_version, partial.to_version)
+        and is_valid_step(head, rejected, partial.from_version, partial.to_version)
     ):
         key = DifferenceKey(shell, partial.from_version, partial.to_version)
         steps.append((key, partial.received_bytes))
@@ -145,7 +145,7 @@ def _can_apply(from_version: int, to_version: int, held_version: int) -> bool:
     return from_version in (0, held_version) and to_version > held_version
 
 
-def _is_valid_step(
+def is_valid_step(
     head: Head, rejected: RejectedVersions, from_version: int, to_version: int
 ) -> bool:
     return to_version not in rejected and is_difference_available(head, from_version, to_version)

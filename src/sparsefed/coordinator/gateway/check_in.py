@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from sparsefed.coordinator.downloads.catch_up import (
     DifferenceReader,
     count_leading_shells,
+    is_valid_step,
     plan_download,
     resume_download,
 )
@@ -274,6 +275,11 @@ def _repeat_transfer(
         return Decision(
             context.create_reply(record, reason=Reason.OVER_BUDGET, parts=parts), record
         )
+    if not all(is_valid_step(head, rejected, p.from_version, p.to_version) for p in transfer.parts):
+        # Charged parts are withheld, so the device needs a new transfer, even if it is excluded.
+        reason = Reason.VERSION_CLOSED
+        reply = context.create_reply(record, action=Action.CHECK_IN, reason=reason, parts=parts)
+        return Decision(reply, record)
     upload_limit = min(record.ledger.upload_credit, wire_limit - sum(p.length for p in parts))
     shell_count = sum(shell.upload_bytes <= upload_limit for shell in plan.shells[:current_count])
     if not exclusion and shell_count and record.selected_version == head.version:
