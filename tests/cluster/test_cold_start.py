@@ -8,12 +8,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.etcd import report_exchange
 from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.reports import HistoryConflictError
+from sparsefed.cluster.etcd.reports import HistoryConflictError, Report, select_logs
 from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
+from sparsefed.cluster.node.membership import Membership
+from sparsefed.coordinator.state.releases import RELEASE_0_3
 from tests.support.etcd import serve_exchanges
 
 
@@ -192,6 +195,33 @@ async def test_majority_that_may_be_the_earlier_of_two_restores_does_not_start(
             assert await exchange.poll_agreement() is None
         with pytest.raises(HistoryConflictError, match=expected):
             await exchanges[0].poll_agreement()
+
+
+@pytest.mark.parametrize(
+    ("release", "vote_times", "expected"),
+    [
+        pytest.param(RELEASE_0_3, [0, 1, 2], "bc", id="upgraded cluster"),
+        pytest.param(0, [0, 1, 2], "abc", id="upgrade in progress"),
+        pytest.param(RELEASE_0_3, [1, 0, 0], "abc", id="upgraded minority"),
+    ],
+)
+def test_disk_that_only_0_2_0_has_run_does_not_start_after_the_upgrade(
+    release, vote_times, expected
+):
+    membership = Membership(nodes=tuple(NodeConfig(name=name, host=name) for name in "abc"))
+    logs = [create_log(1, 103, term=6), create_log(2, 768), create_log(3, 768)]
+    reports = {
+        name: Report(
+            membership=membership.activate_release(release)
+            if release and vote_time
+            else membership,
+            log=log,
+            history=History(is_restored=True, vote_time=vote_time, identifiers={"id": "reused"}),
+        )
+        for name, log, vote_time in zip("abc", logs, vote_times, strict=True)
+    }
+
+    assert select_logs(reports).keys() == set(expected)
 
 
 async def test_exclusion_ends_when_the_voter_reports_or_after_its_time(exchanges, monkeypatch):

@@ -7,7 +7,7 @@ from pathlib import Path
 from unittest import mock
 
 import numpy as np
-from aetcd.rpc import rpc_pb2
+from aetcd.rpc import kv_pb2, rpc_pb2
 
 from sparsefed.cluster.etcd.database_file import (
     REVISION_BUCKET,
@@ -160,10 +160,18 @@ def _inject_flip_with_failure(
 
 
 def _flip_element_count(data_directory: Path, generator: np.random.Generator) -> BitFlip:
-    """Clear the lowest set bit of the count of a page with etcd's records."""
+    """Clear the lowest set bit of a page's count. Prefer one that hides a key's newest record."""
     data = (path := get_database_path(data_directory / "etcd")).read_bytes()
-    pages = [span for span in list_spans(data) if span.bucket == REVISION_BUCKET and not span.key]
-    offset = pages[generator.integers(len(pages))].offsets.start + ELEMENT_COUNT_OFFSET
+    offsets, hiding_offsets, hidden_start, index = [], {}, 0, 0
+    for span, bucket, revision_key in list_spans(data):
+        if bucket == REVISION_BUCKET and revision_key is None:
+            offsets.append(span.start + ELEMENT_COUNT_OFFSET)
+            hidden_start, index = data[offsets[-1]] & data[offsets[-1]] - 1, 0
+        elif bucket == REVISION_BUCKET and revision_key:
+            record = kv_pb2.KeyValue.FromString(data[span.start + len(revision_key) : span.stop])
+            hiding_offsets[record.key] = offsets[-1] if index >= hidden_start else 0
+            index += 1
+    offset = int(generator.choice(sorted(filter(None, hiding_offsets.values())) or offsets))
     flip_bits(path, offset, mask := data[offset] & -data[offset])
     return BitFlip("element count", path, offset, mask.bit_length() - 1)
 

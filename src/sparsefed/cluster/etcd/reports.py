@@ -67,7 +67,7 @@ def select_membership(reports: Reports) -> Membership:
     Before a cluster has run, that is the most common list in cluster.toml, or the first in a tie.
     """
     histories = {name: item.running_history or item.history for name, item in reports.items()}
-    foreign_names = _list_foreign_names(histories)
+    foreign_names = _list_foreign_names(reports, histories)
     memberships = [
         report.membership
         for name, report in reports.items()
@@ -79,7 +79,9 @@ def select_membership(reports: Reports) -> Membership:
 
 def select_logs(reports: Reports) -> Logs:
     """Return the logs of the one history that may start. The other disks count as empty."""
-    foreign_names = _list_foreign_names({name: item.history for name, item in reports.items()})
+    foreign_names = _list_foreign_names(
+        reports, {name: item.history for name, item in reports.items()}
+    )
     logs = {name: log for name, log in _get_logs(reports).items() if name not in foreign_names}
     if not foreign_names:
         return logs
@@ -127,7 +129,24 @@ def _get_logs(reports: Reports) -> Logs:
     return {name: report.log for name, report in reports.items() if report.log}
 
 
-def _list_foreign_names(histories: Mapping[str, History | None]) -> list[str]:
-    """Return the nodes that have another history than the most common one."""
+def _list_foreign_names(reports: Reports, histories: Mapping[str, History | None]) -> list[str]:
+    """Return the nodes that have another history than the most common one.
+
+    Two histories of release 0.2.0 can look alike. But once all nodes have been upgraded, a disk
+    with which no later release has voted is either an old copy or of the other history.
+    """
     known_histories = {name: history for name, history in histories.items() if history}
-    return sorted(known_histories.keys() - select_history_holders(known_histories))
+    holder_names = select_history_holders(known_histories)
+    upgraded_names = {name for name in holder_names if known_histories[name].vote_time}
+    if any(
+        (membership := reports[name].membership).release
+        and 2 * len(upgraded_names) > len(membership.voters)
+        for name in upgraded_names
+    ):
+        # A disk with a start time shows that the others have only lost theirs.
+        holder_names = frozenset(
+            name
+            for name in holder_names
+            if name in upgraded_names or known_histories[name].start_time
+        )
+    return sorted(known_histories.keys() - holder_names)
