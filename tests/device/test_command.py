@@ -191,6 +191,28 @@ def test_replacement_does_not_end_an_agent_whose_file_has_lost_a_column(
         read_line_until(device, lambda line: line["origin_timestamp"] == timestamp)
 
 
+REOPENING_SCRIPT = """
+import gc, runpy, sys, weakref
+from sparsefed.cli import device
+
+def reopen_agent(agent, trainer, host, proxy):
+    references.append(weakref.ref(host))
+    if len(references) == 1:
+        raise device.EnrollmentChanged
+    print(references[0]() is None)
+    sys.exit(0)
+
+references, device.run_agent = [], reopen_agent
+gc.disable()
+runpy.run_module("sparsefed", run_name="__main__")
+"""
+
+
+def test_reopened_agent_has_freed_the_previous_host(command):
+    arguments = command[len(SPARSEFED) :]
+    assert run_command(sys.executable, "-c", REOPENING_SCRIPT, *arguments) == "True\n"
+
+
 def test_second_agent_on_one_directory_is_refused(command):
     with start_process(*command) as device:
         read_line_until(device)
