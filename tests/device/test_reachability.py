@@ -192,6 +192,16 @@ def test_announced_address_survives_a_remount(cluster, tmp_path, monkeypatch, is
     assert [reply.addresses for reply in observer.replies] == [None, None]
 
 
+def test_replacement_with_seeded_weights_is_not_trained(cluster, tmp_path):
+    directory = enroll_device(cluster, tmp_path / "ap", 512)
+    replace_manifest(cluster, LARGER, "--allow-below-quorum")
+    run_contacts(directory, 3)
+    with sparsefed.open_agent(directory) as agent:
+        assert agent.manifest == LARGER
+        assert agent.model.published_version > 0
+        assert not agent.model.is_trained
+
+
 def test_host_may_return_numpy_scalars(cluster, tmp_path):
     class NumpyHost(ManualHost):
         def has_training_data(self):

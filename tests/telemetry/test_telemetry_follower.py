@@ -8,6 +8,7 @@ import pytest
 from sparsefed.errors import InputError
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.follower import MAXIMUM_FOLLOWED_ROW_COUNT, TelemetryFollower
+from sparsefed.telemetry.read_options import ReadOptions
 
 HEADER = "timestamp,load\n"
 START_TIME = 1_770_000_000
@@ -173,6 +174,17 @@ def test_expired_rows_do_not_add_to_the_peak_memory_of_a_start(path, order):
         return peak_bytes
 
     assert measure_start(50_000) < 1.2 * measure_start(25_000)
+
+
+@pytest.mark.parametrize(("interval_seconds", "kept_count"), [(None, 12_001), (180, 36_001)])
+def test_samples_beyond_the_row_limit_are_freed(path, interval_seconds, kept_count):
+    path.write_text(HEADER + format_rows(0, 45_000))
+    options = ReadOptions(interval_seconds=interval_seconds)
+    with closing(TelemetryFollower(path, ["load"], options, row_limit=12_000)) as follower:
+        loads = follower.start().values[:, 0]
+        assert len(loads) >= 11_999
+        assert np.isfinite(loads).all()
+        assert len(follower._parser.merge_batches()) <= kept_count + 3
 
 
 @pytest.mark.parametrize("content", [format_rows(0, 3), "timestamp,clients\n0,1\n"])

@@ -22,6 +22,7 @@ from sparsefed.device.host import Host
 from sparsefed.errors import InputError
 from sparsefed.files import delete_temporary_files, write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
@@ -40,7 +41,7 @@ _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 def check_model_columns(path: Path, read_options: ReadOptions, manifest: Manifest) -> None:
     """Raise InputError unless the forecaster of `manifest` can read the telemetry in `path`."""
     columns = ForecasterConfig.from_manifest(manifest).columns
-    with closing(TelemetryFollower(path, columns, read_options)) as follower:
+    with closing(TelemetryFollower(path, columns, read_options, HISTORY_ROW_COUNT)) as follower:
         if not np.isfinite(follower.start().get_column(columns[0])).any():
             raise InputError(f"{path} has no value in the column {columns[0]!r}")
 

@@ -71,7 +71,7 @@ class ForecastStream:
         self._last_activation = model.version, model.shell_count
         self._false_alarms_per_day = false_alarms_per_day
         self._upper_factor: float | None = None
-        self._is_trained, self._target_level = False, 0.0
+        self._is_usable, self._target_level = False, 0.0
         self._rows_until_guard = self._rows_until_calibration = 0
         self._calibration_steps: Iterator[bool] = iter(())
 
@@ -154,12 +154,12 @@ class ForecastStream:
         lower_level, higher_level = sorted([level, self._target_level])
         if (
             higher_level > _LEVEL_CHANGE_FACTOR * lower_level
-            or self._is_trained != self._model.is_trained
+            or self._is_usable != self._model.is_usable
         ):
             self._predictor.discard_fits()
             self._upper_factor = None
             self._cancel_calibration()
-        self._target_level, self._is_trained = level, self._model.is_trained
+        self._target_level, self._is_usable = level, self._model.is_usable
 
     def _cancel_calibration(self) -> None:
         """Free the arrays of an unfinished calibration, and make a new one due."""

@@ -49,7 +49,7 @@ class TelemetrySource:
         self._row_limit = row_limit
         self._path = path
         self._fault_log = fault_log
-        self._follower = TelemetryFollower(path, columns, read_options)
+        self._follower = TelemetryFollower(path, columns, read_options, HISTORY_ROW_COUNT)
         self._history = TelemetryHistory(storage, columns)
         self.freshness = FreshnessMonitor(host)
         self._follower.known_interval = self._history.estimate_interval()

@@ -103,7 +103,9 @@ class LocalModel:
     @property
     def is_trained(self) -> bool:
         """Whether the active weights are the cluster's, and are more than a random start."""
-        return self.is_usable
+        # A replacement or a rollback publishes the weights of version 0 under a later number.
+        is_initial = all(shell.is_zero for shell in self._shells[: self.shell_count])
+        return self.is_usable and (not is_initial or self._initial_weights is not None)
 
     @property
     def is_usable(self) -> bool:

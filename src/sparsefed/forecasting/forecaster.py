@@ -241,7 +241,8 @@ class Forecaster:
 
     def _measure_ratio(self, model: ModelSlice, baseline_index: int) -> float | None:
         norms = self._measure_error_norms(model)
-        if norms is None or not norms[baseline_index]:
+        # Persistence is exact only on a constant target, which says nothing about the model.
+        if norms is None or not (norms[0] and norms[baseline_index]):
             return None
         return float(norms[-1] / norms[baseline_index])
 

@@ -30,11 +30,15 @@ class TelemetryFollower:
     """The recent rows of `path`, and of its predecessor `<path>.1` if there is one at the start.
 
     It reads a file as `read_telemetry` does, but continues after a fault. A line counts once its
-    line break is written.
+    line break is written. The telemetry has at most `row_limit` rows.
     """
 
     def __init__(
-        self, path: Path, columns: Sequence[str], options: ReadOptions = DEFAULT_READ_OPTIONS
+        self,
+        path: Path,
+        columns: Sequence[str],
+        options: ReadOptions = DEFAULT_READ_OPTIONS,
+        row_limit: int = MAXIMUM_FOLLOWED_ROW_COUNT,
     ) -> None:
         self.faults: FileFaults = {}
         """What is wrong with the file as a whole, or with the lines that were read last."""
@@ -44,6 +48,7 @@ class TelemetryFollower:
         """The timestamp of the newest row. It tells the two passes of a repeated hour apart."""
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that the last poll has added or changed."""
+        self._row_limit = row_limit
         self._path, self._lines = path, LineFollower(path)
         self._parser = SampleParser(columns, options)
         self._telemetry = TelemetryFile(self._parser).telemetry
@@ -90,7 +95,7 @@ class TelemetryFollower:
             if read_count >= _DISCARD_INTERVAL_ROW_COUNT and self._parser.batches:
                 # The rows of a long file would otherwise be the peak of the agent's memory.
                 read_count = 0
-                self._discard_expired_samples(0)
+                self._discard_expired_samples()
             if (excess := sum(map(len, self._parser.batches)) - MAXIMUM_FOLLOWED_ROW_COUNT) > 0:
                 samples = self._parser.merge_batches()
                 is_reversed = is_newest_first(samples["time"])
@@ -105,7 +110,7 @@ class TelemetryFollower:
         file = TelemetryFile(
             self._parser,
             FOLLOWED_SECONDS,
-            MAXIMUM_FOLLOWED_ROW_COUNT,
+            self._row_limit,
             self.known_interval,
             self.known_time,
         )
@@ -115,15 +120,15 @@ class TelemetryFollower:
             self.known_time = file.telemetry.end_time
             for samples in self._parser.batches:
                 samples["is_new"] = False
-            self._discard_expired_samples(file.row_count)
+            self._discard_expired_samples()
         # Rows with wrong dates can stay in memory, so they are a fault only when they change.
         message = file.faults.pop(FileFault.WRONG_DATES, file.misdated_note)
         if message and message != self._date_message:
             file.faults[FileFault.WRONG_DATES] = message
         self._content_faults, self._date_message = file.faults, message
 
-    def _discard_expired_samples(self, used_count: int) -> None:
-        """Keep enough for `FOLLOWED_SECONDS` at the usual rate, whatever the last date is.
+    def _discard_expired_samples(self) -> None:
+        """Keep enough for the telemetry at the usual rate, whatever the last date is.
 
         The order or some dates may be wrong, so both the last and the newest samples stay.
         """
@@ -132,8 +137,12 @@ class TelemetryFollower:
             return
         times = np.sort(samples["time"])
         if (usual_step := np.sort(np.diff(times))[len(times) // 2]) > 0:
-            usual_count = int(FOLLOWED_SECONDS / usual_step) + 1
-            kept_count = min(max(usual_count, used_count, _MINIMUM_KEPT_ROW_COUNT), len(times))
-            is_kept = samples["time"] >= min(times[-kept_count], times[-1] - FOLLOWED_SECONDS)
+            # The grid can be coarser than the samples.
+            interval = max(usual_step, self._telemetry.interval_seconds, self.known_interval or 0)
+            seconds = min(FOLLOWED_SECONDS, self._row_limit * interval)
+            usual_count = int(seconds / usual_step) + 1
+            kept_count = min(max(usual_count, _MINIMUM_KEPT_ROW_COUNT), len(times))
+            is_kept = samples["time"] >= min(times[-kept_count], times[-1] - seconds)
+            is_kept |= np.abs(samples["time"] - self._telemetry.end_time) <= seconds
             is_kept[-kept_count:] = True
             self._parser.batches = [samples.compress(is_kept)]
