@@ -9,6 +9,10 @@ retry, and reached 111,410 of 100,000 bytes without any fault.
 would make every release stop its forecasts, whereas an agent of 0.3.0 takes an empty manifest for an unusable one and keeps
 its model. Retries of an unusable offer are spaced so that the manifest takes about a tenth of the budget.
 
-**Cost.** A device that has nearly spent its budget moves to the new model on the next day.
+The first attempt also withheld the forecaster's manifest of 850 bytes from a device with a lost meter, which then could not
+leave a broken model until the next day. A manifest that the margin covers, with its retransmissions, is now always sent.
 
-**Test.** `test_interface_counters_stay_within_a_spent_budget[offers]`.
+**Cost.** Otherwise, a device that has nearly spent its budget moves to the new model on the next day.
+
+**Tests.** `test_interface_counters_stay_within_a_spent_budget[offers]`,
+`test_device_with_a_lost_meter_gets_only_a_small_manifest`.

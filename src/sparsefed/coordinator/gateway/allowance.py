@@ -7,8 +7,16 @@ from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import CheckIn
-from sparsefed.protocol.slack import compute_download_slack_bytes, compute_margin_bytes
+from sparsefed.protocol.slack import (
+    compute_download_slack_bytes,
+    compute_margin_bytes,
+    count_retransmissions,
+)
 from sparsefed.units import SECONDS_PER_DAY
+
+# With the reply around it, this is one segment. The forecaster's manifest has about 850 bytes.
+_SMALL_MANIFEST_BYTES = 1_200
+_OFFER_FRAMING_BYTES = 350
 
 
 def compute_wire_limit(
@@ -29,6 +37,18 @@ def compute_download_limit(context: RequestContext, record: DeviceRecord, check_
     daily_bytes = context.view.control.plan.daily_bytes
     reserve = compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
     return max(compute_wire_limit(context, record, check_in, reserve), 0)
+
+
+def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:
+    """Return the bytes that the manifest of a model offer may have.
+
+    A device that has lost its meter reports its budget as spent, but may need the new model to run
+    at all. It gets a small manifest if the margin pays for that and for its retransmissions.
+    """
+    daily_bytes = context.view.control.plan.daily_bytes
+    packet_bytes = compute_margin_bytes(daily_bytes) // (count_retransmissions(daily_bytes) + 1)
+    small_bytes = min(packet_bytes - _OFFER_FRAMING_BYTES, _SMALL_MANIFEST_BYTES)
+    return max(compute_download_limit(context, record, check_in), small_bytes)
 
 
 def compute_payload_limits(

@@ -162,7 +162,7 @@ def _create_offer(
 ) -> ModelOffer | None:
     if len(manifest := compress_manifest(context.manifest)) > MAXIMUM_COMPRESSED_BYTES:
         return None  # Only a cluster's first model can be this large.
-    if len(manifest) > allowance.compute_download_limit(context, record, check_in):
+    if len(manifest) > allowance.compute_offer_limit(context, record, check_in):
         manifest = b""  # With no offer at all, the device would stop using the model that it has.
     pending = check_in.pending
     verdict = pending and decide_query(context, record, pending).reply.verdict
