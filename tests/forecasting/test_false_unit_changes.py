@@ -1,11 +1,19 @@
 """Real loads that move by the factor of a unit."""
 
+import io
+import json
+
 import numpy as np
 import pytest
 
+from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.device.agent import Agent
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.read_options import ReadOptions
 from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
 
 MANIFEST = create_manifest(ForecasterConfig(15_000))
@@ -20,9 +28,9 @@ def create_holiday(has_fewer_clients):
     return telemetry
 
 
-def create_opening(open_row_count):
+def create_opening(open_row_count, day_count=11):
     """An empty office comes into use. Its nightly job is due 2 rows after the last one."""
-    telemetry = generate_office(1, 11, 0.02, 0)
+    telemetry = generate_office(1, day_count, 0.02, 0)
     telemetry.values[-open_row_count:, 0] *= 400
     telemetry.values[:, 1] = 3
     telemetry.values[np.isin(np.arange(telemetry.row_count) % ROWS_PER_DAY, [1, 2, 3]), 0] = 20
@@ -65,3 +73,15 @@ def test_false_change_of_unit_keeps_the_bounds_of_the_recorded_rows():
     assert faults == {DeviceFault.UNIT_CHANGE}
     limit = 3.0001 * telemetry.values[:, 0].max()
     assert max(line.forecast, line.upper_forecast, line.regression_forecast) <= limit
+
+
+def test_smallest_tier_keeps_the_bound_for_the_rows_of_its_schedule(tmp_path):
+    """It cleans the target of all rows alone, without the client count that refutes the change."""
+    telemetry, path = create_opening(ROWS_PER_DAY - 24, day_count=29), tmp_path / "telemetry.csv"
+    telemetry.values[24 - ROWS_PER_DAY :, 1] = 30
+    table = np.column_stack([telemetry.timestamps, telemetry.values])
+    header, output = ",".join(["timestamp", *telemetry.columns]), io.StringIO()
+    np.savetxt(path, table, "%.10g", ",", header=header, comments="")
+    agent = Agent(Credential("device", 0, 128, b"", (), "", 0, 100_000), MANIFEST, MemoryStorage())
+    ForecastHost(agent, path, ReadOptions(), output).write_forecasts()
+    assert json.loads(output.getvalue())["forecast"] <= 3.0001 * telemetry.values[:, 0].max()

@@ -1,6 +1,5 @@
 """The rows that a device trains on and forecasts from: its file and its history, cleaned."""
 
-from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +10,7 @@ from sparsefed.access_point.freshness import FreshnessMonitor
 from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
 from sparsefed.device.host import Host
 from sparsefed.device.state.storage import StateStorage
+from sparsefed.forecasting.bounds import limit_to_recorded_range
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.protocol.faults import DeviceFault
@@ -56,7 +56,7 @@ class TelemetrySource:
         self._follower.known_time = self._history.get_last_time()
         self._new_times: NDArray[np.float64] = np.empty(0)
         rows = self._follower.poll() if is_reopened else self._follower.start()
-        self._recent_rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
+        self._recent_rows = rows.select_newest_rows(HISTORY_ROW_COUNT)
         self._adopt_rows(rows)
 
     def get_telemetry(self) -> Telemetry:
@@ -77,7 +77,7 @@ class TelemetrySource:
         if (rows := self._follower.poll()) is not self._file_rows:
             # The first content of a device's first file is its past, like that at the start.
             if self._file_rows.row_count or self._follower.known_interval:
-                self._record_new_rows(_select_newest_rows(rows, HISTORY_ROW_COUNT))
+                self._record_new_rows(rows.select_newest_rows(HISTORY_ROW_COUNT))
             self._adopt_rows(rows)
         for file_fault, message in self._follower.faults.items():
             kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
@@ -108,7 +108,7 @@ class TelemetrySource:
     def save_history(self) -> None:
         """Store the rows that are not yet due for it, before a shutdown."""
         self._save_departing_rows(rows := self._follower.poll())
-        self._history.save_rows(_select_newest_rows(rows, HISTORY_ROW_COUNT), minimum_seconds=0)
+        self._history.save_rows(rows.select_newest_rows(HISTORY_ROW_COUNT), minimum_seconds=0)
 
     def _record_new_rows(self, rows: Telemetry) -> None:
         """A row that the history has is not new, although the file may have gained it only now."""
@@ -126,19 +126,16 @@ class TelemetrySource:
         self._file_rows = rows
         self.freshness.record_telemetry(rows)
         self._save_departing_rows(rows)
-        self._recent_rows = rows = _select_newest_rows(rows, HISTORY_ROW_COUNT)
+        self._recent_rows = rows = rows.select_newest_rows(HISTORY_ROW_COUNT)
         all_rows = self._history.add_stored_rows(rows)
-        self._cleaned = clean_telemetry(_select_newest_rows(all_rows, self._row_limit))
+        self._cleaned = clean_telemetry(all_rows.select_newest_rows(self._row_limit))
         target = self._cleaned.telemetry
         if all_rows.row_count > self._row_limit:
             target = clean_telemetry(all_rows.select_columns(all_rows.columns[:1])).telemetry
         self._whole_target = target.values[:, 0]
+        if target is not self._cleaned.telemetry:  # Only this one may have been converted.
+            limited = limit_to_recorded_range(self._whole_target, target, target.columns[0], 1)
+            self._whole_target = limited.astype(np.float32, copy=False)
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)
         self._follower.known_interval = self._history.estimate_interval()
-
-
-def _select_newest_rows(rows: Telemetry, row_count: int) -> Telemetry:
-    start = max(rows.row_count - row_count, 0)
-    start_time = rows.start_time + start * rows.interval_seconds
-    return replace(rows, start_time=start_time, values=rows.values[start:])
