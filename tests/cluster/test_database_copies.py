@@ -193,6 +193,22 @@ async def test_member_does_not_start_from_a_page_with_a_flipped_element_count(tm
         assert b"voting" not in log.partition(b"etcd_rejoin")[0]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a deletion has no checksum, so only a third independent copy shows this flip",
+)
+async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client:
+            await write_value(client, KEY[:-1] + chr(ord(KEY[-1]) ^ 1), b"acknowledged")
+            await write_and_delete_key(cluster, client)
+    hide_deletion(node := cluster.nodes["node0"])
+
+    with pytest.raises(CorruptDatabaseError):
+        check_database_file(node.data_directory / "etcd")
+
+
 def check_each_flip_is_found(data, spans, directory):
     """Flip each bit of a leaf's header and first element, of a deletion, and most of a write."""
     index_span, record_span, *_ = spans
