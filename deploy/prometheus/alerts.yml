@@ -11,9 +11,14 @@ groups:
         annotations:
           summary: "A sealed version has not been published. {{ $labels.advice }}"
 
-      # The range bridges the moments in which another cause prevails.
+      # The range bridges the moments in which another cause prevails, while the stall lasts.
       - alert: SparsefedNoNewVersion
-        expr: max by (job, advice) (max_over_time(sparsefed_condition{alert="SparsefedNoNewVersion"}[15m]))
+        expr: |
+          max by (job, advice) (max_over_time(sparsefed_condition{alert="SparsefedNoNewVersion"}[15m]))
+          and on (job) (
+            sparsefed_condition{alert="SparsefedNoNewVersion"}
+            or sparsefed_condition{condition=~"version_late|stalled_.+|devices_unknown|no_leader"}
+          )
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -105,7 +110,7 @@ groups:
 
   - name: sparsefed-credentials
     rules:
-      # The second term covers a rejection before a gateway's first sample or during failed scrapes.
+      # The second term covers a rejection before a node's first sample or during failed scrapes.
       - alert: SparsefedSecretReused
         expr: |
           sum by (job) (
@@ -119,8 +124,17 @@ groups:
         annotations:
           summary: An exchanged device secret was used again, so somebody has a copy of it.
 
+      # The terms: the growth since the last sample that is an hour old, a count without such a
+      # sample, and the growth on a node that is down or has a new disk.
       - alert: SparsefedCredentialsRejected
-        expr: sum by (job, reason) (increase(sparsefed_rejected_credentials_total[1h])) > 10
+        expr: |
+          sum by (job, reason) (
+            sparsefed_rejected_credentials_total
+              - last_over_time(sparsefed_rejected_credentials_total[14d] offset 1h) >= 0
+            or sparsefed_rejected_credentials_total
+              unless last_over_time(sparsefed_rejected_credentials_total[14d] offset 1h)
+            or increase(sparsefed_rejected_credentials_total[1h])
+          ) > 10
         labels: {severity: warning}
         annotations:
           summary: "More than 10 requests in an hour were rejected: {{ $labels.reason }}."

@@ -69,3 +69,26 @@ tests:
       - expr: count by (job) (ALERTS{alertname="SparsefedSecretReused"})
         eval_time: 14h6m
         exp_samples: [{labels: '{job="new"}', value: 1}]
+
+  - name: a burst of rejections counts before the first sample and during failed scrapes, and only once
+    interval: 5m
+    input_series:
+      - {series: 'sparsefed_rejected_credentials_total{job="first", reason="r"}', values: _x40 30x20}
+      - {series: 'sparsefed_rejected_credentials_total{job="gap", reason="r"}', values: 5x9 stale _x30 35x20}
+      - {series: 'sparsefed_rejected_credentials_total{job="old", reason="r"}', values: 30x9 stale _x30 31x20}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="SparsefedCredentialsRejected"})
+        eval_time: 3h40m
+        exp_samples: [{labels: '{job="first"}', value: 1}, {labels: '{job="gap"}', value: 1}]
+      - {expr: ALERTS, eval_time: 4h50m, exp_samples: []}
+
+  - name: a stall raises its alert through a change of its cause, but not after its end
+    interval: 1m
+    input_series:
+      - {series: 'sparsefed_condition{job="ended", alert="SparsefedNoNewVersion"}', values: 1x48 stale}
+      - {series: 'sparsefed_condition{job="lasting", alert="SparsefedNoNewVersion"}', values: 1x28 stale _x9 1x40}
+      - {series: 'sparsefed_condition{job="lasting", condition="version_late"}', values: _x29 1x9 stale}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 1h1m
+        exp_samples: [{labels: '{job="lasting"}', value: 1}]

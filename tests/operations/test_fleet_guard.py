@@ -1,10 +1,21 @@
 import pytest
 
-from sparsefed.coordinator.state.records import ModelHealth
+from sparsefed.coordinator.state.records import (
+    MODEL_HEALTH_KEY,
+    ModelHealth,
+    decode_value,
+    encode_value,
+)
 from sparsefed.operations.changes.requests import replace_model
-from sparsefed.operations.quality import Comparison, assess_model
+from sparsefed.operations.quality import (
+    WARM_UP_VERSION_COUNT,
+    Comparison,
+    assess_model,
+    update_model_health,
+)
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Verdict
+from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.dashboard import run_rounds
 from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.polling import wait_until
@@ -71,6 +82,8 @@ def test_alert_names_a_version_that_rollback_accepts(cluster):
 def test_reports_about_a_replaced_model_raise_no_alert(cluster):
     devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(12)])
     cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=95)
+    wait_until(lambda: cluster.read_status()["last_good_version"] == 1)
     run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
     wait_until(lambda: cluster.read_status()["is_worse_than_regression"])
     replace_model(cluster.client, SAME_SIZE, None, {}, True)
@@ -80,6 +93,51 @@ def test_reports_about_a_replaced_model_raise_no_alert(cluster):
 
     assert cluster.read_status()["fleet"]["total"]["regression_errors"]["report_count"] == 1
     assert not cluster.read_status()["is_worse_than_regression"]
+
+
+def test_untrained_model_is_not_advised_to_roll_back(cluster):
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
+    assert cluster.read_output("status").startswith("Training is healthy\nNOTICE: The model is new")
+
+    run_rounds(cluster, devices, 1, error_percent=70, regression_percent=95)
+    wait_until(lambda: cluster.read_status()["last_good_version"] == 2)
+    cluster.read_output("rollback", 0)
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
+    assert cluster.read_status()["health"] == "Training is healthy"
+
+
+@pytest.mark.parametrize("untrained_version", [0, 500])
+def test_model_that_never_becomes_good_raises_the_alert(untrained_version):
+    def is_worse(age):
+        comparisons = [Comparison(untrained_version + age, True)] * 5
+        return assess_model(comparisons, None, untrained_version).is_worse
+
+    assert not is_worse(WARM_UP_VERSION_COUNT - 1)
+    assert is_worse(WARM_UP_VERSION_COUNT)
+
+
+def test_report_on_an_unpublished_version_does_not_disable_the_alert(cluster):
+    faulty, *devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(7)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=95)
+    faulty.version = 1_000_000
+    faulty.check_in(error_percent=80, regression_percent=95)
+    status = cluster.read_status()
+    assert status["last_good_version"] == 1
+    assert status["fleet"]["total"]["version_lag_sum"] == len(devices)
+    run_rounds(cluster, devices, 1, error_percent=80, regression_percent=150)
+    assert cluster.read_status()["is_worse_than_regression"]
+
+
+async def test_stored_health_with_an_unpublished_version_is_reset(tmp_path):
+    metadata = (await CoordinatorHarness.create(tmp_path)).context.metadata
+    await metadata.transact({}, {MODEL_HEALTH_KEY: encode_value(ModelHealth(10**6, True, 10**6))})
+    await update_model_health(metadata, [Comparison(0, False)] * 5, 0)
+    [entry] = await metadata.read([MODEL_HEALTH_KEY])
+    await metadata.close()
+    assert decode_value(ModelHealth, entry.value) == ModelHealth(0, False, 0)
 
 
 def test_status_names_the_faults_that_a_device_reports(cluster, devices):

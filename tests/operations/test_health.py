@@ -128,9 +128,9 @@ def test_meter_reservation_above_a_lowered_budget_is_shown_as_spent(cluster, dev
     assert status["metered_bytes"] == 230_000
     wait_for_text(page, "#conditions", "Budget spent 1")
     assert "Over budget" not in page.locator("#conditions").inner_text()
-    assert "100%" in page.locator("#summary strong").all_inner_texts()
+    assert page.locator("#summary strong.bad").all_inner_texts() == ["115%"]
     follow_link(page, "#conditions", "Budget spent 1")
-    assert page.locator('[data-label="Budget used"]').all_inner_texts() == ["100%"]
+    assert page.locator('[data-label="Budget used"]').all_inner_texts() == ["115%"]
 
 
 def test_lowered_budget_and_reordered_check_ins_leave_the_true_use(cluster, devices, page):

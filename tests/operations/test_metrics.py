@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import re
 import shutil
@@ -7,6 +8,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlencode
 from urllib.request import urlopen
+
+import pytest
 
 from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.local_cluster.ports import reserve_port_block
@@ -89,6 +92,22 @@ def test_prometheus_scrapes_every_node_and_alerts_on_quorum_loss(tmp_path):
             cluster.cluster.nodes[name].kill()
         wait_for_result(api_url, 'ALERTS{alertname="SparsefedUnavailable"}')
         assert cluster.send_request("GET", "/readyz")[0] == 503
+
+
+def test_rejection_counts_survive_the_loss_of_the_processes(cluster, devices):
+    devices[0].credential = dataclasses.replace(devices[0].credential, secret=bytes(32))
+    authorization = f"Bearer {cluster.config.load_operator_token()}"
+    for count in (1, 2):
+        with pytest.raises(AssertionError):
+            devices[0].check_in()
+        assert cluster.send_request("GET", "/metrics", "Bearer wrong")[0] == 401
+        cluster.cluster.nodes["node0"].kill()
+        cluster.cluster.nodes["node0"].start()
+        cluster.cluster.wait_until_ready()
+        text = cluster.send_request("GET", "/metrics", authorization)[2].decode()
+        expected = {"invalid_secret": count, "invalid_token": count, "reused_secret": 0}
+        for reason, value in expected.items():
+            assert f'sparsefed_rejected_credentials_total{{reason="{reason}"}} {value}.0' in text
 
 
 def test_alerts_fire_on_failures_and_not_otherwise():

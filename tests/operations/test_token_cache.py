@@ -7,6 +7,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
+from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations import authentication
 from sparsefed.operations.access.tokens import add_token, compute_token_digest, revoke_token
@@ -21,7 +22,8 @@ async def node(tmp_path):
     await metadata.transact({}, {OPERATOR_TOKEN_KEY: b"operator"})
     await add_token(metadata, "vera", NamedToken("viewer", compute_token_digest("vera")))
     node = SimpleNamespace(metadata=metadata, lacks_quorum=bool, get_unready_reason=lambda: None)
-    node.authenticator = authentication.Authenticator(metadata, node)
+    rejections = RejectionCounter(tmp_path / "rejections")
+    node.authenticator = authentication.Authenticator(metadata, node, rejections)
     assert await request_dashboard(node, "vera") == 200
     yield node
     await metadata.close()

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from sparsefed.coordinator.clock.simulated_clock import NotLeaderError
+from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import ModelChangedError, RestoreInProgressError, read_view
@@ -33,8 +34,9 @@ def create_operator_application(
 ) -> web.Application:
     """Return the application. Routes that the caller adds also require a token."""
     fleet = FleetMonitor(context, leader.fleet)
-    authenticator = Authenticator(context.metadata, node)
-    exporter = MetricsExporter(context, leader, node, fleet, authenticator.rejection_counts)
+    rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
+    authenticator = Authenticator(context.metadata, node, rejections)
+    exporter = MetricsExporter(context, leader, node, fleet)
 
     async def check_liveness(_request: web.Request) -> web.Response:
         return web.Response(text="ok")

@@ -3,13 +3,13 @@
 import asyncio
 import base64
 import contextlib
-from collections import Counter
 from http import HTTPStatus
 
 import structlog
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, TOKENS_KEY
 from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.operations.access.messages import CREDENTIALS_PREFIX
@@ -42,8 +42,10 @@ _logger = structlog.get_logger()
 class Authenticator:
     """Denies every path outside `PUBLIC_PATHS` to a caller without a token for it."""
 
-    def __init__(self, metadata: MetadataStore, node: NodeInterface) -> None:
-        self.rejection_counts = Counter(invalid_token=0, insufficient_role=0)
+    def __init__(
+        self, metadata: MetadataStore, node: NodeInterface, rejections: RejectionCounter
+    ) -> None:
+        self._rejections = rejections
         self._metadata = metadata
         self._node = node
         self._callers: dict[bytes, Caller] = {}
@@ -76,7 +78,7 @@ class Authenticator:
 
     def _require_operator(self, caller: Caller) -> None:
         if caller.role != "operator":
-            self.rejection_counts["insufficient_role"] += 1
+            self._rejections.record_rejection("insufficient_role")
             raise web.HTTPForbidden(
                 text=f"token {caller.name!r} has the role {caller.role}; this needs an operator"
             )
@@ -88,7 +90,7 @@ class Authenticator:
             caller = self._callers.get(digest)
             if caller and (caller.role != "metrics" or request.path == METRICS_PATH):
                 return caller
-            self.rejection_counts["invalid_token"] += 1
+            self._rejections.record_rejection("invalid_token")
         # A Basic challenge would keep the response from the page's script, behind a login dialog.
         is_refresh = token and request.headers.get("Sec-Fetch-Dest") == "empty"
         scheme = "Basic" if _is_dashboard(request) and not is_refresh else "Bearer"

@@ -6,6 +6,7 @@ from sparsefed.coordinator.fleet.activity import (
     Activity,
     DeviceClassifier,
     DeviceState,
+    find_sent_version,
     get_held_version,
     get_metered_bytes,
 )
@@ -33,6 +34,7 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     state: DeviceState
     diagnosis: str
     version: int | None
+    """The newest one that the device has confirmed. See also `sent_version`."""
     shell_count: int | None
     head_version: int
     error_percent: int | None
@@ -64,6 +66,12 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """Whether `charged_bytes` exceeds the budget now in force."""
     activity: str | None = None
     """An `Activity`. A later release may add values."""
+    sent_version: int | None = None
+    """The newer version that its last contact has downloaded, unless that transfer failed."""
+    overrun_bytes: int = 0
+    """The excess of its wire meter over the budget, today or on its previous day of contact."""
+    used_share: float = 0.0
+    """The larger of `charged_bytes` and `metered_bytes`, divided by `daily_bytes`."""
 
 
 def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> DeviceStatus:
@@ -73,6 +81,8 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
     ledger = record.ledger if record.ledger.day == view.clock.day else Ledger()
     next_check_in = contact.next_check_in if contact and not record.revoked else None
     faults, diagnosis = record.faults, _diagnose_device(record, activity)
+    if overrun_bytes := classifier.get_overrun_bytes(record):
+        diagnosis += f" Its wire meter has exceeded a day's budget by {overrun_bytes:,} bytes."
     if is_other_interval(record.interval_seconds, view.control.interval_seconds):
         faults |= DeviceFault.OTHER_INTERVAL
         diagnosis += (
@@ -104,7 +114,10 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         regression_percent=record.error_report.regression_percent if record.error_report else None,
         faults=list_fault_names(faults),
         error_version=record.error_report.version if record.error_report else None,
-        is_over_budget=classifier.get_used_share(record) > 1,
+        is_over_budget=classifier.is_over_budget(record),
+        sent_version=find_sent_version(record, contact) if contact else None,
+        overrun_bytes=overrun_bytes,
+        used_share=classifier.get_used_share(record),
         agent_version=format_version_code(record.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,
@@ -119,7 +132,7 @@ def _get_name(code: Reason | Verdict | None) -> str | None:
 def _diagnose_device(record: DeviceRecord, activity: Activity) -> str:
     row = ACTIVITIES[activity]
     sentences = [row.diagnosis]
-    if activity is Activity.CANNOT_TRAIN and record.faults:
+    if activity in (Activity.STALE_TELEMETRY, Activity.CANNOT_TRAIN) and record.faults:
         sentences.append(f"It reports these faults: {', '.join(list_fault_names(record.faults))}.")
     if activity is Activity.STATE_LOST:
         size = record.ledger.unmetered_bytes

@@ -45,6 +45,7 @@ from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import read_quality
 from sparsefed.operations.registry import (
     change_devices,
+    omit_replaced_devices,
     read_device_page,
     read_devices,
     require_devices,
@@ -207,13 +208,14 @@ class OperatorHandlers:
         states = msgspec.convert(request.query.getall("state", []), set[DeviceState])
         classifier = DeviceClassifier(await read_view(self._context))
         first_number = int(request.match_info["first_number"])
-        statuses = [
-            describe_device(device, classifier)
+        devices = [
+            device
             for device in await read_device_page(self._context.metadata, first_number)
             if site in (None, device.record.site)
             and (not states or classifier.get_state(device.record) in states)
         ]
-        return create_json_response(statuses)
+        devices = await omit_replaced_devices(self._context, devices)
+        return create_json_response([describe_device(device, classifier) for device in devices])
 
     async def get_manifest(self, request: web.Request) -> web.Response:
         await read_view(self._context)  # It fails if the model has been replaced.

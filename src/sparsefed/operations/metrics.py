@@ -1,6 +1,7 @@
 """Prometheus metrics. Every node exports the cluster-wide ones, so any node can be lost."""
 
 import asyncio
+import contextlib
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from operator import attrgetter
@@ -11,6 +12,10 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from sparsefed.coordinator.fleet.summary import FleetSummary
+from sparsefed.coordinator.gateway.rejection_counts import (
+    get_rejection_directory,
+    read_rejection_counts,
+)
 from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -56,13 +61,11 @@ class MetricsExporter:
         leader: Leader,
         node: NodeInterface,
         fleet: FleetMonitor,
-        rejection_counts: Mapping[str, int],
     ) -> None:
         self._context = context
         self._leader = leader
         self._node = node
         self._fleet = fleet
-        self._rejection_counts = rejection_counts
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         metrics = await self._read_cluster_metrics()
@@ -73,10 +76,23 @@ class MetricsExporter:
                 "ready", "Whether this node has recovered and is not draining.", is_ready
             ),
             _create_gauge("leader", "Whether this node is the leader.", self._leader.is_leading),
-            *collect_request_metrics(self._context.cache_directory, self._rejection_counts),
+            self._read_rejection_metric(),
+            *collect_request_metrics(self._context.cache_directory),
         ]
         headers = {hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4}
         return web.Response(body=generate_latest(_Collector(metrics)), headers=headers)
+
+    def _read_rejection_metric(self) -> Metric:
+        family = CounterMetricFamily(
+            _PREFIX + "rejected_credentials",
+            "Requests whose token, device secret or factory key was rejected.",
+            labels=["reason"],
+        )
+        directory = get_rejection_directory(self._context.cache_directory)
+        with contextlib.suppress(OSError):  # A partial sum would look like a reset of the counter.
+            for reason, count in read_rejection_counts(directory).items():
+                family.add_metric([reason], count)
+        return family
 
     async def _read_cluster_metrics(self) -> list[Metric]:
         try:

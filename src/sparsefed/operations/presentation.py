@@ -68,12 +68,15 @@ def describe_model_health(status: ClusterStatus) -> str:
         return "too few devices have compared the model with their regression"
     if status.is_worse_than_regression:
         return f"worse than most regressions; the last good version is {status.last_good_version}"
+    if status.last_good_version == 0:
+        return "no alert; no version has been confirmed as good yet"
     return f"no alert; the last version confirmed as good is {status.last_good_version}"
 
 
 def list_round_fields(status: ClusterStatus) -> Fields:
     plan, count = status.plan, status.participant_count
     participants = f", planned for the {count:,} devices that take part" if count else ""
+    cohort_size = min(plan.cohort_size, count or status.device_count)
     return {
         "Time": format_time(status.time) + (" (simulated)" if status.is_simulated else ""),
         "Training": status.phase,
@@ -81,7 +84,7 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Published": format_time(status.version_time, status.time),
         "Updates": f"{status.staged_update_count:,} acknowledged, quorum {plan.quorum:,}",
         "Deadline": format_time(status.deadline, status.time),
-        "Rounds": f"{plan.round_seconds:,.0f} s each, cohort {plan.cohort_size:,.0f}, "
+        "Rounds": f"{plan.round_seconds:,.0f} s each, cohort {cohort_size:,.0f}, "
         f"{status.aborted_count:,} aborted{participants}",
         "Pace": plan.pace.value,
         "Model": f"{status.parameter_count:,} parameters",
@@ -98,6 +101,11 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         error_age = f" (measured on version {device.error_version}, {age} ago)"
     if device.version is not None:
         version = f"{device.version} (newest: {device.head_version})"
+    if device.sent_version is not None:
+        version = (
+            f"{device.sent_version}, sent at its last contact "
+            f"(confirmed: {device.version}; newest: {device.head_version})"
+        )
     if device.last_verdict:
         reason = f": {device.last_verdict_reason}" if device.last_verdict_reason else ""
         verdict = f"{device.last_verdict}{reason} (base version {device.last_verdict_version})"
@@ -120,7 +128,8 @@ def list_device_fields(device: DeviceStatus) -> Fields:
         "Faults": ", ".join(device.faults) or MISSING,
         "Quarantine": quarantine,
         "Bytes today": f"{device.charged_bytes:,} charged, {device.metered_bytes:,} metered, "
-        f"budget {device.daily_bytes:,}{' (over budget)' if device.is_over_budget else ''}",
+        f"budget {device.daily_bytes:,}{' (over budget)' if device.is_over_budget else ''}, "
+        f"{device.used_share:.0%} used",
         "Last verdict": verdict,
         "Last contact": format_time(device.last_contact, device.time),
         "Last reason": device.last_reason or MISSING,
@@ -177,7 +186,7 @@ def sort_sites(
         return (
             not group.has_outage,
             not settings.get(name, DEFAULT_SITE_SETTINGS).paused,
-            -count - group.over_budget_count,
+            -count - group.over_budget_count - group.overrun_count,
             -group.states[DeviceState.NEVER_SEEN],
             name,
         )

@@ -9,6 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import (
+    HEAD_KEY,
     MODEL_HEALTH_KEY,
     ErrorReports,
     Head,
@@ -20,6 +21,9 @@ from sparsefed.coordinator.state.records import (
 )
 from sparsefed.coordinator.state.versions import is_version_retained
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
+
+WARM_UP_VERSION_COUNT = 100
+"""An untrained model is often worse than the regressions, and a rollback would restore it."""
 
 _HISTORY_LENGTH = 2000
 _MINIMUM_COMPARISON_COUNT = 5
@@ -39,9 +43,12 @@ class Comparison(NamedTuple):
 
 
 def assess_model(
-    comparisons: Sequence[Comparison], previous: ModelHealth | None
+    comparisons: Sequence[Comparison], previous: ModelHealth | None, untrained_version: int = 0
 ) -> ModelHealth | None:
-    """Return the health that follows from each device's latest comparison."""
+    """Return the health that follows from each device's latest comparison.
+
+    The first versions from `untrained_version` on raise no alert, unless one of them was good.
+    """
     count = max(int(_RECENT_COMPARISON_SHARE * len(comparisons)), _RECENT_COMPARISON_COUNT)
     recent = sorted(comparisons, key=lambda comparison: comparison.version)[-count:]
     health = previous or ModelHealth(version=0, is_worse=False, last_good_version=0)
@@ -49,7 +56,10 @@ def assess_model(
         return previous
     health = replace(health, version=recent[-1].version)
     excess_count = sum(comparison.is_worse for comparison in recent) - len(recent) / 2
-    if excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
+    is_new = 0 <= health.version - untrained_version < WARM_UP_VERSION_COUNT
+    if is_new and health.last_good_version <= untrained_version:
+        health = replace(health, is_worse=False)
+    elif excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
         return replace(health, is_worse=True)
     if excess_count >= 0:
         return health
@@ -62,11 +72,16 @@ def assess_model(
     return replace(health, is_worse=False)
 
 
-async def update_model_health(metadata: MetadataStore, comparisons: Sequence[Comparison]) -> None:
+async def update_model_health(
+    metadata: MetadataStore, comparisons: Sequence[Comparison], untrained_version: int
+) -> None:
     """Store the result of `assess_model`, and log the start and the end of an alert."""
-    [entry] = await metadata.read([MODEL_HEALTH_KEY])
+    entry, head_entry = await metadata.read([MODEL_HEALTH_KEY, HEAD_KEY])
     previous = decode_value(ModelHealth, entry.value) if entry else None
-    health = assess_model(comparisons, previous)
+    health = previous
+    if health and head_entry:
+        health = _reset_unpublished_versions(health, decode_value(Head, head_entry.value))
+    health = assess_model(comparisons, health, untrained_version)
     if health is None or health == previous:
         return
     revisions = {MODEL_HEALTH_KEY: entry.revision if entry else 0}
@@ -81,6 +96,15 @@ async def update_model_health(metadata: MetadataStore, comparisons: Sequence[Com
         )
     elif was_worse and not health.is_worse:
         _logger.info("model_recovered", version=health.version)
+
+
+def _reset_unpublished_versions(health: ModelHealth, head: Head) -> ModelHealth:
+    """Releases before 0.3.1 stored any version that a device named."""
+    if health.version > head.version:
+        health = replace(health, version=head.model_version)
+    if health.last_good_version > head.version:
+        health = replace(health, last_good_version=0)
+    return health
 
 
 def get_last_good_version(health: ModelHealth, head: Head) -> int:

@@ -47,6 +47,19 @@ async def read_devices(metadata: MetadataStore, numbers: Sequence[int]) -> list[
     return devices
 
 
+async def omit_replaced_devices(
+    context: CoordinatorContext, devices: Sequence[StoredDevice]
+) -> list[StoredDevice]:
+    """Return `devices` without the revoked ones whose ID has a newer record."""
+    revoked_ids = list({device.record.device_id for device in devices if device.record.revoked})
+    current = await context.device_lookup.find_by_ids(revoked_ids) if revoked_ids else {}
+    return [
+        device
+        for device in devices
+        if current.get(device.record.device_id, device).number == device.number
+    ]
+
+
 async def require_devices(
     context: CoordinatorContext, device_ids: Sequence[str]
 ) -> list[StoredDevice]:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.clock.budget_day import TOLERANCE_SECONDS, advance_budget_day
 from sparsefed.coordinator.clock.driver import RoundTime
+from sparsefed.coordinator.fleet.activity import get_backoff_end
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
     find_cluster_time,
@@ -24,6 +25,7 @@ from sparsefed.storage.watches import Watch
 _POLL_SECONDS = 1.0
 _REGISTRATION_POLL_SECONDS = 0.2
 _REACHED_TIME_INTERVAL_SECONDS = 10.0
+_MINIMUM_OUTAGE_SECONDS = 30.0
 # A large cohort is rarely complete, and an early seal that is this much later delays no device.
 _ROUND_POLL_SECONDS_PER_DEVICE = 1e-3
 _ROUND_POLL_SHARE = 0.01
@@ -106,6 +108,12 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
     for name, time in times.items():
         if time is None or abs(time - now) > TOLERANCE_SECONDS:
             boots[name] = Boot(reachable[name].boot_id, now - reachable[name].uptime)
+    if clock.reached_time and now >= clock.reached_time + _MINIMUM_OUTAGE_SECONDS:
+        # Devices that have not returned from the previous outage continue their backoff.
+        previous = clock.outage
+        is_continued = previous and clock.reached_time < get_backoff_end(previous)
+        start = previous[0] if previous and is_continued else clock.reached_time
+        clock = replace(clock, outage=(start, now))
     if now >= clock.reached_time + _REACHED_TIME_INTERVAL_SECONDS:
         clock = replace(clock, reached_time=now)
     return advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))

@@ -8,13 +8,14 @@ from enum import StrEnum, auto
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
-from sparsefed.coordinator.gateway.ledger import get_dated_bytes
+from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
 from sparsefed.protocol.messages import Reason
+from sparsefed.units import SECONDS_PER_HOUR
 
 # A device that misses its check-in tries again in each following round.
 _SILENCE_ROUND_COUNT = 2
@@ -25,6 +26,8 @@ _BUSY_BIT = DeviceFault.BUSY.value
 # Duplicated and reordered check-ins also look like a meter that has gone back.
 _DUPLICATE_CHECK_IN_BYTES = 4 * CONTACT_OVERHEAD_BYTES
 _NEARLY_SPENT_SHARE = 0.9
+# With its jitter, a device's backoff is at most twice as long as its failures so far, or this.
+_MAXIMUM_BACKOFF_SECONDS = 8.0 * SECONDS_PER_HOUR
 
 
 class DeviceState(StrEnum):
@@ -46,6 +49,7 @@ class Activity(StrEnum):
     STATE_LOST = auto()
     METER_STOPPED = auto()
     OUTDATED_AGENT = auto()
+    BACKING_OFF = auto()
     UNREACHABLE = auto()
     QUARANTINED = auto()
     PAUSED = auto()
@@ -53,11 +57,13 @@ class Activity(StrEnum):
     OUTSIDE_HOURS = auto()
     BUSY = auto()
     OTHER_INTERVAL = auto()
+    STALE_TELEMETRY = auto()
     CANNOT_TRAIN = auto()
     OTHER_MODEL = auto()
     LATE_CHECK_IN = auto()
     OVER_BUDGET = auto()
     BUDGET_SPENT = auto()
+    EARLIER_BUDGET_SPENT = auto()
     REPEATED_TRANSFER = auto()
     CATCHING_UP = auto()
     NO_UPDATE = auto()
@@ -75,6 +81,13 @@ FAILED = frozenset({Activity.NO_UPDATE, Activity.INVALID_UPDATE})
 READY = frozenset({Activity.TRAINING, Activity.STAGED, Activity.IDLE})
 
 _BEHIND_REASONS = (Reason.IDENTITY_MISMATCH, Reason.CATCHING_UP)
+_UNSERVED_REASONS = (
+    Reason.IDENTITY_MISMATCH,
+    Reason.OVER_BUDGET,
+    Reason.TOO_MANY_REPEATS,
+    Reason.STALE_TRANSFER,
+    Reason.REVOKED,
+)
 _DAILY_ACTIVITIES = {
     Reason.OVER_BUDGET: Activity.BUDGET_SPENT,
     Reason.TOO_MANY_REPEATS: Activity.REPEATED_TRANSFER,
@@ -105,14 +118,23 @@ class DeviceClassifier:
         return _get_used_bytes(record.ledger) if record.ledger.day == self.view.clock.day else 0
 
     def get_used_share(self, record: DeviceRecord) -> float:
-        """Return today's use as a share of the budget. Only charged bytes raise it above 1.
+        """Return `get_used_bytes` as a share of the budget now in force."""
+        return 0.0 if record.revoked else self.get_used_bytes(record) / self.get_daily_bytes(record)
 
-        The wire meter is an upper bound: after a power loss, it counts its whole reservation.
-        """
-        if record.revoked or record.ledger.day != self.view.clock.day:
-            return 0.0
-        ledger, daily_bytes = record.ledger, self.get_daily_bytes(record)
-        return max(ledger.charged_bytes, min(get_metered_bytes(ledger), daily_bytes)) / daily_bytes
+    def is_over_budget(self, record: DeviceRecord) -> bool:
+        """Return whether today's charged bytes exceed the budget now in force."""
+        is_current = record.ledger.day == self.view.clock.day and not record.revoked
+        return is_current and record.ledger.charged_bytes > self.get_daily_bytes(record)
+
+    def get_overrun_bytes(self, record: DeviceRecord) -> int:
+        """Return the wire meter's excess over every budget of a day, as it was reported today."""
+        ledger = record.ledger
+        if record.revoked or ledger.day != self.view.clock.day:
+            return 0
+        limit_bytes = get_limit_bytes(ledger)
+        is_known = limit_bytes and not _has_lost_state(ledger)
+        excess_bytes = get_dated_bytes(ledger) - limit_bytes if is_known else 0
+        return max(excess_bytes, ledger.previous_overrun_bytes)
 
     def is_connected(self, record: DeviceRecord) -> bool:
         """Return whether the device keeps to its schedule of check-ins."""
@@ -150,15 +172,27 @@ class DeviceClassifier:
         known_daily_bytes = ledger.daily_bytes or self.get_daily_bytes(record)
         if is_ledger_current and _get_used_bytes(ledger) >= _NEARLY_SPENT_SHARE * known_daily_bytes:
             return Activity.METER_STOPPED
+        if self._is_backing_off(record, contact):
+            return Activity.BACKING_OFF
         # Only 0.1.0 issued credentials without an enrollment ID, and reported no agent version.
         is_outdated = record.enrollment_id == record.agent_version == 0
         return Activity.OUTDATED_AGENT if is_outdated else Activity.UNREACHABLE
 
     def _is_overdue(self, record: DeviceRecord, contact: Contact, expected_time: float) -> bool:
+        return self.view.time > expected_time + self._get_grace_seconds(record, contact)
+
+    def _get_grace_seconds(self, record: DeviceRecord, contact: Contact) -> float:
         is_busy = record.faults & _BUSY_BIT
         round_count = _BUSY_SILENCE_ROUND_COUNT if is_busy else _SILENCE_ROUND_COUNT
-        round_seconds = contact.round_seconds or self.view.control.plan.round_seconds
-        return self.view.time > expected_time + round_count * round_seconds
+        return round_count * (contact.round_seconds or self.view.control.plan.round_seconds)
+
+    def _is_backing_off(self, record: DeviceRecord, contact: Contact) -> bool:
+        """Return whether the cluster's own outage explains the missed check-in."""
+        if (outage := self.view.clock.outage) is None:
+            return False
+        earliest_time = outage[0] - self._get_grace_seconds(record, contact)
+        was_due = earliest_time <= max(contact.next_check_in, contact.time) <= outage[1]
+        return was_due and not self._is_overdue(record, contact, get_backoff_end(outage))
 
     def _find_obstacle(self, record: DeviceRecord, contact: Contact) -> Activity | None:
         if record.quarantine is not None:
@@ -170,14 +204,20 @@ class DeviceClassifier:
         if contact.reason == Reason.IDENTITY_MISMATCH:
             return Activity.OTHER_MODEL
         if contact.reason == Reason.CANNOT_TRAIN:
-            differs = is_other_interval(record.interval_seconds, self.view.control.interval_seconds)
-            return Activity.OTHER_INTERVAL if differs else Activity.CANNOT_TRAIN
+            if is_other_interval(record.interval_seconds, self.view.control.interval_seconds):
+                return Activity.OTHER_INTERVAL
+            is_stale = record.faults & DeviceFault.STALE
+            return Activity.STALE_TELEMETRY if is_stale else Activity.CANNOT_TRAIN
         if self.view.time > max(contact.next_check_in, contact.time) + _LATE_SECONDS:
-            return Activity.LATE_CHECK_IN
+            is_backing_off = self._is_backing_off(record, contact)
+            return Activity.BACKING_OFF if is_backing_off else Activity.LATE_CHECK_IN
         if record.ledger.day != self.view.clock.day:
             return None
-        if (used_share := self.get_used_share(record)) >= 1:
-            return Activity.OVER_BUDGET if used_share > 1 else Activity.BUDGET_SPENT
+        if self.get_used_share(record) >= 1:
+            return Activity.OVER_BUDGET if self.is_over_budget(record) else Activity.BUDGET_SPENT
+        is_raised = 0 < record.ledger.daily_bytes < self.get_daily_bytes(record)
+        if is_raised and contact.reason == Reason.OVER_BUDGET:
+            return Activity.EARLIER_BUDGET_SPENT
         return _DAILY_ACTIVITIES.get(contact.reason)
 
     def _get_progress(self, record: DeviceRecord, contact: Contact) -> Activity:
@@ -210,6 +250,24 @@ def get_held_version(record: DeviceRecord, contact: Contact) -> int:
     """
     was_assigned = contact.reason == Reason.NONE
     return max(contact.version, record.receipt.base_version) if was_assigned else contact.version
+
+
+def find_sent_version(record: DeviceRecord, contact: Contact) -> int | None:
+    """Return the version to which the last contact's download leads, until one confirms it."""
+    if contact.reason in _UNSERVED_REASONS:
+        return None
+    versions = [
+        part.to_version
+        for part in record.ledger.transfer.parts
+        if part.shell == 0 and part.offset + part.length == part.size
+    ]
+    return versions[-1] if versions and versions[-1] > get_held_version(record, contact) else None
+
+
+def get_backoff_end(outage: tuple[float, float]) -> float:
+    """Return the time by which the devices that `outage` has made back off try again."""
+    start, end = outage
+    return end + min(2 * (end - start), _MAXIMUM_BACKOFF_SECONDS)
 
 
 def _has_lost_state(ledger: Ledger) -> bool:

@@ -13,7 +13,8 @@ from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.faults import DeviceFault
 
 WITH_FAULTS = "with_faults"
-CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, WITH_FAULTS))))
+OVERRUN = "overrun"
+CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, WITH_FAULTS, OVERRUN))))
 
 _BITS = {condition: 1 << index for index, condition in enumerate(CONDITIONS)}
 # A condition that has the name of both a state and an activity means the state.
@@ -29,28 +30,40 @@ _SEPARATOR = b"\xff"  # UTF-8 never has this byte.
 
 
 class DeviceIndex:
-    """One scan's devices in the order of their numbers. Each takes 9 bytes and its ID."""
+    """One scan's devices in the order of their numbers. Each takes 13 bytes and its ID."""
 
     def __init__(self) -> None:
         self._site_numbers: dict[str, int] = {}
         self._sites = array("I")
-        self._conditions = array("I")
+        self._conditions = array("Q")
         self._ids = bytearray()
 
     def __len__(self) -> int:
         return len(self._sites)
 
     def add_device(
-        self, record: DeviceRecord, state: DeviceState, activity: Activity, is_over_budget: bool
+        self,
+        record: DeviceRecord,
+        state: DeviceState,
+        activity: Activity,
+        is_over_budget: bool,
+        has_overrun: bool = False,
     ) -> None:
         self._sites.append(self._site_numbers.setdefault(record.site, len(self._site_numbers)))
         bits = _BITS[state] | _ACTIVITY_BITS[activity]
         if is_over_budget:
             bits |= _BITS[Activity.OVER_BUDGET]
+        if has_overrun:
+            bits |= _BITS[OVERRUN]
+        if state is DeviceState.QUARANTINED:
+            bits &= ~_BITS[Activity.UNREACHABLE]
         if record.faults & _FAULT_MASK and not record.revoked:
             bits |= _BITS[WITH_FAULTS]
         self._conditions.append(bits)
         self._ids += _encode_text(record.device_id) + _SEPARATOR
+
+    def remove_device(self, number: int) -> None:
+        self._conditions[number] = 0
 
     @cached_property
     def counts(self) -> dict[str, Counter[str]]:
@@ -66,13 +79,13 @@ class DeviceIndex:
 
         Active devices without another condition come last.
         """
-        mask = np.ones(len(self._sites), bool)
+        mask = np.asarray(self._conditions) != 0
         if site:
             mask &= np.asarray(self._sites) == self._site_numbers.get(site, -1)
         if condition:
             mask &= self._match_condition(condition)
-        if text:
-            mask &= self._match_text(_encode_text(text))
+        if pattern := _encode_text(text):  # A lone diacritic folds to nothing.
+            mask &= self._match_text(pattern)
         is_normal = np.asarray(self._conditions) | _NORMAL_BITS == _NORMAL_BITS
         return np.concatenate([np.flatnonzero(mask & ~is_normal), np.flatnonzero(mask & is_normal)])
 

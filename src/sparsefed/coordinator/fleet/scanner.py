@@ -23,7 +23,7 @@ class FleetScanner:
         self._context = context
         self._lock = asyncio.Lock()
         self._polled_task: asyncio.Task[FleetScan] | None = None
-        self._searched_version = self._rollback_version = 0
+        self._searched_version = self._rollback_version = self._reset_version = 0
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
         """The monotonic times of `latest`."""
@@ -47,6 +47,9 @@ class FleetScanner:
             start_time = time.monotonic()
             generation = (await read_secrets(self._context)).generation
             scan = FleetScan(view, generation, await self._find_rollback_version(view.head))
+            scan.untrained_version = max(
+                self._reset_version, view.head.version - view.head.model_age
+            )
             for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
                 # A limit would not do: etcd visits every key up to the range's end to count them.
                 keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
@@ -61,5 +64,9 @@ class FleetScanner:
         for record in await read_versions(self._context.metadata, first_version, head.version):
             if record.rollback_target is not None:
                 self._rollback_version = record.version
+                if record.rollback_target == 0:
+                    self._reset_version = record.version
+                elif record.rollback_target < self._reset_version:
+                    self._reset_version = 0
         self._searched_version = head.version
         return self._rollback_version

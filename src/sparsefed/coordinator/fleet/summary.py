@@ -1,7 +1,9 @@
 """The aggregates of one scan of all device records."""
 
 import bisect
+import heapq
 import statistics
+from array import array
 from collections import Counter, defaultdict
 from functools import cached_property
 from typing import Any
@@ -60,6 +62,10 @@ class GroupSummary(msgspec.Struct):
     behind_count: int = 0
     forecast_errors: ErrorReports = msgspec.field(default_factory=ErrorReports)
     """Like `regression_errors`, for the forecasts that devices emitted in their last 7 days."""
+    overrun_count: int = 0
+    """Devices that have reported today that their wire meter exceeded a day's budget."""
+    unreachable_quarantined_count: int = 0
+    """Devices that `activities` has as unreachable, and `states` as quarantined."""
 
     @property
     def state_counts(self) -> dict[DeviceState, int]:
@@ -100,6 +106,8 @@ class GroupSummary(msgspec.Struct):
         self.forecast_errors.merge(other.forecast_errors)
         self.error_age_sum += other.error_age_sum
         self.over_budget_count += other.over_budget_count
+        self.overrun_count += other.overrun_count
+        self.unreachable_quarantined_count += other.unreachable_quarantined_count
         self.connected_count += other.connected_count
         _add_counts(self.activities, other.activities)
 
@@ -135,11 +143,17 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The largest share of its own budget that a device has used today."""
     current_model_count: int = 0
     """Devices that hold a version of the current model."""
+    quorum_time: float | None = None
+    """The check-in time of the idle device that would complete the quorum, if one would."""
 
 
 class FleetScan:
     def __init__(self, view: ClusterView, secret_generation: int, rollback_version: int) -> None:
         self.rollback_version = rollback_version
+        self.untrained_version = 0
+        """The version at which training last started from the initial weights."""
+        self._revoked_devices: dict[str, tuple[int, GroupSummary]] = {}
+        self._idle_check_in_times = array("d")
         self._secret_generation = secret_generation
         self._retired_secret_count = self._current_model_count = 0
         self.view = view
@@ -173,8 +187,16 @@ class FleetScan:
             group.states[state] += 1
         group.activities[activity] = group.activities.get(activity, 0) + 1
         used_share = classifier.get_used_share(record)
-        group.over_budget_count += used_share > 1
-        self.index.add_device(record, state, activity, used_share > 1)
+        is_over_budget = used_share > 1 and classifier.is_over_budget(record)
+        has_overrun = classifier.get_overrun_bytes(record) > 0
+        group.over_budget_count += is_over_budget
+        group.overrun_count += has_overrun
+        if state is DeviceState.QUARANTINED and activity is Activity.UNREACHABLE:
+            group.unreachable_quarantined_count += 1
+        self._remove_replaced_device(record.device_id)
+        if record.revoked:
+            self._revoked_devices[record.device_id] = len(self.index), group
+        self.index.add_device(record, state, activity, is_over_budget, has_overrun)
         if record.secret_generation < self._secret_generation and not record.revoked:
             self._retired_secret_count += 1
         if contact is None or record.revoked:
@@ -183,12 +205,14 @@ class FleetScan:
         version = record.acknowledged_version
         if version is not None and version >= self._first_version and record.quarantine is None:
             self._contributor_counts[activity] += 1
+        if activity is Activity.IDLE:
+            self._idle_check_in_times.append(contact.next_check_in)
         used_bytes = classifier.get_used_bytes(record)
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
         self._maximum_budget_share = max(self._maximum_budget_share, used_share)
         self._budget_counts[bisect.bisect_left(BUDGET_BOUNDS, used_share)] += 1
-        lag = view.head.version - get_held_version(record, contact)
+        lag = max(view.head.version - get_held_version(record, contact), 0)
         self._current_model_count += lag <= view.head.version - view.head.model_version
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
         self._version_counts[record.agent_version] += 1
@@ -203,10 +227,27 @@ class FleetScan:
             group.forecast_errors.add(percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
-        if (report := record.error_report) and report.version >= view.head.model_version:
+        # A faulty device can name a version that has not been published.
+        report = record.error_report
+        if report and view.head.model_version <= report.version <= view.head.version:
             self.reports[report.version][record.tier].add(report.percent)
             if state is DeviceState.ACTIVE:
                 self._add_active_report(group, report)
+
+    def _remove_replaced_device(self, device_id: str) -> None:
+        """A replacement has a higher number than the revoked record of its `device_id`."""
+        if replaced := self._revoked_devices.pop(device_id, None):
+            number, group = replaced
+            self.index.remove_device(number)
+            group.states[DeviceState.REVOKED] -= 1
+            group.activities[Activity.REVOKED] -= 1
+            if not group.activities[Activity.REVOKED]:
+                del group.activities[Activity.REVOKED]
+
+    def _find_quorum_time(self, total: GroupSummary) -> float | None:
+        counts, times = Counter(total.activities), self._idle_check_in_times
+        count = self.view.control.plan.quorum - counts[Activity.STAGED] - counts[Activity.TRAINING]
+        return heapq.nsmallest(count, times)[-1] if 0 < count <= len(times) else None
 
     def _add_active_report(self, group: GroupSummary, report: ErrorReport) -> None:
         self.active_reports.append(self._distinct_reports.setdefault(report, report))
@@ -245,7 +286,7 @@ class FleetScan:
         tiers = {tier: GroupSummary() for tier in TIERS}
         sites: defaultdict[str, GroupSummary] = defaultdict(GroupSummary)
         for (site, tier), group in self._groups.items():
-            for summary in (total, tiers[tier], sites[site]):
+            for summary in (total, tiers[tier], sites[site]) if group.activities else ():
                 summary.merge(group)
         return FleetSummary(
             time=self.view.convert_to_utc(self.view.time),
@@ -262,4 +303,5 @@ class FleetScan:
             maximum_budget_share=self._maximum_budget_share,
             current_model_count=self._current_model_count,
             retired_secret_count=self._retired_secret_count,
+            quorum_time=self.view.convert_to_utc(self._find_quorum_time(total)),
         )

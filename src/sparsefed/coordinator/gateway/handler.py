@@ -20,6 +20,7 @@ from sparsefed.coordinator.gateway.credentials import (
     SignedMessage,
 )
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
+from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.protocol import framing
@@ -63,6 +64,7 @@ class Gateway:
         self._retired_server_names = set(map(get_server_name, retired_generations))
         self._admission = Admission(context, self._credentials.secrets)
         self._metrics = RequestMetrics(context.cache_directory)
+        self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
         self._request_count = 0
         self._upload_bytes = 0
         self.smallest_daily_bytes = MAXIMUM_DAILY_BYTES
@@ -100,7 +102,7 @@ class Gateway:
         except framing.UnsupportedVersionError:
             status = HTTPStatus.UPGRADE_REQUIRED
         except framing.AuthenticationError as error:
-            self._metrics.record_rejection(error.rejection)
+            self._rejections.record_rejection(error.rejection)
             status = HTTPStatus.UNAUTHORIZED
         except (DecodeError, ConnectionError, TimeoutError):
             status = HTTPStatus.BAD_REQUEST

@@ -17,7 +17,19 @@ def advance_day(ledger: Ledger, day: int) -> Ledger:
     """Return the ledger of `day`. Charges, credit and the transfer expire with their day."""
     if day <= ledger.day:
         return ledger
-    return Ledger(day, transfer=Transfer(ledger.transfer.number), daily_bytes=ledger.daily_bytes)
+    # A device with lost state sets its meter to the budget, and then adds its last exchange.
+    is_reliable = not (ledger.is_meter_lost or ledger.unmetered_bytes)
+    return Ledger(
+        day,
+        transfer=Transfer(ledger.transfer.number),
+        daily_bytes=ledger.daily_bytes,
+        previous_limit_bytes=get_limit_bytes(ledger) if is_reliable else 0,
+    )
+
+
+def get_limit_bytes(ledger: Ledger) -> int:
+    """Return the largest budget that the device has had on the ledger's day, or 0 if unknown."""
+    return max(ledger.daily_bytes, ledger.earlier_daily_bytes)
 
 
 def is_repeat(ledger: Ledger, transfer_number: int) -> bool:
@@ -39,6 +51,12 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
     daily_bytes = view.control.plan.daily_bytes
     spent_bytes = get_spent_bytes(ledger, check_in)
     is_lost = _is_meter_lost(ledger, check_in, view)
+    if get_limit_bytes(ledger) > daily_bytes:
+        ledger = replace(ledger, earlier_daily_bytes=get_limit_bytes(ledger))
+    if check_in.day < ledger.day and ledger.previous_limit_bytes:
+        # A meter above the budget permits no contact, so only the next day's first one reports it.
+        excess_bytes = check_in.spent_bytes - check_in.carried_bytes - ledger.previous_limit_bytes
+        ledger = replace(ledger, previous_overrun_bytes=max(excess_bytes, 0))
     counted = replace(
         ledger,
         metered_bytes=spent_bytes,

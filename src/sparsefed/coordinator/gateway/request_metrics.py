@@ -4,21 +4,14 @@ import asyncio
 import contextlib
 import os
 import zlib
-from collections.abc import Mapping
 from pathlib import Path
 
 import psutil
-from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, generate_latest
-from prometheus_client.core import CounterMetricFamily
+from prometheus_client import CollectorRegistry, Histogram, Metric, generate_latest
 from prometheus_client.parser import text_string_to_metric_families
-
-from sparsefed.protocol.framing import Rejection
 
 _DIRECTORY_NAME = "metrics"
 _HISTOGRAM_NAME = "sparsefed_request_seconds"
-_REJECTIONS_NAME = "sparsefed_rejected_credentials"
-_REJECTIONS_HELP = "Requests whose token, device secret or factory key was rejected."
-_REJECTIONS_LABELS = ("reason", "process")
 _BUCKET_SECONDS = (0.01, 0.05, 0.25, 1, 2, 10, 60)
 _WRITE_DELAY_SECONDS = 2.0
 
@@ -37,16 +30,7 @@ class RequestMetrics:
             registry=self._registry,
             buckets=_BUCKET_SECONDS,
         )
-        self._rejections = Counter(
-            _REJECTIONS_NAME, _REJECTIONS_HELP, _REJECTIONS_LABELS, registry=self._registry
-        )
-        for rejection in Rejection:  # Prometheus sees no increase in a series' first sample.
-            self._rejections.labels(rejection, self._process_id)
         self._is_write_scheduled = False
-
-    def record_rejection(self, rejection: Rejection) -> None:
-        """The `record_request` of the same request writes the count."""
-        self._rejections.labels(rejection, self._process_id).inc()
 
     def record_request(self, outcome: str, seconds: float) -> None:
         self._histogram.labels(outcome, self._process_id).observe(seconds)
@@ -65,14 +49,9 @@ class RequestMetrics:
             path.replace(self._path)
 
 
-def collect_request_metrics(
-    cache_directory: Path, controller_rejections: Mapping[str, int]
-) -> list[Metric]:
+def collect_request_metrics(cache_directory: Path) -> list[Metric]:
     """Return the metrics of the running processes, and delete the files of those that exited."""
-    rejections = CounterMetricFamily(_REJECTIONS_NAME, _REJECTIONS_HELP, labels=_REJECTIONS_LABELS)
-    for reason, count in controller_rejections.items():
-        rejections.add_metric([reason, str(os.getpid())], count)
-    families: dict[str, Metric] = {_REJECTIONS_NAME: rejections}
+    families: dict[str, Metric] = {}
     for path in (cache_directory / _DIRECTORY_NAME).glob("*.prom"):
         if psutil.pid_exists(int(path.stem)):
             with contextlib.suppress(zlib.error):

@@ -60,7 +60,8 @@ async def _start_fast_pace(fleet: FleetScanner, view: ClusterView, now: float) -
     if (scan := await fleet.poll_scan(dataclasses.replace(view, time=now))) is None:
         return None
     total = scan.summary.total
-    lacks_data = total.activities.get(Activity.CANNOT_TRAIN, 0) > total.connected_count / 2
+    activities = Activity.STALE_TELEMETRY, Activity.CANNOT_TRAIN
+    lacks_data = sum(total.activities.get(key, 0) for key in activities) > total.connected_count / 2
     pace = Pace.NORMAL if lacks_data else Pace.FAST
     return replace(view.control.progress, pace=pace, sample_time=now)
 

@@ -26,7 +26,12 @@ _SURPLUS_FACTOR = 2
 # Before this many aborts, a missing upload or check-in is taken for a transient fault.
 _STALLED_ROUND_COUNT = 2
 _RECENT_VERSION_COUNT = 4
-_SILENT_ACTIVITIES = Activity.NEVER_SEEN, Activity.UNREACHABLE, Activity.LATE_CHECK_IN
+_SILENT_ACTIVITIES = (
+    Activity.NEVER_SEEN,
+    Activity.BACKING_OFF,
+    Activity.UNREACHABLE,
+    Activity.LATE_CHECK_IN,
+)
 # A few participants have long rounds, whose end a returning fleet should not have to wait for.
 _REDUCED_PLAN_INTERVAL_SECONDS = 240.0
 # A plan tolerates this relative error, because its quorum is far below its cohort.

@@ -299,6 +299,8 @@ class Clock(Record, frozen=True):
     """A recent cluster time, and so a lower bound after all machines have rebooted."""
     reboot_utc_offset: float | None = None
     """`utc_offset` when all machines last rebooted, until a day has started at midnight."""
+    outage: tuple[float, float] | None = None
+    """The start and the end of the last long period without a leader."""
 
 
 class Lease(Record, frozen=True):
@@ -330,6 +332,12 @@ class Ledger(Record, frozen=True):
     daily_bytes: int = 0
     """The budget in the last reply to a check-in, or 0 if it is unknown."""
     is_meter_lost: bool = False
+    earlier_daily_bytes: int = 0
+    """The largest budget that the device had on `day` before a lower one, or 0."""
+    previous_limit_bytes: int = 0
+    """The largest budget of the device's previous day. 0 if its meter's count was unreliable."""
+    previous_overrun_bytes: int = 0
+    """The excess of the wire meter's final count for that day over `previous_limit_bytes`."""
 
 
 class Receipt(Record, frozen=True):

@@ -58,9 +58,16 @@ ACTIVITIES = {
         "Its last check-in came from agent 0.1.0, which this cluster refuses with status 426.",
         "Upgrade the agent. It keeps its state.",
     ),
+    Activity.BACKING_OFF: ActivityRow(
+        "backing off after an outage of the cluster",
+        "It missed its check-in while the cluster was unavailable.",
+        "Devices return by themselves, within about twice the length of the outage.",
+        Severity.WARNING,
+    ),
     Activity.UNREACHABLE: ActivityRow(
         "silent",
-        "It missed its check-in: it is off, its agent has stopped, or it cannot reach a gateway.",
+        "It missed its check-in: it is off, its agent has stopped, it cannot reach a gateway, or "
+        "failed transfers have spent its budget.",
         "For a whole site, check its uplink and power; for all sites, the load balancer and the "
         "device port. Otherwise read the agent's log: status 426 means that it needs an upgrade.",
     ),
@@ -95,9 +102,14 @@ ACTIVITIES = {
         "It gets no assignment, because its telemetry has another row interval than the fleet's.",
         "Write the rows at the fleet's interval.",
     ),
+    Activity.STALE_TELEMETRY: ActivityRow(
+        "without new telemetry rows",
+        "It cannot train, because its telemetry file is absent or gets no new rows with a target.",
+        "Check the program that writes the telemetry file. The agent's log dates the newest row.",
+    ),
     Activity.CANNOT_TRAIN: ActivityRow(
         "without usable telemetry",
-        "It cannot train, because it has too few usable telemetry rows.",
+        "It cannot train, because it has too few usable telemetry rows, or the newest are faulty.",
         "Run 'sparsefed check-telemetry' on the telemetry file.",
     ),
     Activity.OTHER_MODEL: ActivityRow(
@@ -126,6 +138,12 @@ ACTIVITIES = {
         "with the daily budget spent",
         "The rest of its daily budget does not pay for another contact.",
         "Training continues there on the next UTC day. If this repeats, look for packet loss.",
+        Severity.WARNING,
+    ),
+    Activity.EARLIER_BUDGET_SPENT: ActivityRow(
+        "waiting under an earlier, lower budget",
+        "It spent its budget before that was raised, and waits until its next check-in.",
+        "A device learns a new budget at its next check-in, on the next UTC day at the earliest.",
         Severity.WARNING,
     ),
     Activity.REPEATED_TRANSFER: ActivityRow(

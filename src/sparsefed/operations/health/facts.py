@@ -7,6 +7,9 @@ from functools import cached_property
 from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
+from sparsefed.operations.health.activities import ACTIVITIES
+from sparsefed.operations.presentation import format_time
+from sparsefed.operations.quality import WARM_UP_VERSION_COUNT
 from sparsefed.units import SECONDS_PER_DAY
 
 # After a round that is sealed early, the next version is due within two rounds.
@@ -14,7 +17,7 @@ _VERSION_ROUND_COUNT = 2
 _STALL_SECONDS = 6 * 3600
 _MINIMUM_REPORT_COUNT = 5
 _MAXIMUM_SCAN_AGE_SECONDS = 1800
-_PLANNED = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS)
+_EXPECTED_BACK = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS, Activity.BACKING_OFF)
 _DISCONNECTED = {
     Activity.NEVER_SEEN,
     Activity.OUTDATED_AGENT,
@@ -54,6 +57,17 @@ class Facts:
         ]
 
     @property
+    def is_model_warming_up(self) -> bool:
+        """Whether a new model has yet to catch up with the devices' regressions."""
+        status, errors = self.status, self.total.regression_errors
+        return (
+            status.last_good_version == 0
+            and not status.is_worse_than_regression
+            and status.version - status.model_version < WARM_UP_VERSION_COUNT
+            and (errors.mean_ratio or 0) > 1
+        )
+
+    @property
     def lacks_recent_scan(self) -> bool:
         """A node of release 0.2.0 reports no activities."""
         is_recent = self.fleet and self.status.time - self.fleet.time < _MAXIMUM_SCAN_AGE_SECONDS
@@ -77,7 +91,15 @@ class Facts:
             return self.total.states[DeviceState.QUARANTINED]
         if activity is Activity.OVER_BUDGET:
             return self.total.over_budget_count
-        return self.total.activities.get(activity, 0)
+        return self._activity_counts[activity]
+
+    @cached_property
+    def _activity_counts(self) -> Counter[Activity]:
+        """A quarantined device counts as that also while it is off, as in the device states."""
+        counts = Counter({key: self.total.activities.get(key, 0) for key in Activity})
+        counts[Activity.UNREACHABLE] -= self.total.unreachable_quarantined_count
+        counts[Activity.QUARANTINED] += self.total.unreachable_quarantined_count
+        return counts
 
     def get_share(self, activity: Activity) -> float:
         """Return the share among the devices that have checked in, or that have `activity`."""
@@ -96,9 +118,9 @@ class Facts:
 
     @property
     def is_model_protected(self) -> bool:
-        """Whether the automatic quorum stops a remnant, and no site setting is the cause."""
+        """Whether the automatic quorum stops a remnant, and too few devices are expected back."""
         status = self.status
-        planned_count = sum(map(self.count_devices, (*READY, *_PLANNED)))
+        planned_count = sum(map(self.count_devices, (*READY, *_EXPECTED_BACK)))
         is_automatic = self.is_collecting and status.settings.quorum is None
         return is_automatic and planned_count < status.required_count
 
@@ -115,6 +137,14 @@ class Facts:
         )
 
     @property
+    def quorum_note(self) -> str:
+        """A sentence on when enough devices will have checked in, with a leading space."""
+        time = self.fleet.quorum_time if self.fleet else None
+        if time is None or time <= self.status.time:
+            return ""
+        return f" Enough devices are due by {format_time(time)}."
+
+    @property
     def is_stall_unexplained(self) -> bool:
         """Whether devices that look ready have not completed the version for hours."""
         status = self.status
@@ -129,7 +159,7 @@ class Facts:
     @cached_property
     def stall_cause(self) -> Activity | None:
         """Why the version is late. None if enough devices are ready to complete it."""
-        counts = Counter({key: self.total.activities.get(key, 0) for key in Activity})
+        counts = self._activity_counts.copy()
         del counts[Activity.REVOKED]
         plan, ready_count = self.status.plan, sum(counts.pop(key) for key in READY)
         ready_share = ready_count / max(self.status.participant_count or self.device_count, 1)
@@ -140,7 +170,17 @@ class Facts:
         connected = Counter({key: counts[key] for key in counts if key not in _DISCONNECTED})
         if ready_count < plan.quorum <= ready_count + connected.total():
             counts = connected
-        return max(+counts, key=counts.__getitem__, default=None)
+        causes = list(+counts)
+        if self.status.settings.quorum:  # An automatic quorum follows the devices that return.
+            missing_count = plan.quorum - ready_count
+            causes = [key for key in causes if _count_up_to(counts, key) >= missing_count] or causes
+        return max(causes, key=counts.__getitem__, default=None)
+
+
+def _count_up_to(counts: Counter[Activity], activity: Activity) -> int:
+    """Return the number of devices whose obstacle is at most as severe as `activity`."""
+    severity = ACTIVITIES[activity].stall_severity
+    return sum(count for key, count in counts.items() if ACTIVITIES[key].stall_severity <= severity)
 
 
 def _is_worse_than_persistence(group: GroupSummary) -> bool:

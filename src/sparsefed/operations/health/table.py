@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
 from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.coordinator.fleet.index import OVERRUN
 from sparsefed.operations.health.activities import ACTIVITIES, Severity
 from sparsefed.operations.health.facts import Facts
 
@@ -157,7 +158,7 @@ CONDITIONS = (
         NOTICE,
         lambda facts: facts.is_version_late and facts.stall_cause is None,
         "The next version is late, with {status.staged_update_count:,} of "
-        "{status.plan.quorum:update}.",
+        "{status.plan.quorum:update}.{facts.quorum_note}",
         "It is published once enough devices have had their turn.",
     ),
     # The model
@@ -169,6 +170,13 @@ CONDITIONS = (
         "Undo the last change of firmware or settings, or quarantine the affected devices. "
         "Then run 'sparsefed rollback {status.last_good_version}'.",
         "SparsefedModelWorseThanRegression",
+    ),
+    Condition(
+        "model_warming_up",
+        NOTICE,
+        lambda facts: facts.is_model_warming_up,
+        "The model is new, and does not beat the devices' own regressions yet.",
+        "That is normal for its first versions.",
     ),
     Condition(
         "rollback_unconfirmed",
@@ -270,16 +278,27 @@ CONDITIONS = (
         ACTIVITIES[Activity.SITE_PAUSED].advice,
         query={"view": "settings"},
     ),
+    Condition(
+        "budget_overrun",
+        WARNING,
+        lambda facts: facts.total.overrun_count,
+        "The wire meter has exceeded a day's budget on {value:device}.",
+        "Look for failed transfers in the agent's log, and upgrade an older agent.",
+        query={"condition": OVERRUN},
+    ),
+    *_create_device_conditions(Activity.BACKING_OFF, 1),
     *_create_device_conditions(Activity.UNREACHABLE, 0.3, "SparsefedDevicesSilent"),
     *_create_device_conditions(Activity.OUTDATED_AGENT, 0.3, "SparsefedDevicesSilent"),
     *_create_device_conditions(Activity.QUARANTINED, 0.02, "SparsefedDevicesQuarantined"),
     *_create_device_conditions(Activity.NEVER_SEEN, 0.999),
     *_create_device_conditions(Activity.STATE_LOST, 0.3),
     *_create_device_conditions(Activity.OTHER_INTERVAL, 0.3),
+    *_create_device_conditions(Activity.STALE_TELEMETRY, 0.3),
     *_create_device_conditions(Activity.CANNOT_TRAIN, 0.3),
     *_create_device_conditions(Activity.OTHER_MODEL, 0.3),
     *_create_device_conditions(Activity.CATCHING_UP, 1),
     *_create_device_conditions(Activity.METER_STOPPED, 1),
     *_create_device_conditions(Activity.BUDGET_SPENT, 1),
+    *_create_device_conditions(Activity.EARLIER_BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.OVER_BUDGET, 1),
 )

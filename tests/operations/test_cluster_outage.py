@@ -1,0 +1,44 @@
+"""After the cluster's own outage, its devices are not taken for broken ones."""
+
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from sparsefed.coordinator.clock.wall_clock import compute_clock
+from sparsefed.coordinator.fleet.summary import FleetScan
+from sparsefed.coordinator.state.cluster_time import ClockReading
+from sparsefed.coordinator.state.records import Clock, Contact, DeviceRecord
+from sparsefed.coordinator.state.view import read_view
+from tests.support.coordinator_harness import CoordinatorHarness
+
+OUTAGE_SECONDS = 300
+
+
+@pytest.mark.parametrize(
+    ("due_seconds", "elapsed_seconds", "activity"),
+    [
+        (5, 10, "backing_off"),
+        (5, 3 * OUTAGE_SECONDS, "unreachable"),
+        (-100, 10, "unreachable"),
+        (OUTAGE_SECONDS + 5, 30, "unreachable"),
+    ],
+    ids=["due in the outage", "past its backoff", "silent before", "due afterwards"],
+)
+async def test_outage_explains_only_the_check_ins_that_it_prevented(
+    tmp_path, due_seconds, elapsed_seconds, activity
+):
+    context = (await CoordinatorHarness.create(tmp_path)).context
+    view = await read_view(context)
+    await context.metadata.close()
+    clock, end = Clock(view.clock.day), OUTAGE_SECONDS + elapsed_seconds
+    for seconds in (0, *range(OUTAGE_SECONDS, end, 10)):
+        reading = ClockReading(boot_id="boot", uptime=seconds, wall_time=view.time + seconds)
+        clock = compute_clock(clock, {"node0": reading})
+    scan = FleetScan(dataclasses.replace(view, clock=clock, time=view.time + end), 0, 0)
+    due_time = view.time + due_seconds
+    contact = Contact(due_time - 5, 0, 1, 0, next_check_in=due_time, round_seconds=5)
+    scan.add_device(replace(DeviceRecord("a", "Oslo", 128, 0, enrollment_id=1), contact=contact))
+
+    assert scan.summary.total.activities == {activity: 1}
+    assert scan.summary.sites["Oslo"].has_outage == (activity == "unreachable")
