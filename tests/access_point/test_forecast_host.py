@@ -10,8 +10,10 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.model.weights import compute_shell_checksum
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.messages import Part
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
@@ -49,7 +51,7 @@ class Firmware:
         class SimulatedClockHost(ForecastHost):
             get_uptime = get_wall_time = lambda _: self.time
 
-        agent = Agent(CREDENTIAL, MANIFEST, self.storage)
+        self.agent = agent = Agent(CREDENTIAL, MANIFEST, self.storage)
         self.host = SimulatedClockHost(
             agent, self.path, ReadOptions(), self._text_output, forecast_path=self.forecast_path
         )
@@ -226,3 +228,12 @@ def test_smallest_tier_fits_to_its_newest_rows_only(tmp_path):
     firmware = Firmware(tmp_path, row_count=8_200)
     assert firmware.host.source.get_telemetry().row_count == 8_064
     assert 5 < firmware.get_current_forecast() < 60
+
+
+def test_first_version_is_fitted_by_the_poll_before_its_training(tmp_path):
+    firmware = Firmware(tmp_path)
+    model = firmware.agent.model
+    model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(model.get_lattice())), b"")
+    firmware.host.poll()  # No time has passed since the last one.
+    line = firmware.list_lines()[-1]
+    assert (line["model_version"], line["source"]) == (1, "model")

@@ -93,6 +93,7 @@ class ForecastHost(Host):
         self._forecast_path = forecast_path
         self._newest_line = self._saved_line = ""
         self._next_poll_uptime = -math.inf
+        self._was_usable = False
         if forecast_path is not None:
             with self._record_errors(DeviceFault.OUTPUT, "delete unfinished forecast files"):
                 delete_temporary_files(forecast_path)
@@ -142,7 +143,9 @@ class ForecastHost(Host):
         self.source.freshness.record_coordinator_time(unix_time)
 
     def poll(self) -> None:
-        if self.get_uptime() >= self._next_poll_uptime:
+        # The fits must follow the first version before training starts, which has no room for them.
+        was_usable, self._was_usable = self._was_usable, self._model.is_usable
+        if self.get_uptime() >= self._next_poll_uptime or was_usable != self._was_usable:
             deadline = self.get_uptime() + _POLL_INTERVAL_SECONDS
             self.write_forecasts()
             while self.stream.has_backlog and self.get_uptime() < deadline:
