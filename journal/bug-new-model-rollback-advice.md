@@ -13,3 +13,6 @@ alert. `status` has a notice instead.
 persistence warns. The reported pilots cleared by version 19; 100 is a margin, not a measurement.
 
 **Tests.** `test_untrained_model_is_not_advised_to_roll_back`, `test_model_that_never_becomes_good_raises_the_alert`.
+
+**Failed attempt.** The first fix took a last good version of 0 for none, and so missed a model that was good at version
+0 and then became bad. `ModelHealth.good_untrained_version` now tells them apart.

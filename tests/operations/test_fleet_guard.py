@@ -118,6 +118,12 @@ def test_model_that_never_becomes_good_raises_the_alert(untrained_version):
     assert is_worse(WARM_UP_VERSION_COUNT)
 
 
+@pytest.mark.parametrize("version", [0, 500])
+def test_model_with_good_initial_weights_has_no_warm_up(version):
+    health = assess_model([Comparison(version, False)] * 5, None, version)
+    assert assess_model([Comparison(version + 1, True)] * 5, health, version).is_worse
+
+
 def test_report_on_an_unpublished_version_does_not_disable_the_alert(cluster):
     faulty, *devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(7)])
     cluster.start_next_round()
@@ -137,7 +143,7 @@ async def test_stored_health_with_an_unpublished_version_is_reset(tmp_path):
     await update_model_health(metadata, [Comparison(0, False)] * 5, 0)
     [entry] = await metadata.read([MODEL_HEALTH_KEY])
     await metadata.close()
-    assert decode_value(ModelHealth, entry.value) == ModelHealth(0, False, 0)
+    assert decode_value(ModelHealth, entry.value) == ModelHealth(0, False, 0, 0)
 
 
 def test_status_names_the_faults_that_a_device_reports(cluster, devices):

@@ -69,7 +69,7 @@ def describe_model_health(status: ClusterStatus) -> str:
     if status.is_worse_than_regression:
         return f"worse than most regressions; the last good version is {status.last_good_version}"
     if status.last_good_version == 0:
-        return "no alert; no version has been confirmed as good yet"
+        return "no alert; no trained version has been confirmed as good yet"
     return f"no alert; the last version confirmed as good is {status.last_good_version}"
 
 

@@ -57,7 +57,11 @@ def assess_model(
     health = replace(health, version=recent[-1].version)
     excess_count = sum(comparison.is_worse for comparison in recent) - len(recent) / 2
     is_new = 0 <= health.version - untrained_version < WARM_UP_VERSION_COUNT
-    if is_new and health.last_good_version <= untrained_version:
+    was_good = (
+        health.last_good_version > untrained_version
+        or health.good_untrained_version == untrained_version
+    )
+    if is_new and not was_good:
         health = replace(health, is_worse=False)
     elif excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
         return replace(health, is_worse=True)
@@ -69,6 +73,8 @@ def assess_model(
     if len(good_versions) >= _GOOD_COMPARISON_SHARE * len(older):
         good_version = statistics.median_low(good_versions)
         health = replace(health, last_good_version=max(good_version, health.last_good_version))
+        if good_version == untrained_version:
+            health = replace(health, good_untrained_version=good_version)
     return replace(health, is_worse=False)
 
 

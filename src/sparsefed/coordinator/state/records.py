@@ -573,6 +573,8 @@ class ModelHealth(Record, frozen=True):
     """The newest version in those reports."""
     is_worse: bool
     last_good_version: int
+    good_untrained_version: int | None = None
+    """A version with the initial weights that was good: a `last_good_version` of 0 may be none."""
 
 
 def get_change_key(change_number: int) -> str:
