@@ -82,7 +82,7 @@ def invert_bytes(agent, start, stop):
 
 
 @pytest.mark.parametrize(
-    ("size", "density"), [(1_625_000, 1.0), (1_625_000, 0.1), (16_250_000, 0.02)]
+    ("size", "density"), [(1_625_000, 1.0), (1_625_000, 0.1), (16_250_000, 0.1)]
 )
 def test_changes_of_the_trainer_reconcile_across_power_losses(size, density):
     agent, trainer = create_flat_agent(size), IntegerTrainer(density=density)
