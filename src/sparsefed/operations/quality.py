@@ -79,7 +79,7 @@ def assess_model(
 
 
 async def update_model_health(
-    metadata: MetadataStore, comparisons: Sequence[Comparison], untrained_version: int
+    metadata: MetadataStore, comparisons: Sequence[Comparison], untrained_version: int = 0
 ) -> None:
     """Store the result of `assess_model`, and log the start and the end of an alert."""
     entry, head_entry = await metadata.read([MODEL_HEALTH_KEY, HEAD_KEY])
