@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from sparsefed.cluster.health.comparison import Anomaly, Sample, SampleWindow, needs_slow_disk
+from sparsefed.cluster.health.link_load import LinkRates
 from sparsefed.cluster.health.monitor import HealthMonitor
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.device.transport import create_ssl_context
@@ -70,6 +71,39 @@ def test_outlier_is_slow(samples, peer, expected):
 )
 def test_node_is_not_slow_without_a_majority_that_is_much_faster(samples, peers):
     assert find_anomaly(samples, *peers) is None
+
+
+def add_traffic(sample, count, received=0, sent=0):
+    return [sample._replace(link_rates=LinkRates(received, sent))] * count
+
+
+def list_anomalies(samples):
+    """Return each sample's result, like the monitor of a node with two fast peers."""
+    window, reports = SampleWindow(), [create_window([FAST] * 8).create_report(True)] * 2
+    return [window.add_sample(sample) or window.find_anomaly(reports, 2) for sample in samples]
+
+
+@pytest.mark.parametrize("symptom", [DELAYED, LOSSY])
+@pytest.mark.parametrize("direction", LinkRates._fields)
+def test_burst_that_fills_the_link_makes_no_node_slow(symptom, direction):
+    calm, burst = add_traffic(FAST, 8, 250_000, 250_000), {direction: 1_250_000}
+    retransmission_timeout = add_traffic(symptom, 8)
+    samples = calm + add_traffic(symptom, 24, **burst) + retransmission_timeout + calm
+    assert not any(list_anomalies(samples))
+
+
+def test_link_that_alone_stays_saturated_is_slow():
+    assert list_anomalies(add_traffic(DELAYED, 80, sent=1_250_000))[-1]
+
+
+def test_link_that_carries_less_than_before_is_slow_at_once():
+    history = add_traffic(FAST, 8, sent=50_000_000) + add_traffic(FAST, 8, sent=1_250_000)
+    assert list_anomalies(history + add_traffic(DELAYED, 3, sent=1_250_000))[-1]
+
+
+def test_node_with_a_saturated_link_is_no_reference_for_others():
+    window = create_window(add_traffic(DELAYED, 4, sent=1_250_000) + [FAST] * 8)
+    assert not window.create_report(is_ready=True).is_healthy
 
 
 @pytest.mark.parametrize(

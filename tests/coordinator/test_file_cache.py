@@ -1,4 +1,6 @@
 import asyncio
+import fcntl
+from functools import partial
 
 from sparsefed.coordinator.downloads import file_cache
 from sparsefed.coordinator.downloads.file_cache import FileCache
@@ -34,3 +36,20 @@ async def test_file_count_exceeds_its_limit_by_at_most_a_sixteenth(tmp_path, mon
     for index in range(100):
         await cache.read_or_compute(str(index), lambda: asyncio.sleep(0, b"difference"))
         assert min(index + 1, 64) <= len(list(tmp_path.iterdir())) <= 68
+
+
+async def test_result_is_computed_while_the_directory_cannot_be_created(tmp_path):
+    (tmp_path / "cache").touch()
+    cache = FileCache(tmp_path / "cache" / "differences")
+    assert await cache.read_or_compute("key", lambda: asyncio.sleep(0, b"first")) == b"first"
+
+    (tmp_path / "cache").unlink()
+    for content in (b"second", b"third"):
+        assert await cache.read_or_compute("key", partial(asyncio.sleep, 0, content)) == b"second"
+
+
+async def test_result_is_computed_while_another_process_keeps_the_lock(tmp_path):
+    with (tmp_path / "key").open("wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        read = FileCache(tmp_path).read_or_compute("key", lambda: asyncio.sleep(0, b"difference"))
+        assert await asyncio.wait_for(read, 20) == b"difference"

@@ -3,7 +3,7 @@
 import asyncio
 import re
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -38,8 +38,9 @@ class BlobDirectory:
 
     def __init__(self, path: Path) -> None:
         path.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(path.parent)
         self._path = path
+        # The first write syncs it, so that a read-only disk still serves its blobs.
+        self._is_parent_synced = False
 
     def get_path(self, key: str) -> Path:
         """Return the file that holds the blob `key`."""
@@ -52,6 +53,9 @@ class BlobDirectory:
         view = memoryview(data).cast("B")
         chunks = (view[start : start + _WRITE_BYTES] for start in range(0, len(view), _WRITE_BYTES))
         try:
+            if not self._is_parent_synced:
+                sync_directory(self._path.parent)
+                self._is_parent_synced = True
             write_atomically(self.get_path(key), chunks)
         except OSError as error:
             raise BlobUnavailableError(f"cannot write blob {key}: {error}") from error
@@ -80,9 +84,10 @@ class BlobDirectory:
         """Delete the blobs below their kind's watermark, and abandoned temporary files."""
         for key in self.list_keys():
             if is_garbage(key, watermarks):
-                self.get_path(key).unlink(missing_ok=True)
+                with suppress(OSError):  # The next pass repeats it, once the disk is writable.
+                    self.get_path(key).unlink()
         for path in self._path.glob(".*.tmp"):
-            with suppress(FileNotFoundError):
+            with suppress(OSError):
                 if time.time() - path.stat().st_mtime > TEMPORARY_FILE_LIFETIME_SECONDS:
                     path.unlink()
 
@@ -102,7 +107,14 @@ class BlobDirectory:
 class LocalBlobStore:
     """A `BlobStore` with one copy, in the directory `path`."""
 
-    def __init__(self, path: Path, on_corruption: CorruptionHandler | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        on_corruption: CorruptionHandler | None = None,
+        on_write_failure: Callable[[int], object] = int,
+    ) -> None:
+        """`on_write_failure` gets the size of each blob that cannot be written."""
+        self._on_write_failure = on_write_failure
         self._directory = BlobDirectory(path)
         self._on_corruption = on_corruption
 
@@ -118,6 +130,10 @@ class LocalBlobStore:
             raise
 
     def _write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
-        key = create_blob_key(kind, version, data)
-        self._directory.write(key, data)
-        return BlobPointer(key, memoryview(data).nbytes)
+        pointer = BlobPointer(create_blob_key(kind, version, data), memoryview(data).nbytes)
+        try:
+            self._directory.write(pointer.key, data)
+        except BlobUnavailableError:
+            self._on_write_failure(pointer.size)
+            raise
+        return pointer

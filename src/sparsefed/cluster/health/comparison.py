@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from sparsefed.cluster.health.link_load import LinkLoad, LinkRates
+
 SLOW_SECONDS = 0.15
 
 _LATENCY_FACTOR = 3
@@ -23,6 +25,9 @@ _RETRANSMISSION_SAMPLE_COUNT = 4
 _MINIMUM_RETRANSMISSION_SHARE = 0.002
 _LOSS_FACTOR = 2
 _TOLERATED_STALL_COUNT = 1
+# Bursts fill equal links in turn. A saturated link is slow only if it alone is, for most of 20 s.
+_SATURATION_SAMPLE_COUNT = 80
+_SATURATION_ANOMALY_COUNT = 60
 
 
 class Sample(NamedTuple):
@@ -36,6 +41,7 @@ class Sample(NamedTuple):
     """Like `segment_count`, of all TCP connections of the machine since the previous sample."""
     is_busy: bool = False
     """Whether the node's own work explains high latencies."""
+    link_rates: LinkRates = LinkRates()
 
 
 class HealthReport(msgspec.Struct, frozen=True):
@@ -57,17 +63,24 @@ class Anomaly(NamedTuple):
 class SampleWindow:
     def __init__(self) -> None:
         self._samples = deque([Sample()] * _SAMPLE_COUNT, _SAMPLE_COUNT)
+        self._link_load = LinkLoad()
+        self._link_anomalies: deque[bool] = deque(maxlen=_SATURATION_SAMPLE_COUNT)
+        """For each recent sample, whether the link was much slower than those of the others."""
 
     def add_sample(self, sample: Sample) -> None:
         self._samples.append(sample)
+        has_high_latency = sample.round_trip_seconds > SLOW_SECONDS or sample.stall_count > 0
+        self._link_load.add_sample(sample.link_rates, has_high_latency)
+        self._link_anomalies.append(False)
 
     def has_high_latency(self) -> bool:
         sample = self._samples[-1]
         return max(sample.round_trip_seconds, sample.sync_seconds) > SLOW_SECONDS
 
     def create_report(self, is_ready: bool) -> HealthReport:
+        is_fast = max(self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)) <= SLOW_SECONDS
         return HealthReport(
-            is_ready and max(self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)) <= SLOW_SECONDS,
+            is_ready and is_fast and not self._link_load.is_saturated,
             statistics.fmean(sample.round_trip_seconds for sample in self._samples),
             statistics.fmean(sample.sync_seconds for sample in self._samples),
             self._get_retransmission_share(),
@@ -86,7 +99,20 @@ class SampleWindow:
 
     def find_anomaly(self, reports: Collection[HealthReport], quorum: int) -> Anomaly | None:
         """`reports` are those of the other voters that are healthy."""
-        round_trip_seconds, sync_seconds = self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)
+        if anomaly := self._find_link_anomaly(reports, quorum):
+            self._link_anomalies[-1] = True
+            is_lasting = sum(self._link_anomalies) >= _SATURATION_ANOMALY_COUNT
+            if is_lasting or not self._link_load.is_saturated:
+                return anomaly
+        _, sync_seconds = self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)
+        limits = [_LATENCY_FACTOR * report.sync_seconds for report in reports]
+        if _exceeds_limits(sync_seconds, SLOW_SECONDS, limits, quorum):
+            affects_devices = self._get_sustained_seconds(_DISK_SAMPLE_COUNT)[1] > SLOW_SECONDS
+            return Anomaly(f"a write to its disk takes {sync_seconds:.2f} s", affects_devices)
+        return None
+
+    def _find_link_anomaly(self, reports: Collection[HealthReport], quorum: int) -> Anomaly | None:
+        round_trip_seconds, _ = self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)
         limits = [_LATENCY_FACTOR * report.round_trip_seconds for report in reports]
         if _exceeds_limits(round_trip_seconds, SLOW_SECONDS, limits, quorum):
             return Anomaly(f"a round trip to the other nodes takes {round_trip_seconds:.2f} s")
@@ -96,10 +122,6 @@ class SampleWindow:
         has_stalls = _exceeds_limits(stall_count, _TOLERATED_STALL_COUNT, limits, quorum)
         if has_stalls and share > _MINIMUM_RETRANSMISSION_SHARE:
             return Anomaly(f"it retransmits {share:.0%} of its packets")
-        limits = [_LATENCY_FACTOR * report.sync_seconds for report in reports]
-        if _exceeds_limits(sync_seconds, SLOW_SECONDS, limits, quorum):
-            affects_devices = self._get_sustained_seconds(_DISK_SAMPLE_COUNT)[1] > SLOW_SECONDS
-            return Anomaly(f"a write to its disk takes {sync_seconds:.2f} s", affects_devices)
         return None
 
     def _get_sustained_seconds(self, count: int) -> tuple[float, float]:

@@ -18,7 +18,14 @@ from sparsefed.cluster.health.comparison import (
     SampleWindow,
     needs_slow_disk,
 )
-from sparsefed.cluster.health.probes import DiskProbe, PeerProbe, read_segment_counts
+from sparsefed.cluster.health.link_load import LinkRates
+from sparsefed.cluster.health.probes import (
+    DiskProbe,
+    PeerProbe,
+    read_byte_counts,
+    read_segment_counts,
+)
+from sparsefed.cluster.health.reachability import wait_for_blob_quorum
 from sparsefed.cluster.node.life_cycle import Event, Phase
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.stores import ReplicatedStores
@@ -38,6 +45,8 @@ _OLDEST_REPORT_SECONDS = 4.0
 _FIRST_HOLD_SECONDS = 5.0
 _MAXIMUM_HOLD_SECONDS = 80.0
 _RECURRENCE_SECONDS = 20.0
+# Every transfer of etcd's leadership pauses the writes, so a node that still serves makes few.
+_TRANSFER_INTERVAL_SECONDS = 20.0
 _ISOLATION_SECONDS = 0.7
 _BULK_WRITE_ISOLATION_SECONDS = 1.2
 # Longer than one slow write stays in the mean of a report.
@@ -60,6 +69,8 @@ class HealthMonitor:
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
         self._hold_seconds = _FIRST_HOLD_SECONDS
         self._transfer: asyncio.Task[None] | None = None
+        self._next_transfer_time = 0.0
+        self._blob_quorum_check: asyncio.Task[None] | None = None
         self._disk_probe_time = 0.0
         self._fast_quorum_time = math.inf
         self._quorum_wait_time = math.inf
@@ -73,6 +84,7 @@ class HealthMonitor:
         return msgspec.json.encode(self._window.create_report(is_ready))
 
     async def run(self) -> None:
+        self._node.set_blob_quorum_missing(False)  # An earlier process may have set it.
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await self._wait_for_activity()
@@ -81,14 +93,18 @@ class HealthMonitor:
                 sample = await self._measure_sample(quorum)
                 self._window.add_sample(sample)
                 self._detect_isolation(tasks, sample)
+                self._check_blob_quorum(tasks, sample)
                 self._detect_slow_quorum(sample, quorum)
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
-                is_transferring = self._transfer is not None and not self._transfer.done()
-                if anomaly and self._node.runs_etcd and not is_transferring:
+                if anomaly and self._node.runs_etcd and self._can_start_transfer():
                     target = min(reports, key=lambda voter: reports[voter].round_trip_seconds)
                     self._transfer = tasks.create_task(self._transfer_leadership(target, anomaly))
+
+    def _can_start_transfer(self) -> bool:
+        is_due = self._node.is_slow() or time.monotonic() >= self._next_transfer_time
+        return is_due and (self._transfer is None or self._transfer.done())
 
     async def _wait_for_activity(self) -> None:
         node = self._node
@@ -128,11 +144,13 @@ class HealthMonitor:
                 self._disk_probe_time = time.monotonic() + _SLOW_DISK_PROBE_SECONDS
 
     async def _measure_sample(self, quorum: int) -> Sample:
-        end_time, start_counts = time.monotonic() + SAMPLE_SECONDS, read_segment_counts()
+        start_time, start_counts = time.monotonic(), read_segment_counts()
+        end_time, start_bytes = start_time + SAMPLE_SECONDS, read_byte_counts()
         await asyncio.sleep(SAMPLE_SECONDS)
         now, counts, probes = time.monotonic(), read_segment_counts(), self._peer_probes.values()
         seconds = sorted(probe.get_seconds() for probe in probes)
         stall_counts = sorted(probe.count_stalls() for probe in probes)
+        byte_counts = zip(start_bytes, read_byte_counts(), strict=True)
         return Sample(
             round_trip_seconds=max(seconds[: quorum - 1], default=0.0),
             sync_seconds=self._disk_probe.get_seconds(),
@@ -140,6 +158,7 @@ class HealthMonitor:
             segment_count=counts[0] - start_counts[0],
             retransmission_count=counts[1] - start_counts[1],
             is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
+            link_rates=LinkRates(*((new - old) / (now - start_time) for old, new in byte_counts)),
         )
 
     def _detect_isolation(self, tasks: asyncio.TaskGroup, sample: Sample) -> None:
@@ -152,6 +171,12 @@ class HealthMonitor:
         is_writing = now < self._node.state.bulk_write_end_time
         if not sample.is_busy or (is_writing and silent_seconds > _BULK_WRITE_ISOLATION_SECONDS):
             self._node.set_isolated(silent_seconds > _ISOLATION_SECONDS)
+
+    def _check_blob_quorum(self, tasks: asyncio.TaskGroup, sample: Sample) -> None:
+        is_checking = self._blob_quorum_check is not None and not self._blob_quorum_check.done()
+        if sample.round_trip_seconds > _ISOLATION_SECONDS and not is_checking:
+            check = wait_for_blob_quorum(self._node, self._stores)
+            self._blob_quorum_check = tasks.create_task(check)
 
     def _detect_slow_quorum(self, sample: Sample, quorum: int) -> None:
         now, probes = time.monotonic(), self._peer_probes.values()
@@ -206,6 +231,7 @@ class HealthMonitor:
         client = self._stores.etcd_client
         try:
             if await transfer_leadership(client, self._node.config, target, seconds):
+                self._next_transfer_time = time.monotonic() + _TRANSFER_INTERVAL_SECONDS
                 logger.info("etcd_leadership_moved", target=target.name, cause=anomaly.description)
         except MetadataUnavailableError as error:
             logger.warning("etcd_leadership_transfer_failed", error=str(error))

@@ -110,6 +110,13 @@ class PeerProbe(Probe):
         self._round_trips.append((self._report_time, self._report_time - self._start_time))
 
 
+def read_byte_counts() -> tuple[int, int]:
+    """Return how many bytes the machine's interfaces, except loopback, have received and sent."""
+    lines = Path("/proc/net/dev").read_bytes().splitlines()[2:]
+    rows = [line.rpartition(b":")[2].split() for line in lines if line.split()[0] != b"lo:"]
+    return sum(int(row[0]) for row in rows), sum(int(row[8]) for row in rows)
+
+
 def read_segment_counts() -> tuple[int, int]:
     """Return how many TCP segments the machine has sent, and how many it has retransmitted."""
     lines = Path("/proc/net/snmp").read_text("ascii").splitlines()

@@ -59,7 +59,11 @@ class NodeState(ctypes.Structure):
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
         ("token_reason", ctypes.c_char * REASON_BYTES),
+        ("disk_error", ctypes.c_char * REASON_BYTES),
+        ("failed_blob_bytes", ctypes.c_int64),  # Any process may write this one.
+        ("crashing_role", ctypes.c_char * REASON_BYTES),
         ("is_isolated", ctypes.c_bool),
+        ("is_blob_quorum_missing", ctypes.c_bool),
         ("slow_quorum_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
@@ -104,11 +108,23 @@ class Node:
         reason = reason or self.state.token_reason
         if reason and self.is_waiting_for_quorum():
             return str(reason, "ascii")
-        if self.state.missing_blob_count:
-            return f"{self.state.missing_blob_count} blobs cannot be repaired; see the node's log"
+        if fault := self._describe_fault():
+            return fault
         if phase is Phase.SLOW:
             return SLOW_REASON_PREFIX + self.life_cycle.detail
         return _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)
+
+    def _describe_fault(self) -> str | None:
+        state = self.state
+        if state.disk_error:
+            return f"{self.name} cannot write to its disk: {state.disk_error.decode()}"
+        if state.crashing_role:
+            return f"the {state.crashing_role.decode()} process keeps exiting; see the node's log"
+        if state.is_blob_quorum_missing and not state.is_isolated:
+            return f"{self.name} cannot reach the blob port of enough nodes to store an update"
+        if state.missing_blob_count:
+            return f"{state.missing_blob_count} blobs cannot be repaired; see the node's log"
+        return None
 
     def is_waiting_for_quorum(self) -> bool:
         return self.life_cycle.phase is Phase.STARTING or bool(self.state.etcd_unready_reason)
@@ -126,6 +142,25 @@ class Node:
             self.state.is_isolated = is_isolated
             self.life_cycle.wake_waiters()
             logger.warning("node_isolation_changed", is_isolated=is_isolated)
+
+    def set_blob_quorum_missing(self, is_missing: bool) -> None:
+        if is_missing != self.state.is_blob_quorum_missing:
+            self.state.is_blob_quorum_missing = is_missing
+            self.life_cycle.wake_waiters()
+            logger.warning("blob_quorum_changed", is_missing=is_missing)
+
+    def is_cut_off(self) -> bool:
+        """Return whether this node reaches too few others for the metadata or for a blob."""
+        return bool(self.state.is_isolated or self.state.is_blob_quorum_missing)
+
+    def set_disk_error(self, error: str) -> None:
+        """An empty `error` means that the disk is writable."""
+        if bool(error) != bool(self.state.disk_error):
+            logger.warning("disk_state_changed", error=error or None)
+        self.state.disk_error = error.encode("ascii", "replace")[:REASON_BYTES]
+
+    def record_failed_blob_write(self, size: int) -> None:
+        self.state.failed_blob_bytes = max(self.state.failed_blob_bytes, size)
 
     def record_scrub(self) -> None:
         self.state.scrub_count += 1

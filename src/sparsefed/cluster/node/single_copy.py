@@ -1,6 +1,8 @@
 """A single node has the only copy of its data, so it does not run with a damaged one."""
 
 import asyncio
+import os
+from pathlib import Path
 
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
@@ -11,6 +13,7 @@ from sparsefed.storage.metadata import CorruptMetadataError, MetadataStore, Meta
 from sparsefed.storage.scrubbing import read_all_entries
 from sparsefed.storage.sqlite_database import check_database, read_offline_value, verify_checksum
 
+_MINIMUM_LOG_INDEX_BYTES = 32 << 10
 _REMEDY = (
     "a single node has no other copy, so start it on an empty data directory "
     "and run 'sparsefed restore'"
@@ -19,6 +22,7 @@ _REMEDY = (
 
 def refuse_corrupt_database(node: Node) -> None:
     """Raise InputError if the database of a stopped node is damaged or has lost commits."""
+    _reserve_log_index(node.sqlite_path)
     try:
         _compare_head_with_blobs(node)
         check_database(node.sqlite_path)
@@ -42,6 +46,19 @@ async def scrub_database(node: Node, metadata: MetadataStore) -> int:
 def report_corruption(node: Node, error: Exception) -> None:
     """Stop the running `node`. `error` names the file."""
     node.stop_with_error(f"{error}; {_REMEDY}")
+
+
+def _reserve_log_index(database_path: Path) -> None:
+    """SQLite maps this file with holes if a block is smaller than a page: SIGBUS on a full disk."""
+    if not database_path.exists():
+        return
+    path = Path(f"{database_path}-shm")
+    try:
+        path.touch(0o600)
+        with path.open("r+b") as file:
+            os.posix_fallocate(file.fileno(), 0, max(path.stat().st_size, _MINIMUM_LOG_INDEX_BYTES))
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
 
 
 def _compare_head_with_blobs(node: Node) -> None:

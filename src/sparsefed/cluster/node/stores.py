@@ -67,7 +67,8 @@ def _create_single_node_stores(node: Node) -> SingleNodeStores:
     except CorruptMetadataError as error:
         on_corruption(error)
         raise
-    return SingleNodeStores(metadata, LocalBlobStore(node.blob_directory, on_corruption))
+    blobs = LocalBlobStore(node.blob_directory, on_corruption, node.record_failed_blob_write)
+    return SingleNodeStores(metadata, blobs)
 
 
 def _create_replicated_stores(node: Node, blob_client: BlobClient) -> ReplicatedStores:

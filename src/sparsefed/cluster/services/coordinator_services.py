@@ -90,9 +90,9 @@ async def run_gateway(server_socket: socket.socket, steering: Steering, node: No
 
 async def _forward_isolation(node: Node, gateway: Gateway) -> None:
     while True:
-        await node.life_cycle.wait_until(lambda: node.state.is_isolated)
+        await node.life_cycle.wait_until(node.is_cut_off)
         gateway.set_isolated(True)
-        await node.life_cycle.wait_until(lambda: not node.state.is_isolated)
+        await node.life_cycle.wait_until(lambda: not node.is_cut_off())
         gateway.set_isolated(False)
 
 
@@ -187,7 +187,7 @@ def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
         metadata=stores.metadata,
         blobs=stores.blobs,
         cache_directory=node.cache_directory,
-        is_node_slow=node.is_slow,
+        is_node_slow=lambda: node.is_slow() or bool(node.state.is_blob_quorum_missing),
         is_quorum_slow=node.is_quorum_slow,
         merge_peers=RingMergePeers(node, stores) if isinstance(stores, ReplicatedStores) else None,
     )

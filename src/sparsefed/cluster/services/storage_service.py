@@ -11,6 +11,7 @@ from sparsefed.cluster.config.cluster_config import PeerService
 from sparsefed.cluster.config.tls import create_blob_context
 from sparsefed.cluster.etcd.witness import serve_witness_record
 from sparsefed.cluster.health.monitor import HealthMonitor
+from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.current_model import load_current_model
 from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
@@ -41,6 +42,7 @@ async def _run_single_node(node: Node, metadata: MetadataStore) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(repeat_check(lambda: scrub_database(node, metadata), node.record_scrub))
         tasks.create_task(maintain_local_blobs(node, metadata))
+        tasks.create_task(watch_disk(node))
 
 
 async def _run_replica(node: Node, stores: ReplicatedStores) -> None:

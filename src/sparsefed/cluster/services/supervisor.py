@@ -43,6 +43,8 @@ POLL_SECONDS = 0.1
 # The last delay exceeds the leader's lease, so that another node replaces a crashing controller.
 RESTART_DELAYS_SECONDS = (0.0, 1.0, 5.0)
 STABLE_RUN_SECONDS = 60.0
+# A service that has reached the last delay counts as working only after it has run this long.
+PROBATION_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 10.0
 # A gateway serves hundreds of contacts a second. More processes only make the batches smaller.
 MAXIMUM_DEFAULT_GATEWAY_COUNT = 2
@@ -59,6 +61,10 @@ class Service:
     process: BaseProcess | None = None
     start_time: float = 0.0
     crash_count: int = 0
+
+    def is_crashing(self) -> bool:
+        is_on_probation = time.monotonic() < self.start_time + PROBATION_SECONDS
+        return self.crash_count >= len(RESTART_DELAYS_SECONDS) and is_on_probation
 
 
 def supervise_node(node: Node) -> None:
@@ -78,6 +84,7 @@ def supervise_node(node: Node) -> None:
                 _stop_model_services(stages, node)
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
+            node.state.crashing_role = _find_crashing_role(stages).encode()
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
             time.sleep(POLL_SECONDS)
             _apply_stop_signal(node)
@@ -130,13 +137,19 @@ def _ensure_running(service: Service, node: Node) -> None:
         service.process.start()
 
 
+def _find_crashing_role(stages: list[list[Service]]) -> str:
+    """Return a role of which no process works, or "". The member reports its own state."""
+    roles = (stage[0].role for stage in stages[1:] if all(map(Service.is_crashing, stage)))
+    return next(roles, "")
+
+
 def _stop_model_services(stages: list[list[Service]], node: Node) -> None:
     """They then start with the new model. etcd keeps running, because all nodes do this at once."""
     for stage in reversed(stages):
         services = [service for service in stage if service.run is not run_member_service]
         _stop_processes([service.process for service in services if service.process])
         for service in services:
-            service.process = None
+            service.process, service.crash_count = None, 0
     node.life_cycle.apply_event(Event.MODEL_PROCESSES_STOPPED)
 
 

@@ -16,26 +16,33 @@ _MAXIMUM_FILE_COUNT = 512
 _EVICTION_SHARE = 1 / 16
 _CHECKSUM_BYTES = 16
 _LOCK_POLL_SECONDS = 0.01
+# The lock's holder may be paused, or wait for a slow read. A repeated computation is harmless.
+_LOCK_TIMEOUT_SECONDS = 2.0
 
 
 class FileCache:
     """Files are checksummed instead of synced: a torn one is recomputed."""
 
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._written_share = 1.0
 
     async def read_or_compute(self, name: str, compute: Callable[[], Awaitable[bytes]]) -> bytes:
         """Return the content for `name`. One process computes it while the others wait."""
         try:
+            self._directory.mkdir(parents=True, exist_ok=True)
             file = (self._directory / name).open("a+b", buffering=0)
         except OSError:  # A full disk must not stop downloads.
             return await compute()
         with file:
-            await _acquire_lock(file)
-            file.seek(0)
-            checksum, content = file.read(_CHECKSUM_BYTES), file.readall()
+            try:
+                await asyncio.wait_for(_acquire_lock(file), _LOCK_TIMEOUT_SECONDS)
+                file.seek(0)
+                checksum, content = file.read(_CHECKSUM_BYTES), file.readall()
+            except OSError:  # Includes TimeoutError.
+                checksum = None
+            if checksum is None:
+                return await compute()
             if checksum != _compute_checksum(name, content):
                 content = await compute()
                 with contextlib.suppress(OSError):

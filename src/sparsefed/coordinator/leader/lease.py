@@ -1,6 +1,7 @@
 """Elects the leader. The lease only avoids duplicated work: safety comes from transactions."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,19 +22,25 @@ _RETRY_SECONDS = 0.2
 _SLOW_NODE_DELAY_SECONDS = 3.0
 _SLOW_NODE_TERM_SECONDS = 60.0
 _MAXIMUM_RELEASE_DELAY_SECONDS = 20.0
+# For this long after it has resigned, a node competes for the lease like a slow one.
+_RESIGNATION_SECONDS = 60.0
 
 
 class LeaderLease:
     """A lease expires when its key has not changed for a while, so no wall clocks are compared."""
 
     def __init__(self, context: CoordinatorContext) -> None:
+        self.renewal_count = 0
         self._context = context
         self._metadata = context.metadata
         self._revision = 0
         self._observed_time = time.monotonic()
+        self._is_resigning = False
+        self._resignation_time = -math.inf
 
     async def acquire(self) -> None:
         """Return once this node holds the lease."""
+        self._is_resigning = False
         async with watch_keys(self._metadata, [LEASE_KEY]) as watch:
             while True:
                 try:
@@ -45,8 +52,12 @@ class LeaderLease:
                 except MetadataUnavailableError:
                     await asyncio.sleep(_RETRY_SECONDS)
 
+    def request_release(self) -> None:
+        """Make `renew_until_lost` release the lease, because this node makes no progress."""
+        self._is_resigning, self._resignation_time = True, time.monotonic()
+
     async def renew_until_lost(self, is_version_due: Callable[[], bool] = bool) -> None:
-        """Return once another node holds the lease, or this one is slow and has released it.
+        """Return once another node holds the lease, or this one has released it.
 
         A successor must first replay, so a slow node publishes a version that is due by itself.
         """
@@ -60,11 +71,13 @@ class LeaderLease:
             if not self._context.is_node_slow():
                 earliest_release_time = max(earliest_release_time, time.monotonic())
             release_time = earliest_release_time + is_version_due() * _MAXIMUM_RELEASE_DELAY_SECONDS
+            is_release_due = self._context.is_node_slow() and time.monotonic() >= release_time
             with suppress(MetadataUnavailableError):
-                if self._context.is_node_slow() and time.monotonic() >= release_time:
+                if is_release_due or self._is_resigning:
                     comparisons = {LEASE_KEY: self._revision}
                     await self._metadata.transact(comparisons, {}, [get_key_range(LEASE_KEY)])
                 elif await self._write_lease():
+                    self.renewal_count += 1
                     continue
                 # A renewal with an unknown outcome can also have changed the revision.
                 if not self._is_own(await self._read_entry()):
@@ -74,7 +87,8 @@ class LeaderLease:
         """Return for how much longer the lease must stay unchanged before this node replaces it."""
         if self._is_own(entry):
             return 0.0
-        seconds = _SLOW_NODE_DELAY_SECONDS if self._context.is_node_slow() else 0.0
+        has_resigned = time.monotonic() < self._resignation_time + _RESIGNATION_SECONDS
+        seconds = _SLOW_NODE_DELAY_SECONDS if has_resigned or self._context.is_node_slow() else 0.0
         if entry is not None:
             is_quorum_slow = self._context.is_quorum_slow()
             seconds += _SLOW_QUORUM_EXPIRY_SECONDS if is_quorum_slow else _EXPIRY_SECONDS

@@ -31,6 +31,9 @@ _ROUND_POLL_SECONDS = 0.2
 # A poll reads every staged update's entry, so a large round is polled less often.
 _POLL_SECONDS_PER_UPDATE = 1e-5
 _RETRY_SECONDS = 0.2
+# A step may fail for this many renewals of the lease. Unlike seconds, they do not pass without a
+# metadata quorum, when no other node could lead either.
+_TOLERATED_RENEWAL_COUNT = 10
 _CONVERSION_POLL_SECONDS = 15.0
 # About the longest replay by a new leader.
 _HANDOVER_SECONDS = 12.0
@@ -71,8 +74,8 @@ class Leader:
             asyncio.TaskGroup() as group,
         ):
             tasks = [
-                group.create_task(_repeat_step(lambda: self._drive_round(publisher, watch))),
-                group.create_task(_repeat_step(self._clock.synchronize_clock)),
+                group.create_task(self._repeat_step(lambda: self._drive_round(publisher, watch))),
+                group.create_task(self._repeat_step(self._clock.synchronize_clock)),
                 group.create_task(self._convert_index_keys()),
             ]
             await self._lease.renew_until_lost(lambda: monotonic() > self._last_handover_time)
@@ -102,11 +105,18 @@ class Leader:
         seconds = _ROUND_POLL_SECONDS + count_updates(publisher.segments) * _POLL_SECONDS_PER_UPDATE
         await self._clock.wait_for_time(view, watch, seconds)
 
-
-async def _repeat_step(step: Callable[[], Awaitable[None]]) -> None:
-    while True:
-        try:
-            await step()
-        except (MetadataUnavailableError, BlobUnavailableError, ReplayError) as error:
-            _logger.warning("leader_step_failed", error=str(error))
-            await asyncio.sleep(_RETRY_SECONDS)
+    async def _repeat_step(self, step: Callable[[], Awaitable[None]]) -> None:
+        release_count = math.inf
+        while True:
+            try:
+                await step()
+                release_count = math.inf
+            except (MetadataUnavailableError, BlobUnavailableError, ReplayError, OSError) as error:
+                _logger.warning("leader_step_failed", error=str(error))
+                renewal_count = self._lease.renewal_count
+                release_count = min(release_count, renewal_count + _TOLERATED_RENEWAL_COUNT)
+                if renewal_count >= release_count:
+                    _logger.error("leader_makes_no_progress", error=str(error))
+                    self._lease.request_release()
+                    release_count = math.inf
+                await asyncio.sleep(_RETRY_SECONDS)

@@ -1,0 +1,100 @@
+"""A node is ready only while it can serve."""
+
+import asyncio
+import errno
+import os
+import resource
+import shutil
+import signal
+from contextlib import suppress
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from sparsefed.cluster.health.writable_disk import watch_disk
+from sparsefed.cluster.node.single_copy import refuse_corrupt_database
+from sparsefed.errors import InputError
+from sparsefed.storage import blob_directory
+from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
+from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.sqlite_store import SqliteStore
+from tests.cluster.test_disk_faults import limit_file_size, run_audited_fleet, stage_updates
+from tests.support.injection import inject_patch
+from tests.support.patches.unreachable_blob_ports import block_blob_requests
+from tests.support.polling import wait_until
+
+
+def has_reason(cluster, name, text):
+    return text in (cluster.get_unready_reason(name) or "")
+
+
+def test_leader_that_reaches_no_blob_port_is_unready_and_replaced(tmp_path, monkeypatch):
+    (rule_directory := tmp_path / "rules").mkdir()
+    inject_patch(monkeypatch, tmp_path, block_blob_requests, str(rule_directory))
+    with run_audited_fleet(tmp_path) as fleet:
+        cluster, name = fleet.cluster, fleet.client.get_status().leader
+        stage_updates(fleet, next(other for other in cluster.nodes if other != name))
+        (rule_directory / f"--name={name}").touch()
+
+        wait_until(lambda: has_reason(cluster, name, "cannot reach the blob port"))
+        wait_until(lambda: fleet.client.get_status().leader not in (name, None))
+        fleet.finish_round()
+
+        (rule_directory / f"--name={name}").unlink()
+        cluster.wait_until_ready()
+
+
+def test_single_node_is_unready_while_it_cannot_write_or_its_gateways_crash(tmp_path):
+    with run_audited_fleet(tmp_path, node_count=1) as fleet:
+        cluster, node = fleet.cluster, fleet.cluster.nodes["node0"]
+        limit_file_size(node, 0)
+        wait_until(lambda: has_reason(cluster, "node0", "node0 cannot write to its disk"))
+        limit_file_size(node, resource.RLIM_INFINITY)
+        cluster.wait_until_ready()
+
+        def kill_gateway_and_check():
+            with suppress(ProcessLookupError):
+                if process_id := node.get_process_id("gateway"):
+                    os.kill(process_id, signal.SIGKILL)
+            return has_reason(cluster, "node0", "the gateway process keeps exiting")
+
+        wait_until(kill_gateway_and_check)
+        cluster.wait_until_ready()
+        stage_updates(fleet)
+        fleet.finish_round()
+
+
+async def test_disk_with_less_space_than_a_failed_blob_is_reported(tmp_path):
+    errors = asyncio.Queue()
+    node = Mock(data_directory=tmp_path, set_disk_error=errors.put_nowait)
+    node.state.failed_blob_bytes = size = 2 * shutil.disk_usage(tmp_path).total
+    task = asyncio.create_task(watch_disk(node))
+    assert (await errors.get()).endswith(f"but a blob needs {size}")
+    task.cancel()
+
+
+async def test_start_without_space_for_the_log_index_names_the_cause(tmp_path, monkeypatch):
+    node = Mock(sqlite_path=tmp_path / "metadata.sqlite", blob_directory=tmp_path / "blobs")
+    await SqliteStore(node.sqlite_path).close()
+    error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=error))
+
+    with pytest.raises(InputError, match="sqlite-shm: No space left on device"):
+        refuse_corrupt_database(node)
+
+
+async def test_read_only_disk_serves_its_blobs(tmp_path, monkeypatch):
+    failed_sizes = []
+    pointer = await LocalBlobStore(tmp_path).write("segment", 1, b"update")
+    fail = Mock(side_effect=OSError(errno.EROFS, "Read-only file system"))
+    monkeypatch.setattr(blob_directory, "sync_directory", fail)
+    monkeypatch.setattr(Path, "unlink", fail)
+
+    BlobDirectory(tmp_path).delete_garbage({"segment": 2})
+    store = LocalBlobStore(tmp_path, on_write_failure=failed_sizes.append)
+
+    assert await store.read(pointer) == b"update"
+    with pytest.raises(BlobUnavailableError, match="Read-only"):
+        await store.write("segment", 2, b"next")
+    assert failed_sizes == [4]
