@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
@@ -14,6 +15,8 @@ import pytest
 
 from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
+from sparsefed.cluster.services.member_service import run_member_service
+from sparsefed.cluster.services.supervisor import Service, _ensure_running
 from sparsefed.errors import InputError
 from sparsefed.storage import blob_directory
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
@@ -74,13 +77,13 @@ async def test_disk_with_less_space_than_a_failed_blob_is_reported(tmp_path):
     task.cancel()
 
 
-async def test_start_without_space_for_the_log_index_names_the_cause(tmp_path, monkeypatch):
+async def test_start_on_a_full_disk_names_the_cause(tmp_path, monkeypatch):
     node = Mock(sqlite_path=tmp_path / "metadata.sqlite", blob_directory=tmp_path / "blobs")
     await SqliteStore(node.sqlite_path).close()
     error = OSError(errno.ENOSPC, "No space left on device")
     monkeypatch.setattr(os, "posix_fallocate", Mock(side_effect=error))
 
-    with pytest.raises(InputError, match="sqlite-shm: No space left on device"):
+    with pytest.raises(InputError, match=r"cannot write .*: No space left on device"):
         refuse_corrupt_database(node)
 
 
@@ -98,3 +101,10 @@ async def test_read_only_disk_serves_its_blobs(tmp_path, monkeypatch):
     with pytest.raises(BlobUnavailableError, match="Read-only"):
         await store.write("segment", 2, b"next")
     assert failed_sizes == [4]
+
+
+def test_voter_is_unready_from_the_exit_of_its_member_process():
+    node, process = Mock(), Mock(is_alive=lambda: False)
+    service = Service("member", run_member_service, process, time.monotonic(), crash_count=2)
+    _ensure_running(service, node)
+    node.set_etcd_unready_reason.assert_called_once_with("etcd is starting")

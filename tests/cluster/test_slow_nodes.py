@@ -92,6 +92,17 @@ def test_burst_that_fills_the_link_makes_no_node_slow(symptom, direction):
     assert not any(list_anomalies(samples))
 
 
+def test_short_burst_that_overflows_a_queue_makes_no_node_slow():
+    history = add_traffic(FAST, 8, sent=600_000) + add_traffic(FAST, 8, sent=100_000)
+    burst = add_traffic(FAST, 1, sent=625_000) + add_traffic(LOSSY, 8, sent=100_000)
+    assert not any(list_anomalies(history + burst))
+
+
+def test_checkpoint_that_fills_the_link_makes_no_node_slow():
+    sample = DELAYED._replace(is_replicating=True)
+    assert not any(list_anomalies(add_traffic(sample, 120, sent=12_500_000)))
+
+
 def test_link_that_alone_stays_saturated_is_slow():
     assert list_anomalies(add_traffic(DELAYED, 80, sent=1_250_000))[-1]
 

@@ -42,6 +42,8 @@ class Sample(NamedTuple):
     is_busy: bool = False
     """Whether the node's own work explains high latencies."""
     link_rates: LinkRates = LinkRates()
+    is_replicating: bool = False
+    """Whether a blob, such as a checkpoint, may still fill the link."""
 
 
 class HealthReport(msgspec.Struct, frozen=True):
@@ -100,7 +102,7 @@ class SampleWindow:
     def find_anomaly(self, reports: Collection[HealthReport], quorum: int) -> Anomaly | None:
         """`reports` are those of the other voters that are healthy."""
         if anomaly := self._find_link_anomaly(reports, quorum):
-            self._link_anomalies[-1] = True
+            self._link_anomalies[-1] = not self._samples[-1].is_replicating
             is_lasting = sum(self._link_anomalies) >= _SATURATION_ANOMALY_COUNT
             if is_lasting or not self._link_load.is_saturated:
                 return anomaly

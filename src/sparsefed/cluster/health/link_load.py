@@ -6,6 +6,7 @@ did at a normal latency. A link that has become distant, lossy or narrow usually
 
 import statistics
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 # Probes and etcd's heartbeats alone stay below this rate.
@@ -37,12 +38,15 @@ class LinkLoad:
 
     def add_sample(self, rates: LinkRates, has_high_latency: bool) -> None:
         self._recent_rates.append(rates)
-        mean_rates = LinkRates(*map(statistics.fmean, zip(*self._recent_rates, strict=True)))
+        recent_rates = list(zip(*self._recent_rates, strict=True))
         self._remaining_hold_count = max(self._remaining_hold_count - 1, 0)
         if not has_high_latency:
-            self._normal_rates.append(mean_rates)
-        elif any(
-            rate >= max(_SATURATED_SHARE * max(normal_rates), _MINIMUM_BYTES_PER_SECOND)
-            for rate, *normal_rates in zip(mean_rates, *self._normal_rates, strict=True)
-        ):
+            self._normal_rates.append(LinkRates(*map(statistics.fmean, recent_rates)))
+        elif any(map(_has_reached_peak, recent_rates, zip(*self._normal_rates, strict=True))):
             self._remaining_hold_count = _HOLD_SAMPLE_COUNT
+
+
+def _has_reached_peak(recent_rates: Sequence[float], normal_rates: Sequence[float]) -> bool:
+    """Both are of one direction. A burst of one sample can overflow a queue."""
+    is_loaded = statistics.fmean(recent_rates) >= _MINIMUM_BYTES_PER_SECOND
+    return is_loaded and max(recent_rates) >= _SATURATED_SHARE * max(normal_rates)

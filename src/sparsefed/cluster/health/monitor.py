@@ -159,6 +159,7 @@ class HealthMonitor:
             retransmission_count=counts[1] - start_counts[1],
             is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
             link_rates=LinkRates(*((new - old) / (now - start_time) for old, new in byte_counts)),
+            is_replicating=now < self._node.state.replication_end_time,
         )
 
     def _detect_isolation(self, tasks: asyncio.TaskGroup, sample: Sample) -> None:

@@ -19,6 +19,7 @@ from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
 from sparsefed.operations.node import SLOW_REASON_PREFIX
+from sparsefed.storage.blob_nodes import MINIMUM_BYTES_PER_SECOND
 from sparsefed.storage.etcd_client import EtcdClient
 
 REASON_BYTES = 500
@@ -66,6 +67,7 @@ class NodeState(ctypes.Structure):
         ("is_blob_quorum_missing", ctypes.c_bool),
         ("slow_quorum_end_time", ctypes.c_double),
         ("device_activity_time", ctypes.c_double),
+        ("replication_end_time", ctypes.c_double),  # Any process may write this one.
         ("bulk_write_end_time", ctypes.c_double),  # Any process may write this one.
     )
 
@@ -172,6 +174,8 @@ class Node:
         return bool(time.monotonic() - self.state.device_activity_time < _DEVICE_ACTIVITY_SECONDS)
 
     def record_blob_write(self, size: int) -> None:
+        latest_end_time = time.monotonic() + size / MINIMUM_BYTES_PER_SECOND
+        self.state.replication_end_time = max(self.state.replication_end_time, latest_end_time)
         if size > _BULK_WRITE_BYTES:
             end_time = time.monotonic() + size / _BULK_BYTES_PER_SECOND
             self.state.bulk_write_end_time = max(self.state.bulk_write_end_time, end_time)

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import tempfile
 from pathlib import Path
 
 from sparsefed.cluster.node.runtime import Node
@@ -13,7 +14,7 @@ from sparsefed.storage.metadata import CorruptMetadataError, MetadataStore, Meta
 from sparsefed.storage.scrubbing import read_all_entries
 from sparsefed.storage.sqlite_database import check_database, read_offline_value, verify_checksum
 
-_MINIMUM_LOG_INDEX_BYTES = 32 << 10
+_MINIMUM_FREE_BYTES = 256 << 10
 _REMEDY = (
     "a single node has no other copy, so start it on an empty data directory "
     "and run 'sparsefed restore'"
@@ -22,7 +23,7 @@ _REMEDY = (
 
 def refuse_corrupt_database(node: Node) -> None:
     """Raise InputError if the database of a stopped node is damaged or has lost commits."""
-    _reserve_log_index(node.sqlite_path)
+    _check_free_space(node.sqlite_path.parent)
     try:
         _compare_head_with_blobs(node)
         check_database(node.sqlite_path)
@@ -48,17 +49,14 @@ def report_corruption(node: Node, error: Exception) -> None:
     node.stop_with_error(f"{error}; {_REMEDY}")
 
 
-def _reserve_log_index(database_path: Path) -> None:
-    """SQLite maps this file with holes if a block is smaller than a page: SIGBUS on a full disk."""
-    if not database_path.exists():
-        return
-    path = Path(f"{database_path}-shm")
+def _check_free_space(directory: Path) -> None:
+    """SQLite maps its -shm file with holes if blocks are small, so a full disk causes SIGBUS."""
     try:
-        path.touch(0o600)
-        with path.open("r+b") as file:
-            os.posix_fallocate(file.fileno(), 0, max(path.stat().st_size, _MINIMUM_LOG_INDEX_BYTES))
+        with tempfile.TemporaryFile(dir=directory) as file:
+            os.posix_fallocate(file.fileno(), 0, _MINIMUM_FREE_BYTES)
     except OSError as error:
-        raise InputError(f"cannot write {path}: {error.strerror}") from error
+        message = f"cannot write {_MINIMUM_FREE_BYTES} bytes to {directory}: {error.strerror}"
+        raise InputError(message) from error
 
 
 def _compare_head_with_blobs(node: Node) -> None:

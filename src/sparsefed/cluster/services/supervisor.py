@@ -127,6 +127,8 @@ def _ensure_running(service: Service, node: Node) -> None:
         delay_index = min(service.crash_count, len(RESTART_DELAYS_SECONDS) - 1)
         service.start_time = time.monotonic() + RESTART_DELAYS_SECONDS[delay_index]
         service.crash_count += 1
+        if service.run is run_member_service:  # etcd exits with it.
+            node.set_etcd_unready_reason("etcd is starting")
         node.life_cycle.wake_waiters()
         service.process = None
     if service.process is None and time.monotonic() >= service.start_time:

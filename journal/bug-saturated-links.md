@@ -1,0 +1,20 @@
+# Equal load on all links made nodes slow
+
+**Found by** the run with 1,000 hosts, and repeated by a model that looked for losses: with three links of 10 Mbit/s and no fault,
+nodes became slow 4 to 9 times in a run, and both leaders moved.
+
+**Cause.** Bursts fill equal links in turn. The first node with a full queue compared its latency and retransmissions with
+those of peers whose queues were still empty.
+
+**Fix.** A link's capacity is unknown, but a full link carries at least what it has carried at a normal latency. So a high
+latency at 70% or more of that peak counts as saturation, for the next 5 s. A saturated node is no reference for the others,
+and is slow only if it alone was much slower for 15 of the last 20 s, not counting the time that its blobs need at 2 MB/s. A node that still serves moves etcd's leadership at most
+once in 20 s. A longer window for every node was rejected, because each real fault would then be found later.
+
+The first attempt compared means over 1 s with the peak. One node still became slow in a run at 5 Mbit/s, where bursts are
+shorter than that, so single samples are now compared.
+
+**Cost.** A delay or loss that starts while a link carries about its recent peak, and over 1 Mbit/s, takes 15 s or more to
+detect instead of 0.75 s. The fleet of 1,000 hosts was not run again.
+
+**Tests.** `tests/cluster/test_slow_nodes.py`, on sequences of samples. Shaping a real link needs root.
