@@ -185,6 +185,10 @@ def test_cluster_loses_or_doubles_an_update_only_with_a_defect(
     with run_fleet(tmp_path, device_count=12, quorum=12, node_count=3) as fleet:
         run_faults(fleet)
         assert_p1_fails_only_with_a_defect(fleet.run_audit(), evidence, has_defect)
+        if has_defect and run_faults is wipe_acknowledging_node:
+            client = create_operator_client(fleet.cluster.config, 1)
+            with client, pytest.raises(ClusterUnavailableError, match="cannot read blob"):
+                client.list_staged_updates()
 
 
 @WITH_AND_WITHOUT_DEFECT

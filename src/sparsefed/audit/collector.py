@@ -37,7 +37,9 @@ def collect_cluster_state(writer: HistoryWriter, client: OperatorClient) -> None
     while True:
         records = client.list_versions()
         head_version = records[-1].version if records else 0
-        staged = tuple((u.device_number, u.digest) for u in client.list_staged_updates())
+        # The audit reports an acknowledged update without a readable payload as lost.
+        updates = client.list_staged_updates(only_readable=True)
+        staged = tuple((update.device_number, update.digest) for update in updates)
         oldest_version = client.get_status().oldest_version
         retained = [record.version for record in records if record.version >= oldest_version]
         downloads = tuple(

@@ -259,8 +259,8 @@ class OperatorClient:
         """Return the lattice indices of `version` at full width."""
         return np.asarray(np.load(io.BytesIO(self._download(f"/v1/lattice/{version}"))))
 
-    def list_staged_updates(self) -> list[StagedUpdateStatus]:
-        path = "/v1/staged-updates"
+    def list_staged_updates(self, only_readable: bool = False) -> list[StagedUpdateStatus]:
+        path = "/v1/staged-updates" + "?readable" * only_readable
         return self.request("GET", path, None, list[StagedUpdateStatus], _LONG_TIMEOUT_SECONDS)
 
     def finish_window(

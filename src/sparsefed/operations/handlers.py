@@ -53,6 +53,7 @@ from sparsefed.operations.registry import (
 from sparsefed.operations.revocations import REVOCATIONS_PATH, read_pages
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
+from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError
 
 _logger = structlog.get_logger()
 
@@ -248,7 +249,13 @@ class OperatorHandlers:
         version = (await read_view(self._context)).head.version
         staged = []
         for segment in (await read_segments(self._context.metadata, version)).values():
-            blob = memoryview(await self._context.blobs.read(segment.blob))
+            try:
+                blob = memoryview(await self._context.blobs.read(segment.blob))
+            except BlobUnavailableError as error:
+                # A single node with a corrupt blob is stopping, and must not serve a shorter list.
+                if "readable" in request.query and not isinstance(error, CorruptBlobError):
+                    continue
+                raise
             for update in segment.updates:
                 digest = compute_digest(blob[update.offset : update.offset + update.size])
                 staged.append(
