@@ -17,11 +17,14 @@ file. The comparison counted the two as independent, and the intact member delet
   of every disputed key rejoins, once the other has passed its own check.
 - Corrupt members stop one at a time, because a source and its copy find the same damage together.
 
+**Found later.** `tools.bit_flips --with-failures` flipped a creation revision, which a paused voter copied. No answer
+uses it, but the tie stayed. The check now refuses a creation after the write; other flips of that field can still stay.
+
 **Rejected.** A voter that gets a copy could rejoin as a learner. But while the third voter is down, it is needed for
 the quorum that would remove it.
 
 **Cost.** A start reads the whole database in Python first: 0.8 s of CPU time for 100,000 records. A replaced database
-stays on the disk until the copy is verified. `docs/storage.md` has the two limits that remain.
+stays on the disk until the copy is verified. `docs/storage.md` has the limits that remain.
 
 A damaged member no longer serves its other keys while a second of three voters is down.
 

@@ -232,6 +232,11 @@ def check_each_flip_is_found(data, spans, directory):
         *record_span.offsets[17 : 19 + len(record.key)],
         *record_span.offsets[-len(record.value) - 2 :][:20],
     ]
+    creation_offset = record_span.offsets[20 + len(record.key)]
+    flip_bits(path, creation_offset, 0x40)  # The key would be created after its write.
+    with pytest.raises(CorruptDatabaseError, match="invalid field"):
+        check_database_file(directory)
+    flip_bits(path, creation_offset, 0x40)
     for offset in offsets:
         for bit in range(8):
             flip_bits(path, offset, 1 << bit)

@@ -33,8 +33,10 @@ class RecordChecker:
         except DecodeError as error:
             raise CorruptDatabaseError(f"a record of revision {revision} is invalid") from error
         record.DiscardUnknownFields()
-        if record.mod_revision != (0 if is_deletion else revision) or record.ByteSize() != len(
-            value
+        if (
+            record.mod_revision != (0 if is_deletion else revision)
+            or record.create_revision > record.mod_revision
+            or record.ByteSize() != len(value)
         ):
             raise CorruptDatabaseError(f"a record of revision {revision} has an invalid field")
         if is_damaged(key := record.key, record.value):
