@@ -122,3 +122,17 @@ def test_replaced_devices_and_revoked_sites_are_not_counted(cluster, devices, tm
         assert "of 2 at 1 site" in page.locator("#summary").inner_text()
         search_text(page, "\N{COMBINING ACUTE ACCENT}")
         assert page.locator("#devices td:first-child").all_inner_texts() == ["b", "c", "a"]
+
+
+@pytest.mark.xfail(strict=True, reason="the history keeps the largest sample of one scan")
+def test_quality_history_counts_a_late_report(cluster):
+    early, late = cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
+    cluster.start_next_round()
+    run_rounds(cluster, [early, late], 1)
+    early.check_in(error_percent=80)
+    cluster.client.get_fleet()
+    early.check_in(error_percent=80)
+    late.check_in(error_percent=90)
+    cluster.client.get_fleet()
+    history = cluster.client.list_quality(1)
+    assert {item.version: item.tiers[128].report_count for item in history} == {0: 2, 1: 1}
