@@ -165,6 +165,16 @@ def test_downtime_that_the_clocks_learn_later_belongs_to_the_day(error_seconds):
     assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
 
 
+@pytest.mark.xfail(strict=True, reason="the step is taken for downtime that the clocks had missed")
+def test_jump_hours_after_a_reboot_with_correct_clocks_renews_no_budget():
+    machines = Machines(hour=2)
+    machines.reboot_all(60, 0)
+    machines.run_for(8 * HOUR)
+    machines.set_error("abc", 13 * HOUR)
+    machines.run_for(2 * HOUR)
+    assert machines.clock.day == FIRST_DAY
+
+
 def test_small_step_back_extends_the_day():
     machines = Machines()
     machines.set_error("abc", -5)

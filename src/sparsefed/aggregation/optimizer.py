@@ -19,9 +19,9 @@ from sparsefed.process.threads import process_parts
 
 _CHUNK_SIZE = 1 << 16  # Temporaries of this many elements stay in the L2 cache.
 _MINIMUM_DIVISOR = 4
+"""A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
 # Without any memory, one deviation of 0 would divide a nonzero momentum by 0.
 _MINIMUM_KRONECKER_DECAY = 0.01
-"""A shell's sum is divided by at least this, so that a few wide devices cannot dominate it."""
 MOMENTUM = 0.6
 CENTERING = 0.9
 """The share of the first moment that the second moments omit.
