@@ -13,6 +13,11 @@ step forward after such a reboot may still shorten a day.
 **What cannot be fixed.** After a reboot of all machines, no clock but the wall clocks knows the downtime. A majority that
 is ahead then looks exactly like a longer outage.
 
+**Still open.** A model that tested this fix rebooted a single node with a correct clock, and then stepped the clock to
+just before midnight: the budget was renewed. That looks like the correction of a clock that had missed the downtime.
+Accepting such steps only soon after the boot would narrow the case, but a later correction would then cost a day's
+budget. That was not tried. `test_jump_hours_after_a_reboot_with_correct_clocks_renews_no_budget` is expected to fail.
+
 **Cost.** A lasting jump of over 15 minutes, or a suspension of most machines, gives one day of up to 48 hours on one
 budget, and so does its correction. The clock's record has a new field.
 
