@@ -10,8 +10,7 @@ missing rows.
 **Fix.** Once the last 12 gaps have a longer interval, all rows are averaged on it. Every run with another interval gets
 a note. An error was rejected, because the agent would then exit at each start for up to 28 days.
 
-**Cost.** A counter has no values for the first 12 longer gaps, until they confirm the change. Stored increases from
-before the file keep the old interval's scale.
+**Cost.** A counter has no values for the first 12 longer gaps, until they confirm the change.
 
 **Test.** `test_counter_keeps_its_rows_after_a_change_to_a_longer_interval` and
 `test_change_to_a_shorter_interval_is_a_note`.

@@ -10,6 +10,12 @@ count. An inventory enrolled a site as a device.
 **Fix.** A comment that names two columns of the current header is tried as a header. It stays a comment directly below
 a plain header. An inventory with a later header that moves a column is refused.
 
-**Cost.** None.
+A model that tested this fix found two gaps. A repeated header, as in a rotated file, did not count as a plain header, so
+a description below it ended the forecasts. And a later header that shared only the timestamp was still skipped. In a
+file whose header is behind `# `, one shared name is now enough if the cells are single words.
 
-**Test.** `test_later_header_behind_a_comment_marker_applies` and `test_later_header_with_another_order_is_refused`.
+**Cost.** A comment between rows that reads as a header is now taken for one.
+
+**Test.** `test_later_header_behind_a_comment_marker_applies`, `test_later_header_with_another_order_is_refused`,
+`test_comment_below_the_header_of_a_rotated_file_stays_a_comment` and
+`test_commented_header_that_shares_only_the_timestamp_applies`.

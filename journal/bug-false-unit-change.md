@@ -12,7 +12,7 @@ old level, and `compute_change_shares` needs most of a day to notice.
 **Fix.**
 
 - A jump is load if a daily job keeps its size across it, or if a count, such as of clients, has moved the same way by
-  a factor of 3 against the same hours a week apart.
+  the fourth root of the jump against the same hours a week apart. A first attempt used a factor of 3 for any jump.
 - A converted column keeps its recorded range, which bounds all three forecasts and the rows of the schedule.
 - The forecast is persistence while 3 rows are below a third of every nonzero level from before the last day. For a
   generated office, the first 6 hours were forecast 119 times too high in the geometric mean, and now 1.1 times.
@@ -21,7 +21,8 @@ old level, and `compute_change_shares` needs most of a day to notice.
 a job that differs, no rule can name one and not the other. The forecasts are then right, and only the name is wrong. A
 job's first run after a false conversion can be forecast at up to 3 times the highest row, or be missed.
 
-**Cost.** A real change of unit in the week in which the clients change threefold is not converted. After a real change
+**Cost.** A real change of unit in a week in which a count changes that much is not converted. Of 800 changes injected
+into 100 CESNET hosts, 0.3.0 converts 621, the first attempt 589 and this rule 606. After a real change
 to a smaller unit, no forecast exceeds 3 times the highest row that was written in it.
 
 **Test.** `tests/forecasting/test_false_unit_changes.py`.

@@ -7,7 +7,9 @@
 **Cause.** Under the fleet's threshold, a device kept its own flag only above 30 times its onset rate.
 
 **Fix.** A row with a due job has the score 1, which every threshold flags and the reported counts include.
+The simulator at first dropped those rows when it joined its predictions, which a review of the fix found.
 
 **Cost.** None measured.
 
-**Test.** `test_due_job_keeps_its_flag_under_any_fleet_threshold`.
+**Test.** `test_due_job_keeps_its_flag_under_any_fleet_threshold`, and for the simulator
+`test_due_job_keeps_its_flag_under_a_fleet_threshold`.

@@ -7,7 +7,7 @@
 **Cause.** The check for a second ID column ran only for the weakest aliases.
 
 **Fix.** Any alias beside another one is refused. So is one name with several MAC addresses or serial numbers, unless
-the column is called `device_id`.
+the column is called `device_id`. Those columns may have a prefix, as in `Ethernet MAC`, or be called `S/N`.
 
 **Cost.** Such files need a renamed column.
 

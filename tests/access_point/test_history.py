@@ -129,3 +129,15 @@ def test_rows_that_are_half_an_interval_off_stay_consecutive(storage):
     rows = replace(select_rows(101, 103), start_time=TELEMETRY.timestamps[101] + 150)
     values = TelemetryHistory(storage, TELEMETRY.columns).add_stored_rows(rows).values
     np.testing.assert_array_equal(values[:100], TELEMETRY.values[:100])
+
+
+def test_rows_of_a_longer_interval_are_written_once():
+    storage = CountingStorage()
+    history = TelemetryHistory(storage, TELEMETRY.columns)
+    minute_rows = replace(select_rows(0, 12_000), interval_seconds=60)
+    history.save_rows(minute_rows, 0)
+    averaged_rows = replace(select_rows(1, 4_001), start_time=minute_rows.start_time)
+    averaged_rows = replace(averaged_rows, interval_seconds=180)
+    for _ in range(5):
+        history.save_rows(averaged_rows, SAVE_INTERVAL_SECONDS)
+    assert storage.write_count == 2

@@ -35,7 +35,7 @@ class AccessPoint:
     def __init__(self, directory, row_count=200, start_time=START_TIME, **options):
         self.path, self.storage = directory / "telemetry.csv", MemoryStorage()
         self.time, self.uptime, self.loads, self.origins = start_time, 0, {}, set()
-        self._options = ReadOptions(**options)
+        self.options = ReadOptions(**options)
         self._generator = np.random.default_rng(0)
         self.empty_file()
         for _ in range(row_count):
@@ -51,12 +51,12 @@ class AccessPoint:
             get_wall_time = lambda _: self.time  # noqa: E731
 
         agent, self._output = Agent(CREDENTIAL, MANIFEST, self.storage), io.StringIO()
-        self.host = SimulatedClockHost(agent, self.path, self._options, self._output)
+        self.host = SimulatedClockHost(agent, self.path, self.options, self._output)
         return self.poll()
 
     def write_sample(self, time, load):
         with self.path.open("a") as file:
-            local_time = datetime.fromtimestamp(time, ZoneInfo(self._options.time_zone))
+            local_time = datetime.fromtimestamp(time, ZoneInfo(self.options.time_zone))
             print(f"{local_time:%F %T}", load, sep=",", file=file)
 
     def write_row(self):
@@ -271,3 +271,23 @@ def test_due_job_keeps_its_flag_under_any_fleet_threshold():
     surges = Surges(np.full(2, 0.1, np.float32), np.zeros(2, np.bool_), onset_rate=0.05)
     flags = surges.add_onsets(np.array([False, True]), 0.8).select_flags(0.95)
     assert flags.tolist() == [False, True]
+
+
+@pytest.mark.parametrize("is_declared_at_first", [True, False], ids=["this_release", "0.3.0"])
+def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path, is_declared_at_first):
+    """Without `counter_columns`, the history stores increases as 0.3.0 did: with no interval."""
+    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",) * is_declared_at_first)
+    for time in range(START_TIME - 600 * 60, START_TIME + 1, 60):
+        device.write_sample(time, time - FIRMWARE_TIME if is_declared_at_first else 60)
+    device.options = ReadOptions(counter_columns=("load",))
+    for _ in range(2):
+        device.host.save_state()
+        device.empty_file()
+        device.start_agent()
+        for _ in range(20):
+            device.time += INTERVAL
+            device.write_sample(device.time, device.time - FIRMWARE_TIME)
+        device.poll()
+        increases = device.host.source.get_telemetry().values[:, 0]
+        assert len(increases) > 140
+        assert set(increases[~np.isnan(increases)]) == {INTERVAL}

@@ -85,3 +85,10 @@ def test_smallest_tier_keeps_the_bound_for_the_rows_of_its_schedule(tmp_path):
     agent = Agent(Credential("device", 0, 128, b"", (), "", 0, 100_000), MANIFEST, MemoryStorage())
     ForecastHost(agent, path, ReadOptions(), output).write_forecasts()
     assert json.loads(output.getvalue())["forecast"] <= 3.0001 * telemetry.values[:, 0].max()
+
+
+@pytest.mark.parametrize(("factor", "client_factor"), [(1e3, 4), (1e6, 20)])
+def test_new_unit_in_a_busier_week_is_converted(factor, client_factor):
+    telemetry = generate_office(1, 11, 2, 20)
+    telemetry.values[HOLIDAY_ROW:] *= [factor, client_factor]
+    assert [fault.kind for fault in clean_telemetry(telemetry).faults] == [DeviceFault.UNIT_CHANGE]

@@ -180,3 +180,11 @@ def test_later_header_with_another_order_is_refused(tmp_path, marker):
     for read in (read_inventory, read_device_ids):
         with pytest.raises(InputError, match="line 4: this header has another order of columns"):
             read(path)
+
+
+@pytest.mark.parametrize("column", ["Ethernet MAC", "base_mac_address", "S/N", "AP Serial Number"])
+def test_other_spellings_of_a_hardware_id_tell_units_apart(tmp_path, column):
+    rows = "OpenWrt,0a01,oslo,256\nOpenWrt,0a02,oslo,256\n"
+    (path := tmp_path / "inventory.csv").write_text(f"hostname,{column},site,tier\n{rows}")
+    with pytest.raises(InputError, match=f"line 3: 'OpenWrt' has another '{column}'"):
+        read_inventory(path)

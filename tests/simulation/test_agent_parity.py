@@ -104,3 +104,13 @@ def test_later_forecast_equals_that_of_an_agent(tmp_path):
     telemetry, row_count = generate_office(1, 10, 2, 20), TRAINING_ROW_COUNT + ROWS_PER_DAY
     forecast = simulate_forecast(telemetry, TRAINING_ROW_COUNT, row_count)
     assert forecast == pytest.approx(emit_forecast(tmp_path, telemetry, row_count), rel=1e-4)
+
+
+def test_due_job_keeps_its_flag_under_a_fleet_threshold():
+    telemetry, job_row = generate_office(1, 10, 2, 20), 9 * ROWS_PER_DAY + 30
+    telemetry.values[np.random.default_rng(0).random(telemetry.row_count) < 0.08, 0] += 150
+    telemetry.values[np.isin(np.arange(telemetry.row_count) % ROWS_PER_DAY, [30, 31]), 0] = 2_000
+    model = BuiltInModel(Scenario(), MANIFEST, telemetry, TRAINING_ROW_COUNT, tier=128)
+    predictor = model.create_predictor(MODEL, TRAINING_ROW_COUNT)
+    surges = predictor.predict_surges(np.array([job_row - 3]))
+    assert surges.select_flags(None).tolist() == surges.select_flags(0.95).tolist() == [True]

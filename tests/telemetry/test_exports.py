@@ -395,3 +395,40 @@ def test_nul_bytes_are_named(tmp_path):
     )
     with pytest.raises(InputError, match=r"line 8 has NUL bytes.*remove them"):
         read_telemetry(path)
+
+
+@pytest.mark.parametrize(
+    "comment", ["# timestamp, load (mean), clients", "# timestamp,clients,load"]
+)
+def test_comment_below_a_repeated_header_stays_a_comment(read_lines, comment):
+    header, rows = "timestamp,load,clients", format_rows("{time},{load},4")
+    assert_has_loads(read_lines(header, [comment, *rows[:30], header, comment, *rows[30:]]))
+
+
+def test_comment_below_the_header_of_a_rotated_file_stays_a_comment(tmp_path):
+    header, rows = "timestamp,load,clients", format_rows("{time},{load},4")
+    (path := tmp_path / "export.csv").write_text("\n".join([header, *rows[:30], ""]))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        follower.start()
+        path.rename(f"{path}.1")
+        for line in [header, "# timestamp,clients,load", *rows[30:]]:
+            with path.open("a") as file:
+                print(line, file=file)
+            telemetry = follower.poll()
+    assert_has_loads(telemetry)
+
+
+@pytest.mark.parametrize("day_count", [2, 7])
+@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y", "%d.%m.%y", "%y/%m/%d"])
+def test_date_order_is_inferred_without_consecutive_days(read_lines, pattern, day_count):
+    seconds = 86_400 * day_count
+    lines = [f"{format_time(row, pattern + ' %R', seconds)},{x}" for row, x in enumerate(LOADS)]
+    telemetry = read_lines("time,load", lines)  # A follower keeps only the last 28 days.
+    assert (telemetry.interval_seconds, telemetry.end_time) == (seconds, START_TIME + 59 * seconds)
+
+
+def test_commented_header_that_shares_only_the_timestamp_applies(read_lines):
+    rows = format_rows("{time},{load}")
+    assert_has_loads(read_lines("# time,load", [*rows[:30], "# time, set by NTP", *rows[30:]]))
+    with pytest.raises(InputError, match="line 32: the header has no column 'load'"):
+        read_lines("# time,load", [*rows[:30], "# time,clients", *rows[30:]])

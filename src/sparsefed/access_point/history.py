@@ -6,6 +6,7 @@ cannot erase it.
 """
 
 import logging
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import compress
 
@@ -19,6 +20,7 @@ from sparsefed.protocol.binary import DecodeError
 from sparsefed.telemetry import time_grid
 from sparsefed.telemetry.follower import FOLLOWED_SECONDS
 from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.telemetry.tables import find_column
 from sparsefed.units import SECONDS_PER_HOUR
 
 HISTORY_FILE_NAME = "history"
@@ -37,13 +39,20 @@ _logger = logging.getLogger(__name__)
 @dataclass(frozen=True, slots=True)
 class _HistoryRecord:
     columns: tuple[str, ...]
+    counter_seconds: float = 0.0
+    """The interval that each stored increase of a counter is scaled to, or 0 if it is unknown."""
 
 
 class TelemetryHistory:
     """The stored rows of `columns`. A storage error is logged, and the next call tries again."""
 
-    def __init__(self, storage: StateStorage, columns: tuple[str, ...]) -> None:
+    def __init__(
+        self, storage: StateStorage, columns: tuple[str, ...], counter_columns: Sequence[str] = ()
+    ) -> None:
         self._storage = storage
+        counter_indices = {find_column(columns, name) for name in counter_columns}
+        self._is_counter = np.array([index in counter_indices for index in range(len(columns))])
+        self._counter_seconds = 0.0
         self._columns = self._stored_columns = columns
         self._rows: _StoredRows = np.empty(0, _create_row_type(len(columns)))
         self._is_loaded = self._can_append = self._has_failed = False
@@ -85,7 +94,10 @@ class TelemetryHistory:
         is_due = len(indices) >= max(minimum_seconds / telemetry.interval_seconds, 1)
         if not (self._is_loaded and is_due):
             return
-        times, values = telemetry.timestamps[indices], telemetry.values[indices]
+        if self._is_counter.any() and not self._counter_seconds:
+            self._counter_seconds, self._can_append = telemetry.interval_seconds, False
+        times = telemetry.timestamps[indices]
+        values = telemetry.values[indices] / self._compute_scales(telemetry)
         try:
             self._write_rows(_create_rows(times, values, self._columns, self._stored_columns))
         except OSError as error:
@@ -102,7 +114,14 @@ class TelemetryHistory:
             column = self._rows["values"][:, self._stored_columns.index(name)]
             is_used = is_inside & ~np.isnan(column)
             values[offsets[is_used] - first_offset, index] = column[is_used]
+        values *= self._compute_scales(telemetry)
         return values
+
+    def _compute_scales(self, telemetry: Telemetry) -> Floats:
+        """Return each column's factor from its stored values to the interval of `telemetry`."""
+        interval = telemetry.interval_seconds
+        factor = interval / (self._counter_seconds or interval)
+        return np.where(self._is_counter, factor, 1).astype(np.float32)
 
     def _write_rows(self, new_rows: _StoredRows) -> None:
         rows = np.concatenate([self._rows, new_rows])
@@ -115,7 +134,7 @@ class TelemetryHistory:
         else:
             rows = _merge_equal_times(rows)
             rows = rows[_find_current_rows(rows["time"])]
-            record = _HistoryRecord(self._stored_columns)
+            record = _HistoryRecord(self._stored_columns, self._counter_seconds)
             write_state(self._storage, HISTORY_FILE_NAME, record, [rows.tobytes()])
         self._rows, self._can_append, self._has_failed = rows, True, False
 
@@ -145,7 +164,11 @@ class TelemetryHistory:
             names = compress(record.columns, ~np.isnan(rows["values"]).all(axis=0))
             self._stored_columns = columns = tuple(dict.fromkeys([*names, *self._columns]))
             self._rows = _create_rows(rows["time"], rows["values"], record.columns, columns)
-            self._can_append = is_intact and columns == record.columns
+            self._counter_seconds = record.counter_seconds
+            if self._is_counter.any() and not self._counter_seconds:  # As 0.3.0 has stored it.
+                self._counter_seconds = self.estimate_interval() or 0.0
+            is_unchanged = record == _HistoryRecord(columns, self._counter_seconds)
+            self._can_append = is_intact and is_unchanged
 
     def _report_failure(self, error: OSError) -> None:
         if not self._has_failed:
@@ -169,12 +192,16 @@ def _create_rows(
 
 
 def _merge_equal_times(rows: _StoredRows) -> _StoredRows:
-    """Keep the first row of each time, with the newest value of each column."""
-    _, firsts, groups = np.unique(rows["time"], return_index=True, return_inverse=True)
+    """Keep the last row of each time, with the newest value of each column.
+
+    Of the rows that share a grid row, the last one counts, so a newer row must not move forward.
+    """
+    _, indices, groups = np.unique(rows["time"], return_index=True, return_inverse=True)
+    np.maximum.at(indices, groups, np.arange(len(rows)))
     merged = rows.copy()
     for merged_column, column in zip(merged["values"].T, rows["values"].T, strict=True):
-        merged_column[firsts[groups[~np.isnan(column)]]] = column[~np.isnan(column)]
-    return merged[np.sort(firsts)]
+        merged_column[indices[groups[~np.isnan(column)]]] = column[~np.isnan(column)]
+    return merged[np.sort(indices)]
 
 
 def _find_current_rows(times: NDArray[np.float64]) -> NDArray[np.bool_]:

@@ -32,7 +32,7 @@ _ALL_COLUMNS: RequiredColumns = {
 }
 _FACTORY_COLUMNS: RequiredColumns = {**_ALL_COLUMNS, "factory_key": ()}
 _DEVICE_NAME = re.compile(r"(?!site|location).*name|host|label|ap|access_point")
-_HARDWARE_ID = re.compile(r"mac(?:_?addr(?:ess)?)?|serial(?:_?n(?:o|umber))?")
+_HARDWARE_ID = re.compile(r"(?:\w+_)?(?:mac(?:_?addr(?:ess)?)?|serial(?:_?n(?:o|umber))?|s_?n)")
 _MAXIMUM_HEADER_LINE_NUMBER = 100
 # Spreadsheets write 256 as "256", "256.0", "256,00" or "256 MB".
 _TIER_PATTERN = re.compile(r"(\d{3})(?:[.,]0{0,2})?\s*(?:m|mb|mib)?", re.IGNORECASE)
@@ -128,6 +128,8 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
     for line_number, row in header.parse_rows(lines[header.line_number :], header.line_number + 1):
         if isinstance(row, str):
             raise InputError(row)
+        if row == header.cells:
+            continue
         if row[0].startswith("# ") or row[0] in header.cells:
             with _prefix_errors(f"line {line_number}"):
                 if _is_repeated_header(header, lines[line_number - 1], columns):

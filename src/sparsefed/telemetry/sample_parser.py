@@ -47,6 +47,7 @@ class SampleParser:
         self.batches: list[Samples] = []
         self.header: Header | None = None
         self._bound_header: Header | None = None
+        self._is_below_header = False  # No row has followed the header or its last repetition.
         self._time_column = normalize_name(options.timestamp_column or "timestamp")
         self._time_indices: list[int] = []
         self._pending: tuple[Sequence[int], _Cells] | None = None
@@ -74,6 +75,9 @@ class SampleParser:
         rows: dict[int, list[str]] = {}
         header, next_header = self.header, None
         for line_number, cells in self._split_rows(first_line_number, lines):
+            if header and cells == header.cells:
+                self._is_below_header = True
+                continue
             time_cell = cells[self._time_indices[0]] if isinstance(cells, list) else ""
             if not _TIMESTAMP_START.match(time_cell):
                 line = lines[line_number - first_line_number]
@@ -85,6 +89,7 @@ class SampleParser:
                     continue
                 if _SUMMARY_LABEL.match(time_cell) or not _DIGIT.search("".join(cells)):
                     continue  # A title, or a row of totals, names or units.
+            self._is_below_header = False
             if isinstance(cells, list):
                 rows[line_number] = cells
             else:
@@ -97,10 +102,9 @@ class SampleParser:
         return next_header.line_number - first_line_number + 1
 
     def _is_new_header(self, header: Header, has_rows: bool) -> bool:
-        if has_rows:
-            return not _is_torn(header)
         # Right below a plain header, one behind a comment marker is disabled or a description.
-        return self.header is None or self.header.is_commented or not header.is_commented
+        is_below_plain = self._is_below_header and self.header and not self.header.is_commented
+        return not ((is_below_plain and header.is_commented) or (has_rows and _is_torn(header)))
 
     def _split_rows(self, first_line_number: int, lines: list[str]) -> Iterable[tables.Row]:
         if self.header is None:
@@ -117,6 +121,7 @@ class SampleParser:
             if not "0" <= min(time_cells)[:1] <= max(time_cells)[:1] <= "9":
                 return False
         self._add_rows(self.header, range(first_line_number, first_line_number + len(lines)), cells)
+        self._is_below_header = False
         return True
 
     def _parse_header(self, line_number: int, line: str) -> Header | None:
@@ -135,7 +140,7 @@ class SampleParser:
 
     def _apply_header(self, header: Header) -> None:
         self.header, index = header, header.columns.index(self._time_column)
-        self._time_indices = [index]
+        self._time_indices, self._is_below_header = [index], True
         if normalize_name(header.cells[index]) in ("time", "time_utc") and "date" in header.columns:
             self._time_indices.insert(0, header.columns.index("date"))
         if not (self.batches or self._pending):  # The lines above were a title.

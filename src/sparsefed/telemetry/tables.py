@@ -81,9 +81,9 @@ class Header:
         return self.cells[0].startswith("# ")
 
     def parse_rows(self, lines: Sequence[str], first_line_number: int) -> Iterator[Row]:
-        """Yield the rows of `lines`, without empty rows, comments and repeated headers.
+        """Yield the rows of `lines`, without empty rows and comments.
 
-        A changed header is a row, also behind a comment marker.
+        A repeated or changed header is a row, also behind a comment marker.
         """
         index, column_count = 0, len(self.columns)
         while (start := index) < len(lines):
@@ -95,8 +95,7 @@ class Header:
                         raise csv.Error("a quoted cell contains the following rows")
                     number, index = first_line_number + index, start + rows.line_num
                     cells = list(map(str.strip, row))
-                    is_comment = any(cells) and self._is_comment(cells)
-                    if any(cells) and cells != self.cells and not is_comment:
+                    if cells == self.cells or (any(cells) and not self._is_comment(cells)):
                         is_complete = len(cells) == column_count
                         yield number, cells if is_complete else self._resize_row(number, cells)
             except csv.Error as error:
@@ -119,7 +118,9 @@ class Header:
         if not (cells[0].startswith("#") and (cells[0].startswith("# ") or not any(cells[1:]))):
             return False
         names = set(map(normalize_name, _ANY_DELIMITER.split(self.delimiter.join(cells))))
-        return len(names & set(map(normalize_name, self.cells)) - {""}) < 2
+        # If the file marks its headers like this, a list of single words needs only one name.
+        is_list = self.is_commented and any(cells[1:]) and " " not in "".join(cells)[2:]
+        return len(names & set(map(normalize_name, self.cells)) - {""}) < (1 if is_list else 2)
 
     def _resembles_row(self, line: str) -> bool:
         has_all_cells = line.count(self.delimiter) == len(self.columns) - 1
@@ -137,7 +138,7 @@ class Header:
     def split_plain_lines(self, lines: Sequence[str]) -> list[list[str]]:
         """Return the cells by column, or none unless every line is a complete, unquoted row.
 
-        Several times faster than `parse_rows`, but it keeps empty and repeated header rows.
+        Several times faster than `parse_rows`, but it keeps empty rows.
         """
         text = self.delimiter.join(lines)
         column_count = len(self.columns)

@@ -233,6 +233,13 @@ def _infer_date_order(cells: Sequence[str]) -> DateOrder | None:
         ordinals = {day.toordinal() for day in days}
         consecutive_count = sum(ordinal + 1 in ordinals for ordinal in ordinals)
         scores[order] = consecutive_count, len(days), -len({day.year for day in days})
+    # With day and month swapped, dates a month apart are consecutive, but others are invalid.
+    valid_count = max(scores["day_first"][1], scores["month_first"][1])
+    scores = {
+        order: score
+        for order, score in scores.items()
+        if order == "year_first" or score[1] == valid_count
+    }
     best_score = max(scores.values())
     orders: list[DateOrder] = [order for order, score in scores.items() if score == best_score]
     if best_score[1] == 0:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from sparsefed.forecasting.features import Floats, Rows
 
 _MAXIMUM_COUNT = 1_000  # Larger integers can be a rate that has changed its unit too.
-_MINIMUM_COUNT_RATIO = 3.0
+_COUNT_RATIO_EXPONENT = 0.25  # The load's ratio to this power is the count's minimum ratio.
 _MAXIMUM_JOB_RATIO = 2.0
 
 _Mask = NDArray[np.bool_]
@@ -22,7 +22,7 @@ def is_load_change(
     is_lower[span_rows[0] : span_rows[-1] + 1] = factor < 1
     ratio = max(factor, 1 / factor)
     return _has_unchanged_job(np.abs(column), is_lower, ratio, rows_per_day) or any(
-        _has_changed_count(feature, is_lower, 7 * rows_per_day) for feature in features
+        _has_changed_count(feature, is_lower, ratio, 7 * rows_per_day) for feature in features
     )
 
 
@@ -42,8 +42,8 @@ def _has_unchanged_job(loads: Floats, is_lower: _Mask, ratio: float, lag: int) -
     return False
 
 
-def _has_changed_count(column: Floats, is_lower: _Mask, lag: int) -> bool:
-    """Return whether `column` is a count, such as of clients, that has moved with the load.
+def _has_changed_count(column: Floats, is_lower: _Mask, ratio: float, lag: int) -> bool:
+    """Return whether `column` is a count, such as of clients, that explains the load's `ratio`.
 
     Only rows that are `lag` apart are compared, so that a weekend is no evidence.
     """
@@ -53,4 +53,4 @@ def _has_changed_count(column: Floats, is_lower: _Mask, lag: int) -> bool:
     pairs = column[np.where(is_lower[rows], [rows, rows + lag], [rows + lag, rows])]
     lower_sum, higher_sum = pairs[:, ~np.isnan(pairs).any(axis=0)].sum(axis=1)
     # A few clients in all of those rows can be chance.
-    return bool(higher_sum > _MINIMUM_COUNT_RATIO * lower_sum + len(rows) / 2)
+    return bool(higher_sum > ratio**_COUNT_RATIO_EXPONENT * lower_sum + len(rows) / 2)

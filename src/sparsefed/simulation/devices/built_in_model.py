@@ -103,16 +103,18 @@ class BuiltInModel:
 
         def predict_surges(origin_rows: Rows) -> Surges:
             surges = Surges.from_prior(len(origin_rows))
+            is_expected = np.zeros(len(origin_rows), np.bool_)
             for mask, forecaster, view in generate_forecasters(origin_rows):
                 classifier = forecaster.fit_surge_classifier(model, section.surge_margin)
                 part = forecaster.predict_surges(
                     model, classifier, view, origin_rows[mask], section.false_alarms_per_day
                 )
                 surges.probabilities[mask], surges.flags[mask] = part.probabilities, part.flags
+                is_expected[mask] = part.is_expected
                 if mask[0]:  # A later view depends on rows after the first origin.
                     surges = dataclasses.replace(
                         surges, onset_rate=part.onset_rate, is_prior=part.is_prior
                     )
-            return surges
+            return dataclasses.replace(surges, is_expected=is_expected)
 
         return DevicePredictor(predict, predict_surges, self._has_coordinator and model is not None)
