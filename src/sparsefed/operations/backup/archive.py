@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 import xxhash
 
+from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import BackupPart
 from sparsefed.process.output_files import STANDARD_STREAM, write_output
@@ -23,16 +24,19 @@ from sparsefed.process.output_files import STANDARD_STREAM, write_output
 _SIGNATURE = b"sparsefed backup"
 # gzip, bzip2, xz, Zstandard, LZ4 and ZIP.
 _COMPRESSION_SIGNATURES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"(\xb5/\xfd", b"\x04\x22M\x18", b"PK")
-# The frames are the same. 0.2.0 refuses the second, whose blobs and records it could misread.
-_FORMAT_VERSIONS = (b"\x01", b"\x02")
+# By `BackupHeader.required_release`. The frames are the same, but an earlier release could misread
+# the blobs and records, and its `restore` would ignore the recorded revocations.
+# No checksum covers the version, so any two differ in two bits.
+_FORMAT_VERSIONS = {0: b"\x01", RELEASE_0_3: b"\x02", RELEASE_0_3_1: b"\x04"}
 _FRAME_SIZE = struct.Struct("<Q")
 
 
-def write_archive(path: Path, parts: Iterable[BackupPart], has_new_formats: bool = False) -> None:
+def write_archive(path: Path, parts: Iterable[BackupPart], required_release: int = 0) -> None:
     """Replace `path` once all `parts` are durable."""
+    newest_release = max(release for release in _FORMAT_VERSIONS if release <= required_release)
 
     def generate_chunks() -> Iterator[bytes]:
-        yield _SIGNATURE + _FORMAT_VERSIONS[has_new_formats]
+        yield _SIGNATURE + _FORMAT_VERSIONS[newest_release]
         checksum = xxhash.xxh3_128()
         for data in itertools.chain(map(msgspec.msgpack.encode, parts), [b""]):
             checksum.update(size := _FRAME_SIZE.pack(len(data)))
@@ -64,7 +68,7 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
             raise InputError(f"{path} is compressed; decompress it into a file or a pipe")
         if signature != _SIGNATURE:
             raise InputError(f"{path} is damaged, or was not written by 'sparsefed backup'")
-        if file.read(1) not in _FORMAT_VERSIONS:
+        if file.read(1) not in _FORMAT_VERSIONS.values():
             raise InputError(f"{path} is damaged, or was written by a later release")
         checksum, file_size = xxhash.xxh3_128(), path.stat().st_size
         while True:

@@ -29,6 +29,7 @@ from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import BlobPointer
+from sparsefed.version import VERSION_CODE
 
 BodyT = TypeVar("BodyT")
 
@@ -133,7 +134,8 @@ class BackupRoutes:
             yield Restorer(self._context.replace_metadata(guard), self._node)
 
     async def _check_release(self, request: web.Request) -> web.StreamResponse:
-        if not await is_release_active(self._context.metadata, int(request.match_info["number"])):
+        release = int(request.match_info["number"])
+        if release > VERSION_CODE or not await is_release_active(self._context.metadata, release):
             raise web.HTTPNotFound  # Like a node of 0.2.0, which lacks this route.
         return await _send_response(request, None)
 

@@ -12,7 +12,7 @@ from sparsefed.coordinator.state.blob_holds import create_hold
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
+from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.schema import (
     SCHEMA,
     BackupPolicy,
@@ -59,7 +59,10 @@ async def read_contents(
     configuration = await node.read_configuration_state()
     secret = (await read_secrets(context)).current
     digest = compute_credential_digest(secret, node.device_authority_certificate)
-    release = RELEASE_0_3 if await is_release_active(context.metadata, RELEASE_0_3) else 0
+    releases = (RELEASE_0_3, RELEASE_0_3_1)
+    release = max(
+        [item for item in releases if await is_release_active(context.metadata, item)], default=0
+    )
     header_values = select_values(values, BackupPolicy.HEADER)
     watermarks = compute_watermarks(values)
     first_segment_key = records.get_segment_prefix(watermarks[SEGMENT_KIND])

@@ -12,6 +12,7 @@ import xxhash
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock
+from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
@@ -32,6 +33,7 @@ from sparsefed.operations.backup.restore import count_devices, decode_view, merg
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import (
+    LAST_CHANGE_PATH,
     ChangeConflictError,
     ClusterUnavailableError,
     UnknownRouteError,
@@ -72,7 +74,7 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
             )
         index = BackupIndex("the new backup", contents.header)
         parts = index.verify_parts(_download_parts(client, route, contents))
-        write_archive(path, parts, has_new_formats=contents.header.required_release > 0)
+        write_archive(path, parts, contents.header.required_release)
         saved_configuration = contents.header.configuration
     finally:
         # The hold then expires by itself, or a later backup has recorded its configuration.
@@ -147,6 +149,9 @@ def _check_release(client: OperatorClient, header: BackupHeader) -> None:
             client.request_binary(
                 "GET", f"/v1/restore/releases/{header.required_release}", None, object
             )
+        # A single node of 0.3.0 confirms any release, but lacks this route.
+        if header.required_release >= RELEASE_0_3_1:
+            client.request("GET", LAST_CHANGE_PATH, None, str)
     except UnknownRouteError as error:
         raise InputError(
             "the backup needs the release that wrote it on every node; upgrade them first"
