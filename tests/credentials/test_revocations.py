@@ -97,6 +97,38 @@ def test_restore_and_repeated_commands_keep_later_revocations(cluster, tmp_path)
     assert list_valid_devices(cluster) == {"kept": None, "replaced": SPARE_KEY}
 
 
+def test_replacement_of_a_unit_from_after_the_backup_can_be_repeated(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    provision_unit(cluster, "later", KEY)
+    replace_unit(cluster, "later", SPARE_KEY)
+    restore_backup(cluster, path)
+
+    for _ in range(2):
+        assert "skipped: 1" in provision_unit(cluster, "later", KEY)
+    assert list_valid_devices(cluster) == {"kept": None}
+    replace_unit(cluster, "later", SPARE_KEY)
+
+    assert list_valid_devices(cluster) == {"kept": None, "later": SPARE_KEY}
+    assert cluster.client.get_status().device_count == 3
+    assert "other has the factory key of a revoked unit" in provision_unit(cluster, "other", KEY)
+
+
+def test_key_that_was_revoked_after_the_backup_is_revoked_for_every_id(cluster, tmp_path):
+    cluster.enroll([("existing", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    provision_unit(cluster, "later", KEY)
+    cluster.read_output("revoke", "--device=later")
+    restore_backup(cluster, path)
+
+    assert "skipped: 1" in provision_unit(cluster, "existing", KEY)
+    assert list_valid_devices(cluster) == {"existing": None}
+
+    assert "new has the factory key of a revoked unit" in provision_unit(cluster, "new", KEY)
+    assert provision_unit(cluster, "new", KEY) == ""
+    assert list_valid_devices(cluster) == {"existing": None, "new": KEY}
+
+
 def test_revocation_does_not_hit_a_device_that_gets_its_number_after_a_restore(cluster, tmp_path):
     cluster.enroll([("a", "Oslo", 128)])
     cluster.read_output("backup", "--output", path := tmp_path / "backup")

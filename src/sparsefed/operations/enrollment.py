@@ -67,6 +67,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """The devices that were revoked with their key of this request, maybe before a restore."""
     is_dry_run: bool = False
     """Whether the rows are only checked. A node of a release before 0.3.1 applies them."""
+    revoked_key_digests: Annotated[frozenset[bytes], _BATCH_LIMIT] = frozenset()
+    """The keys of this request that were revoked with any device, maybe before a restore."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -193,6 +195,7 @@ class Registrar:
         known, revoked_digests = await asyncio.gather(
             lookup.find_by_ids([row.device_id for row in rows]), self._check_key_holders(request)
         )
+        revoked_digests |= request.revoked_key_digests
         batch = _EnrollmentBatch(view, decode_secrets(secrets), revoked_digests)
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
@@ -266,6 +269,10 @@ class _EnrollmentBatch:
             # Only `replace_units` or a new ID asks for the reuse of a unit. Other rows are old.
             if request.replace_units or (device is None and not was_revoked_with_key):
                 self.reused_key_ids.append(row.device_id)
+            elif device is None:
+                # A restore has lost the revoked record, whose ID and site `replace-device` needs.
+                self._add_new_device(row, key_digest, is_revoked=True)
+                return
             elif record is None or record.factory_key_digest is None:
                 return
         if device is None or device.record.revoked:
@@ -278,13 +285,16 @@ class _EnrollmentBatch:
         else:
             self._add_known_device(row, device, key_digest or device.record.factory_key_digest)
 
-    def _add_new_device(self, row: InventoryRow, key_digest: bytes | None) -> None:
+    def _add_new_device(
+        self, row: InventoryRow, key_digest: bytes | None, is_revoked: bool = False
+    ) -> None:
         number = sum(self.device_counts.values())
         record = DeviceRecord(
             row.device_id,
             row.site,
             row.tier,
             rank=self.device_counts[row.tier],
+            revoked=is_revoked,
             enrollment_id=generate_enrollment_id(),
             factory_key_digest=key_digest,
             secret_generation=self._cluster_secrets.generation,
@@ -293,7 +303,8 @@ class _EnrollmentBatch:
         self.puts[get_device_key(number)] = encode_value(record)
         self.indexed_numbers[get_device_id_key(row.device_id)] = number
         self._index_factory_key(number, key_digest)
-        self._issue_secret(number, record)
+        if not is_revoked:
+            self._issue_secret(number, record)
 
     def _add_known_device(
         self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None

@@ -1,6 +1,6 @@
 """The operator's side of enrollment at first boot: the factory keys and the firmware image."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -41,7 +41,7 @@ def provision_devices(
     rows: Sequence[InventoryRow],
     key_digests: Mapping[str, bytes],
     replace_units: bool = False,
-    revocations: Iterable[Revocation] = (),
+    revocations: Collection[Revocation] = (),
 ) -> ProvisioningResult:
     """Let each row's factory key enroll it. `revocations` include those that a restore has lost."""
     revoked_key_ids = frozenset(
@@ -49,6 +49,7 @@ def provision_devices(
         for item in revocations
         if item.factory_key_digest and item.factory_key_digest == key_digests.get(item.device_id)
     )
+    revoked_digests = frozenset(filter(None, (item.factory_key_digest for item in revocations)))
     changed_rows = _omit_registered_rows(client, rows, key_digests)
     rows, device_count = interleave_sites(changed_rows), len(rows) - len(changed_rows)
     is_large = (
@@ -58,8 +59,14 @@ def provision_devices(
 
     def create_request(batch: list[InventoryRow]) -> EnrollmentRequest:
         digests = {row.device_id: key_digests[row.device_id] for row in batch}
-        revoked_ids = revoked_key_ids.intersection(digests)
-        return EnrollmentRequest(batch, replace_units, digests, replace_units, revoked_ids)
+        return EnrollmentRequest(
+            batch,
+            replace_revoked=replace_units,
+            factory_key_digests=digests,
+            replace_units=replace_units,
+            revoked_key_ids=revoked_key_ids.intersection(digests),
+            revoked_key_digests=revoked_digests.intersection(digests.values()),
+        )
 
     requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
     client.check_enrollments(requests)
