@@ -21,7 +21,9 @@ gained 10.9%, against 3,035 and 11.2% with 0.3.0. That is one run each, and incl
 **Open.** A load balancer, a proxy and a node of 0.3.0 do not limit their retransmissions, which the reserve covers only from
 400,000 bytes. Below 24,000 bytes, the slack is less than three full segments. In 12 runs with random faults at each budget,
 none exceeded 30,000 or 100,000 bytes, but 5 exceeded 9,230, by up to 20%. Full slack would take half of that budget and
-its second daily contact. Smaller segments for such budgets were not tried.
+its second daily contact. In one trial, segments of a third of the slack passed the test below that is expected to fail, and
+9,230 bytes still paid for daily training. That is not yet a fix: the planner, the download limit and the meter's estimates all
+assume full segments, so the further headers would use up the slack.
 
 **Tests.** `test_interface_counters_stay_within_a_spent_budget`, and, expected to fail,
 `test_smallest_budget_holds_if_the_uplink_fails_in_a_download`.

@@ -18,6 +18,7 @@ from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import (
     VirtualDevice,
     create_square_manifest,
+    replace_credential,
     run_devices,
 )
 from tests.support.devices.device_link import GATEWAY_ADDRESS, LinkFault, run_in_thread
@@ -85,7 +86,7 @@ def measure_day(directory, faults=(), loss=0.0, scenario="download", daily_bytes
         if scenario == "offer":
             coordinator.restore_metadata(coordinator.copy_metadata())
             coordinator.manifest = MANIFEST  # The device's, whose host refuses any other.
-        elif scenario != "proxy":
+        elif scenario not in ("proxy", "portal"):
             train_model(coordinator)
         coordinator.set_daily_bytes(daily_bytes)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=daily_bytes)
@@ -97,6 +98,9 @@ def measure_day(directory, faults=(), loss=0.0, scenario="download", daily_bytes
             proxy = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
             device.proxy = Proxy(f"http://{proxy.address}")
             device.reboot()
+        if scenario == "portal":
+            portal = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
+            replace_credential(device, addresses=(portal.address,))
         ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS)]
         relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
         spend_budget(device, generator, 0.1 if scenario == "training" else 0)
@@ -121,6 +125,10 @@ SCENARIOS = {
     "offers": {"scenario": "offer"},
     "proxy_error_pages": {"scenario": "proxy"},
     "proxy_error_pages_above_the_budget": {"scenario": "proxy", "daily_bytes": 9_230},
+    **{
+        f"captive_portal_{daily_bytes}": {"scenario": "portal", "daily_bytes": daily_bytes}
+        for daily_bytes in (9_230, 22_600)
+    },
     **{
         f"seed_{seed}": {"faults": draw_faults(seed), "loss": loss, "scenario": "training"}
         for seed, loss in enumerate([0.0, 0.02, 0.1])

@@ -169,6 +169,13 @@ def test_lost_meter_with_a_tiny_budget_waits_for_a_day_of_uptime():
     assert device.meter.get_wait_seconds(2_000) == pytest.approx(SECONDS_PER_DAY, abs=300)
 
 
+def test_lost_meter_waits_for_as_many_grants_as_the_exchange_needs():
+    device = MeteredDevice(10**7)
+    device.storage.delete("meter")
+    device.reboot()
+    assert device.meter.get_wait_seconds(3_200) == 2 * device.meter.get_wait_seconds(2_000)
+
+
 steps = st.tuples(
     st.sampled_from([0, 1, 100, 899, SECONDS_PER_HOUR, 5 * SECONDS_PER_HOUR, SECONDS_PER_DAY - 60]),
     st.sampled_from([0.01, 0.1, 0.3, 0.6, 0.9]),

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.anchors import Anchor, is_anchor_current, touch_anchor
+from sparsefed.device.state.budget import BudgetFile
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
@@ -93,7 +94,10 @@ def compute_recovery_bytes(daily_bytes: int) -> int:
 
 
 class WireMeter:
-    """Reserves bytes durably before they can move, and commits them afterwards."""
+    """Reserves bytes durably before they can move, and commits them afterwards.
+
+    `budget_storage` should outlast `storage`, which is its default.
+    """
 
     def __init__(
         self,
@@ -101,10 +105,14 @@ class WireMeter:
         credential: Credential,
         get_uptime: Callable[[], float],
         observer: Observer,
+        budget_storage: StateStorage | None = None,
     ) -> None:
         self._storage = storage
+        self._budget = BudgetFile(budget_storage or storage, credential.daily_bytes, observer)
         stored_state = load_meter_state(storage, observer)
-        self._state = stored_state or _create_lost_state(credential, observer)
+        self._state = stored_state or _create_lost_state(
+            credential.day, self._budget.daily_bytes, observer
+        )
         self._anchor = self._state.anchor
         self._next_anchor: Anchor | None = None
         self._saved_state = self._state
@@ -133,12 +141,15 @@ class WireMeter:
         """Return an upper bound on the committed wire bytes of the current day."""
         return self._state.count_spent_bytes(self._get_uptime())
 
-    def get_unavailable_bytes(self) -> tuple[int, int]:
-        """Return what a new exchange cannot use if `day` is current, and if it has ended."""
+    def get_unavailable_bytes(self, overhead_bytes: int = 0) -> tuple[int, int]:
+        """Return what a new exchange cannot use if `day` is current, and if it has ended.
+
+        Both include `overhead_bytes`, except that a lost meter is recognized by exactly its budget.
+        """
         now = self._get_uptime()
         if self._is_recovery_due(now):
             return self.daily_bytes, self.daily_bytes
-        carried_bytes = self._state.count_undated_bytes(now)
+        carried_bytes = self._state.count_undated_bytes(now) + overhead_bytes
         carried_bytes += compute_margin_bytes(self.daily_bytes)
         carried_bytes += compute_recovery_bytes(self.daily_bytes)
         return self._state.dated_bytes + carried_bytes, carried_bytes
@@ -147,10 +158,12 @@ class WireMeter:
         """Return the time until an exchange of `size` wire bytes may start; 0 if it may now."""
         now = self._get_uptime()
         required_bytes = size + self._get_margin_bytes(now)
-        if required_bytes <= self._get_available_bytes(now):
+        if (missing_bytes := required_bytes - self._get_available_bytes(now)) <= 0:
             return 0.0
         expiries = [usage.expiry for usage in self._state.undated]
-        expiries.append((now // self._get_grant_seconds() + 1) * self._get_grant_seconds())
+        grant_count = math.ceil(missing_bytes / _RECOVERY_EXCHANGE_BYTES)
+        grant_seconds = self._get_grant_seconds()
+        expiries.append((now // grant_seconds + grant_count) * grant_seconds)
         for expiry in sorted([*expiries, self._state.day_end_uptime + _CLOCK_TOLERANCE_SECONDS]):
             if expiry > now and required_bytes <= self._get_available_bytes(expiry):
                 return expiry - now
@@ -167,9 +180,11 @@ class WireMeter:
         """
         now = self._get_uptime()
         available_bytes, margin_bytes = self._get_available_bytes(now), self._get_margin_bytes(now)
-        if size + (max(margin_bytes // 2, slack_bytes) if margin_bytes else 0) > available_bytes:
+        slack_bytes = max(margin_bytes // 2, slack_bytes) if margin_bytes else 0
+        if size + slack_bytes > available_bytes:
             raise BudgetExhaustedError(
-                f"the transfer needs {size} wire bytes and {max(available_bytes, 0)} are left"
+                f"the transfer needs {size} wire bytes and {max(available_bytes, 0)} are left, "
+                f"of which {slack_bytes} are held for retransmissions"
             )
 
     def reserve(self, required_bytes: int, possible_bytes: int = 0, slack_bytes: int = 0) -> None:
@@ -194,6 +209,7 @@ class WireMeter:
     def synchronize(self, reply: Reply) -> None:
         """Adopt the day index of a reply that has just arrived."""
         now = self._get_uptime()
+        self._budget.save_budget(reply.daily_bytes)
         # A restore can lower the day index. The meter follows it once its own day has ended.
         if reply.day < self.day and now < self._state.day_end_uptime:
             return
@@ -290,11 +306,10 @@ def _read_boot_id() -> str | None:
     return None
 
 
-def _create_lost_state(credential: Credential, observer: Observer) -> MeterState:
+def _create_lost_state(day: int, daily_bytes: int, observer: Observer) -> MeterState:
     observer.record_state_loss(METER_FILE_NAME, "without a meter, today counts as spent")
-    daily_bytes = credential.daily_bytes
     lost_usage = _Usage(0.0, daily_bytes - compute_recovery_bytes(daily_bytes))
-    return MeterState(credential.day, daily_bytes, undated=(lost_usage,), is_recovering=True)
+    return MeterState(day, daily_bytes, undated=(lost_usage,), is_recovering=True)
 
 
 def _proves_state_loss(reply: Reply) -> bool:

@@ -28,6 +28,8 @@ _OPENING_WIRE_BYTES = 600
 # The reset that closes the connection, and one packet that crosses it.
 _CLOSING_PACKET_COUNT = 2
 _LOSS_SURCHARGE_DIVISOR = 14
+# A peer's segments have at most half the window, and this one does not split a handshake.
+_MINIMUM_HANDSHAKE_BUFFER_BYTES = 3_072
 _MINIMUM_BUFFER_BYTES = 16_384
 _MAXIMUM_BUFFER_BYTES = 65_536
 _SEND_CHUNK_BYTES = 16 * _SEGMENT_PAYLOAD_BYTES
@@ -117,20 +119,18 @@ class MeteredSocket:
         self._response_end: int | None = 0
         self._largest_window_bytes = 0
 
-    def connect(self, address: Any, wire_bytes: int, response_bytes: int | None) -> None:
+    def connect(self, address: Any, wire_bytes: int, response_bytes: int) -> None:
         """Connect, after reserving `wire_bytes` for the exchange that must follow.
 
-        The peer's first response has at most `response_bytes` (None: unknown), whatever is left.
+        A gateway's first response has at most `response_bytes`, whatever is left. A proxy or a
+        captive portal may send any amount, so the window is narrow until `widen_window`.
         """
+        first_bytes = self._estimate_stray_bytes(response_bytes)
+        first_bytes += self._estimate_retransmitted_bytes(response_bytes)
         # The smallest budgets must still pay for a contact.
-        limit_bytes, receive_bytes = self._meter.daily_bytes // 3, self._buffer_bytes
-        if response_bytes is None:
-            receive_bytes = min(receive_bytes, limit_bytes)
-            first_bytes = self._estimate_stray_bytes(receive_bytes)
-        else:
-            first_bytes = self._estimate_stray_bytes(response_bytes)
-            first_bytes += self._estimate_retransmitted_bytes(response_bytes)
-        self._meter.require_bytes(_OPENING_WIRE_BYTES, min(first_bytes, limit_bytes))
+        first_bytes = min(first_bytes, self._meter.daily_bytes // 3)
+        self._meter.require_bytes(_OPENING_WIRE_BYTES, first_bytes)
+        receive_bytes = self._compute_affordable_buffer_bytes()
         self._meter.reserve(wire_bytes, estimate_wire_bytes(self._buffer_bytes))
         for level, option, value in (
             (socket.IPPROTO_TCP, socket.TCP_MAXSEG, _MAXIMUM_SEGMENT_BYTES),
@@ -149,8 +149,16 @@ class MeteredSocket:
         self._socket.settimeout(_POLL_SECONDS)
         self.start_request()
 
+    def _compute_affordable_buffer_bytes(self) -> int:
+        """Return the receive buffer that a peer can fill within what is left of the budget."""
+        wire_bytes = self._meter.get_remaining_bytes() - _OPENING_WIRE_BYTES
+        wire_bytes -= compute_download_slack_bytes(self._meter.daily_bytes)
+        size = wire_bytes * _SEGMENT_PAYLOAD_BYTES
+        size //= self._estimate_stray_bytes(_SEGMENT_PAYLOAD_BYTES)
+        return min(max(size, _MINIMUM_HANDSHAKE_BUFFER_BYTES), self._buffer_bytes)
+
     def widen_window(self) -> None:
-        """Use the whole buffer, which `connect` may have reduced for a response of unknown size."""
+        """Use the whole buffer, once the peer is known to be a gateway, which obeys the budget."""
         if self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < self._buffer_bytes - 1:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, self._buffer_bytes // 2)
             self._socket.setsockopt(

@@ -77,13 +77,14 @@ class Runner:
         renewal: CredentialRenewal | None = None,
         address_storage: StateStorage | None = None,
     ) -> None:
+        """`address_storage` has the announced addresses and budget, which outlast the state."""
         self._renewal = renewal
         self._agent = agent
         self._transport = transport
         self._trainer = trainer
         self._host = host or Host()
         self.meter = WireMeter(
-            agent.storage, agent.credential, self._host.get_uptime, agent.observer
+            agent.storage, agent.credential, self._host.get_uptime, agent.observer, address_storage
         )
         self._schedule = ContactSchedule(
             agent.storage, self._host, agent.observer, random.Random(seed)
@@ -121,7 +122,7 @@ class Runner:
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
             is_renewal_due = self._renewal is not None and self._renewal.is_due
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
-            wire_bytes += self._transport.tunnel_bytes
+            wire_bytes += self._transport.count_routing_bytes(self._host.get_uptime())
             if wait_seconds := self.meter.get_wait_seconds(wire_bytes):
                 self._agent.observer.record_budget_wait(wait_seconds)
                 self._schedule.wait_for_budget(wait_seconds)
@@ -171,9 +172,7 @@ class Runner:
         self._transport.commit_bytes()
         # The coordinator plans for the overhead of a direct connection.
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
-        spent_bytes, carried_bytes = (
-            size + tunnel_bytes for size in self.meter.get_unavailable_bytes()
-        )
+        spent_bytes, carried_bytes = self.meter.get_unavailable_bytes(tunnel_bytes)
         message = self._agent.create_check_in(self.meter.day, spent_bytes, carried_bytes)
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
         message = self._reporter.add_reports(message)

@@ -161,6 +161,11 @@ class Transport:
     def is_connected(self) -> bool:
         return self._socket is not None and self._socket.is_established()
 
+    def count_routing_bytes(self, uptime: float) -> int:
+        """Return what the next connection costs beyond a direct one to an IP address."""
+        endpoint = self._proxy.endpoint if self._proxy else self.router.find_endpoint(uptime)
+        return self.tunnel_bytes + self.router.count_lookup_bytes(endpoint)
+
     def connect(self, meter: WireMeter, wire_bytes: int, host: Host) -> None:
         """Open a new connection if `wire_bytes` fit. `host` is polled before each blocking step."""
         self.close()
@@ -179,10 +184,7 @@ class Transport:
         except OSError:
             raw_socket.close()
             raise
-        # A proxy can answer with an error page of any size.
-        self._socket.connect(
-            address, wire_bytes, None if self._proxy else _HANDSHAKE_RESPONSE_BYTES
-        )
+        self._socket.connect(address, wire_bytes, _HANDSHAKE_RESPONSE_BYTES)
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)
@@ -195,6 +197,7 @@ class Transport:
                 f"TLS failed inside the proxy's tunnel ({error}); the proxy must neither terminate "
                 "TLS nor filter by its server name, which is absent or not a host name"
             ) from error
+        self._socket.widen_window()
         self._socket.timeouts = self._timeouts
 
     def post(self, message: bytes, response_bytes: int | None, payload: bytes = b"") -> Response:

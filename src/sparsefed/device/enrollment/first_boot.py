@@ -63,7 +63,8 @@ class FirstBoot:
             busy_deadline = schedule.get_busy_deadline()
             while host.is_busy() and host.get_uptime() < busy_deadline:
                 yield host.get_uptime() + BUSY_POLL_SECONDS
-            while wait_seconds := meter.get_wait_seconds(CREDENTIAL_WIRE_BYTES):
+            routing_bytes = self._transport.count_routing_bytes(host.get_uptime())
+            while wait_seconds := meter.get_wait_seconds(CREDENTIAL_WIRE_BYTES + routing_bytes):
                 yield host.get_uptime() + min(wait_seconds, _METER_SAVE_SECONDS)
                 meter.save()
             earlier_bytes = meter.get_spent_bytes()
@@ -87,4 +88,5 @@ class FirstBoot:
     def _open_meter(self, host: Host) -> WireMeter:
         storage = DirectoryStorage(self._directory / STATE_DIRECTORY_NAME)
         prepare_first_meter(storage, self.bootstrap, self._observer)
-        return WireMeter(storage, self.bootstrap, host.get_uptime, self._observer)
+        budget_storage = EnrollmentStorage(self._directory)
+        return WireMeter(storage, self.bootstrap, host.get_uptime, self._observer, budget_storage)

@@ -7,6 +7,7 @@ from pathlib import Path
 from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
+from sparsefed.device.state.budget import BUDGET_FILE_NAME
 from sparsefed.device.state.origin import ORIGIN_FILE_NAME
 from sparsefed.device.state.state_files import check_format, load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
@@ -17,7 +18,7 @@ from sparsefed.protocol.messages import compute_digest
 _OWNER_FILE_NAME = "owner"
 _UNIT_FILE_NAME = "unit"
 _TELEMETRY_FILE_NAMES = {"history", "surges"}
-# Bytes count across enrollments. The last two are here only if the enrollment is read-only.
+# Bytes count across enrollments. The last three are here only if the enrollment is read-only.
 _KEPT_FILE_NAMES = {
     METER_FILE_NAME,
     *ANCHOR_FILE_NAMES,
@@ -25,6 +26,7 @@ _KEPT_FILE_NAMES = {
     _OWNER_FILE_NAME,
     "renewal",
     "addresses",
+    BUDGET_FILE_NAME,
 }
 
 

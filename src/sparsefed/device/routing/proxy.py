@@ -57,4 +57,3 @@ class Proxy:
             raise ProxyError(
                 f"the proxy answered CONNECT {target.decode()} with HTTP status {response.status}"
             )
-        connection.widen_window()

@@ -47,11 +47,15 @@ class Router:
         """Skip the addresses that `failure_count` attempts have tried, in round-robin order."""
         self.failure_count, self._is_resuming = failure_count, failure_count > 0
 
-    def select_endpoint(self, uptime: float) -> Endpoint:
+    def find_endpoint(self, uptime: float) -> Endpoint:
+        """Return the endpoint that `select_endpoint` would make the current one."""
         if self._is_resuming:
             self._is_resuming = False
             self._endpoints.skip_items(self._list_endpoints(), self.failure_count, uptime)
-        self.endpoint = self._endpoints.select_item(self._list_endpoints(), uptime)
+        return self._endpoints.select_item(self._list_endpoints(), uptime)
+
+    def select_endpoint(self, uptime: float) -> Endpoint:
+        self.endpoint = self.find_endpoint(uptime)
         self._socket_address = None
         return self.endpoint
 
@@ -60,11 +64,15 @@ class Router:
         endpoints = set(self._list_endpoints())
         return sum(self._endpoints.is_available(item, uptime) for item in endpoints)
 
+    def count_lookup_bytes(self, endpoint: Endpoint) -> int:
+        """Return what `resolve_endpoint` would charge now."""
+        return _NAME_LOOKUP_BYTES if endpoint.is_name and self._needs_lookup(endpoint) else 0
+
     def resolve_endpoint(
         self, endpoint: Endpoint, meter: WireMeter, uptime: float
     ) -> SocketAddress:
         """A name is looked up again when each of its IP addresses has failed."""
-        if all(map(self._socket_addresses.has_failed, self._resolved.get(endpoint, ()))):
+        if self._needs_lookup(endpoint):
             if endpoint.is_name:
                 # The resolver has its own socket, so its packets get a fixed charge.
                 meter.reserve(_NAME_LOOKUP_BYTES)
@@ -94,6 +102,9 @@ class Router:
             self._endpoints.record_failure(self.endpoint, uptime)
         if self._socket_address is not None:
             self._socket_addresses.record_failure(self._socket_address, uptime)
+
+    def _needs_lookup(self, endpoint: Endpoint) -> bool:
+        return all(map(self._socket_addresses.has_failed, self._resolved.get(endpoint, ())))
 
     def _list_endpoints(self) -> list[Endpoint]:
         # One failure of addresses that have just answered is no reason to try retired ones.
