@@ -1,3 +1,4 @@
+import itertools
 import os
 import tracemalloc
 from contextlib import closing
@@ -174,6 +175,20 @@ def test_expired_rows_do_not_add_to_the_peak_memory_of_a_start(path, order):
         return peak_bytes
 
     assert measure_start(50_000) < 1.2 * measure_start(25_000)
+
+
+@pytest.mark.parametrize(
+    "boundaries", [(35_000, 20_000, 0), (40_000, 26_000, 13_000, 0), (30_000, 16_000, 14_000, 0)]
+)
+def test_long_exports_that_are_concatenated_newest_first_are_sorted(path, boundaries):
+    exports = (format_rows(start, stop, 300) for stop, start in itertools.pairwise(boundaries))
+    path.write_text(HEADER + "".join(exports))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        for row_count in range(boundaries[0], boundaries[0] + 3):
+            loads = follower.poll().values[:, 0]
+            assert loads.tolist() == list(range(row_count - 28 * 288 - 1, row_count))
+            assert not follower.faults
+            append_text(path, format_rows(row_count, row_count + 1, 300))
 
 
 @pytest.mark.parametrize(("interval_seconds", "kept_count"), [(None, 12_001), (180, 36_001)])

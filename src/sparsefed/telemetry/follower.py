@@ -87,19 +87,21 @@ class TelemetryFollower:
         self._lines.close()
 
     def _read_lines(self, lines: LineFollower) -> None:
-        read_count = 0
+        read_count, has_discarded = 0, False
         for batch in lines.read_batches():
             self._has_new_lines = True
             self._parser.add_lines(*batch)
             read_count += len(batch[1])
             if read_count >= _DISCARD_INTERVAL_ROW_COUNT and self._parser.batches:
                 # The rows of a long file would otherwise be the peak of the agent's memory.
-                read_count = 0
-                self._discard_expired_samples()
+                read_count, has_discarded = 0, True
+                self._discard_expired_samples(is_reading=True)
             if (excess := sum(map(len, self._parser.batches)) - MAXIMUM_FOLLOWED_ROW_COUNT) > 0:
                 samples = self._parser.merge_batches()
                 is_reversed = is_newest_first(samples["time"])
                 self._parser.batches = [samples[:-excess] if is_reversed else samples[excess:]]
+        if has_discarded:
+            self._discard_expired_samples()
 
     def _clear_line_faults(self) -> None:
         for kind in _LINE_FAULTS:
@@ -127,10 +129,11 @@ class TelemetryFollower:
             file.faults[FileFault.WRONG_DATES] = message
         self._content_faults, self._date_message = file.faults, message
 
-    def _discard_expired_samples(self) -> None:
+    def _discard_expired_samples(self, is_reading: bool = False) -> None:
         """Keep enough for the telemetry at the usual rate, whatever the last date is.
 
         The order or some dates may be wrong, so both the last and the newest samples stay.
+        With `is_reading`, an older export may still follow in the file.
         """
         samples = self._parser.merge_batches()
         if len(samples) <= _MINIMUM_KEPT_ROW_COUNT:
@@ -145,4 +148,17 @@ class TelemetryFollower:
             is_kept = samples["time"] >= min(times[-kept_count], times[-1] - seconds)
             is_kept |= np.abs(samples["time"] - self._telemetry.end_time) <= seconds
             is_kept[-kept_count:] = True
+            if is_reading or np.diff(samples["time"][is_kept]).min() < -seconds:
+                is_kept |= _find_export_boundaries(samples["time"])
             self._parser.batches = [samples.compress(is_kept)]
+
+
+def _find_export_boundaries(times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Mark the first and last of each increasing run of `times`.
+
+    They show that concatenated exports continue each other, and so do not have wrong dates.
+    """
+    if is_newest_first(times):
+        return np.zeros(len(times), bool)
+    is_start: NDArray[np.bool_] = np.diff(times, prepend=np.inf) < 0
+    return is_start | np.roll(is_start, -1)
