@@ -57,6 +57,7 @@ async def decide_check_in(
     reply = _add_announcements(context, metered, check_in, decision.reply)
     decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
+    has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
     if decision.record is None and (has_lost_meter or report != record.surge_report):
         return decision._replace(record=metered)
     return decision

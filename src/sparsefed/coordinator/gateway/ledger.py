@@ -18,7 +18,7 @@ def advance_day(ledger: Ledger, day: int) -> Ledger:
     if day <= ledger.day:
         return ledger
     # A device with lost state sets its meter to the budget, and then adds its last exchange.
-    is_reliable = not (ledger.is_meter_lost or ledger.unmetered_bytes)
+    is_reliable = not (ledger.is_meter_lost or ledger.unmetered_bytes or ledger.may_reset_meter)
     return Ledger(
         day,
         transfer=Transfer(ledger.transfer.number),
@@ -63,6 +63,8 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
         reserved_bytes=min(check_in.carried_bytes, spent_bytes),
         unmetered_bytes=0,
         daily_bytes=daily_bytes,
+        may_reset_meter=check_in.spent_bytes == check_in.carried_bytes > 0
+        or check_in.transfer_number < ledger.transfer.number,
     )
     # An intact meter grows with every exchange, so growth shows that earlier check-ins without it
     # were duplicates or were reordered. A client without a meter reports 0.

@@ -338,6 +338,9 @@ class Ledger(Record, frozen=True):
     """The largest budget of the device's previous day. 0 if its meter's count was unreliable."""
     previous_overrun_bytes: int = 0
     """The excess of the wire meter's final count for that day over `previous_limit_bytes`."""
+    may_reset_meter: bool = False
+    """Whether the last counted check-in may be of a lost or restored meter, which the reply sets
+    to the budget. The coordinator cannot recognize every such meter."""
 
 
 class Receipt(Record, frozen=True):
