@@ -6,11 +6,12 @@ Found by a model that tested forecasts. A pilot of 20 healthy agents turned crit
 **Cause.** The untrained network is the mean of persistence and the regression, so it loses to the regression wherever
 persistence is poor. The alert judged it from version 1 on.
 
-**Fix.** Until a version has been good, the first 100 versions after a start, a replacement or `rollback 0` raise no
-alert. `status` has a notice instead.
+**Fix.** Until a version has been good, the first 100 versions after a start, a replacement or `rollback 0` raise the
+alert only if they are worse than an untrained forecaster can be (`bug-bad-new-model-unreported.md`). Otherwise `status`
+has a notice.
 
-**Cost.** A model that is bad from its start raises this alert 100 versions later. Until then only the comparison with
-persistence warns. The reported pilots cleared by version 19; 100 is a margin, not a measurement.
+**Cost.** A forecaster that stays between persistence and the regression raises this alert 100 versions later.
+The reported pilots cleared by version 19; 100 is a margin, not a measurement.
 
 **Tests.** `test_untrained_model_is_not_advised_to_roll_back`, `test_model_that_never_becomes_good_raises_the_alert`.
 

@@ -82,6 +82,17 @@ def test_health_names_the_cause_and_links_to_a_silent_device(cluster, page):
 def test_health_names_the_rollback_of_a_bad_model(cluster, page):
     devices = cluster.enroll([(f"ap-{n}", "Oslo", 128) for n in range(6)])
     cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=95, regression_percent=120)
+    wait_for_text(page, "#health.critical", "'sparsefed rollback 0'")
+    wait_for_text(page, "#summary .bad", "-20.0%")
+    cluster.read_output("rollback", 0)
+    wait_for_text(page, "#health.warning", "Version 4 has rolled back")
+    assert "sparsefed rollback" not in page.content() + cluster.read_output("status")
+
+
+def test_health_names_the_last_good_version_of_a_bad_model(cluster, page):
+    devices = cluster.enroll([(f"ap-{n}", "Oslo", 128) for n in range(6)])
+    cluster.start_next_round()
     run_rounds(cluster, devices, 3, error_percent=75, regression_percent=95)
     wait_for_text(page, "#rounds", "confirmed as good is 1")
     run_rounds(cluster, devices, 1, error_percent=95, regression_percent=120)

@@ -6,6 +6,7 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     encode_value,
 )
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.requests import replace_model
 from sparsefed.operations.quality import (
     WARM_UP_VERSION_COUNT,
@@ -15,10 +16,19 @@ from sparsefed.operations.quality import (
 )
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Verdict
+from tests.support import operated_cluster
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.dashboard import run_rounds
 from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.polling import wait_until
+
+
+@pytest.fixture
+def forecaster_cluster(tmp_path, monkeypatch):
+    manifest = create_manifest(ForecasterConfig(parameter_count=20_000))
+    monkeypatch.setattr(operated_cluster, "MANIFEST", manifest)
+    with operated_cluster.run_operated_cluster(tmp_path / "cluster") as cluster:
+        yield cluster
 
 
 def test_operator_quarantines_lists_and_releases_a_device(cluster, devices):
@@ -82,8 +92,6 @@ def test_alert_names_a_version_that_rollback_accepts(cluster):
 def test_reports_about_a_replaced_model_raise_no_alert(cluster):
     devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(12)])
     cluster.start_next_round()
-    run_rounds(cluster, devices, 3, error_percent=80, regression_percent=95)
-    wait_until(lambda: cluster.read_status()["last_good_version"] == 1)
     run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
     wait_until(lambda: cluster.read_status()["is_worse_than_regression"])
     replace_model(cluster.client, SAME_SIZE, None, {}, True)
@@ -95,7 +103,8 @@ def test_reports_about_a_replaced_model_raise_no_alert(cluster):
     assert not cluster.read_status()["is_worse_than_regression"]
 
 
-def test_untrained_model_is_not_advised_to_roll_back(cluster):
+def test_untrained_model_is_not_advised_to_roll_back(forecaster_cluster):
+    cluster = forecaster_cluster
     devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])
     cluster.start_next_round()
     run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
@@ -105,13 +114,26 @@ def test_untrained_model_is_not_advised_to_roll_back(cluster):
     wait_until(lambda: cluster.read_status()["last_good_version"] == 2)
     cluster.read_output("rollback", 0)
     run_rounds(cluster, devices, 3, error_percent=80, regression_percent=110)
-    assert cluster.read_status()["health"] == "Training is healthy"
+    assert cluster.read_output("status").startswith("Training is healthy\nNOTICE: The model is new")
+
+
+def test_model_that_is_bad_from_its_start_raises_the_alert(forecaster_cluster):
+    cluster = forecaster_cluster
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])
+    cluster.start_next_round()
+    for _ in range(2):
+        run_rounds(cluster, devices, 3, error_percent=105, regression_percent=105)
+        assert "sparsefed rollback 0'" in cluster.read_output("status")
+        cluster.read_output("rollback", 0)
+        # With hourly rows, an untrained forecaster is persistence.
+        run_rounds(cluster, devices, 3, error_percent=100, regression_percent=130)
+        assert cluster.read_status()["health"] == "Training is healthy"
 
 
 @pytest.mark.parametrize("untrained_version", [0, 500])
 def test_model_that_never_becomes_good_raises_the_alert(untrained_version):
     def is_worse(age):
-        comparisons = [Comparison(untrained_version + age, True)] * 5
+        comparisons = [Comparison(untrained_version + age, True, may_be_untrained=True)] * 5
         return assess_model(comparisons, None, untrained_version).is_worse
 
     assert not is_worse(WARM_UP_VERSION_COUNT - 1)
@@ -121,7 +143,8 @@ def test_model_that_never_becomes_good_raises_the_alert(untrained_version):
 @pytest.mark.parametrize("version", [0, 500])
 def test_model_with_good_initial_weights_has_no_warm_up(version):
     health = assess_model([Comparison(version, False)] * 5, None, version)
-    assert assess_model([Comparison(version + 1, True)] * 5, health, version).is_worse
+    comparisons = [Comparison(version + 1, True, may_be_untrained=True)] * 5
+    assert assess_model(comparisons, health, version).is_worse
 
 
 def test_report_on_an_unpublished_version_does_not_disable_the_alert(cluster):

@@ -78,8 +78,13 @@ class FleetMonitor:
             _logger.warning("fleet_scan_failed", error=str(error))
 
     async def _store_quality(self, scan: FleetScan) -> None:
+        is_forecaster = "forecaster" in self._context.manifest.attributes
         comparisons = [
-            Comparison(report.version, report.regression_percent > 100)
+            Comparison(
+                report.version,
+                report.regression_percent > 100,
+                may_be_untrained=is_forecaster and report.percent <= 100,
+            )
             for report in scan.active_reports[:: len(scan.active_reports) // _SAMPLE_SIZE + 1]
             if report.regression_percent is not None
         ]

@@ -40,6 +40,8 @@ class Comparison(NamedTuple):
 
     version: int
     is_worse: bool
+    may_be_untrained: bool = False
+    """An untrained forecaster mixes persistence and the regression, so is not worse than both."""
 
 
 def assess_model(
@@ -47,7 +49,8 @@ def assess_model(
 ) -> ModelHealth | None:
     """Return the health that follows from each device's latest comparison.
 
-    The first versions from `untrained_version` on raise no alert, unless one of them was good.
+    Until one of them was good, the first versions from `untrained_version` on raise no alert with
+    `may_be_untrained`.
     """
     count = max(int(_RECENT_COMPARISON_SHARE * len(comparisons)), _RECENT_COMPARISON_COUNT)
     recent = sorted(comparisons, key=lambda comparison: comparison.version)[-count:]
@@ -61,10 +64,13 @@ def assess_model(
         health.last_good_version > untrained_version
         or health.good_untrained_version == untrained_version
     )
+    alert_excess_count = excess_count
     if is_new and not was_good:
-        health = replace(health, is_worse=False)
-    elif excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
+        alert_excess_count -= sum(item.is_worse and item.may_be_untrained for item in recent)
+    if alert_excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
         return replace(health, is_worse=True)
+    if alert_excess_count < 0:
+        health = replace(health, is_worse=False)
     if excess_count >= 0:
         return health
     # The newer of these versions may already be bad, and after a rollback the older ones are.
@@ -75,7 +81,7 @@ def assess_model(
         health = replace(health, last_good_version=max(good_version, health.last_good_version))
         if good_version == untrained_version:
             health = replace(health, good_untrained_version=good_version)
-    return replace(health, is_worse=False)
+    return health
 
 
 async def update_model_health(

@@ -150,6 +150,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Devices that hold a version of the current model."""
     quorum_time: float | None = None
     """The check-in time of the idle device that would complete the quorum, if one would."""
+    untrained_version: int = 0
+    """`FleetScan.untrained_version`."""
 
 
 class FleetScan:
@@ -310,4 +312,5 @@ class FleetScan:
             current_model_count=self._current_model_count,
             retired_secret_count=self._retired_secret_count,
             quorum_time=self.view.convert_to_utc(self._find_quorum_time(total)),
+            untrained_version=self.untrained_version,
         )

@@ -60,10 +60,12 @@ class Facts:
     def is_model_warming_up(self) -> bool:
         """Whether a new model has yet to catch up with the devices' regressions."""
         status, errors = self.status, self.total.regression_errors
+        untrained_version = self.fleet.untrained_version if self.fleet else 0
         return (
-            status.last_good_version == 0
+            status.last_good_version is not None
+            and status.last_good_version <= untrained_version
             and not status.is_worse_than_regression
-            and status.version - status.model_version < WARM_UP_VERSION_COUNT
+            and status.version - untrained_version < WARM_UP_VERSION_COUNT
             and (errors.mean_ratio or 0) > 1
         )
 
