@@ -7,7 +7,9 @@ import signal
 import pytest
 
 from sparsefed.cluster.etcd import members as etcd_members
+from sparsefed.cluster.etcd.database_file import get_database_path, read_applied_index
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
 from tests.cluster.test_disk_faults import limit_file_size
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import pause_process
@@ -186,3 +188,32 @@ async def test_incomplete_copy_is_no_log_in_a_cold_start(cluster, client, delay_
 
     delay_path.unlink()
     await check_recovery(cluster, client)
+
+
+async def test_repaired_voter_leaves_a_stop_record(cluster, client):
+    node = cluster.nodes["node0"]
+    path = get_database_path(node.data_directory / "etcd")
+    wait_until(lambda: b"acknowledged" in path.read_bytes())
+    node.drain()
+    path.write_bytes(path.read_bytes().replace(b"acknowledged", b"acknowledgee"))
+    await check_recovery(cluster, client)
+    assert b"etcd_data_corrupt" in node.log_path.read_bytes()
+
+    node.drain()
+    cluster.nodes["node1"].drain()
+    node.start()
+
+    cluster.wait_until_ready(names=["node0", "node2"])
+
+
+async def test_text_that_resembles_the_counters_of_etcd_is_not_read_as_them(cluster, client):
+    node = cluster.nodes["node0"]
+    directory = node.data_directory / "etcd"
+    await write_value(client, "site", b"consistent_index-lab clusterVersion3.9.0")
+    wait_until(lambda: b"consistent_index-lab" in get_database_path(directory).read_bytes())
+    node.drain()
+
+    assert 0 < read_applied_index(directory) <= summarize_log(directory).position[1]
+    assert read_cluster_version(directory).series <= get_local_version().series
+    await check_recovery(cluster, client)
+    assert b"etcd_data_corrupt" not in node.log_path.read_bytes()

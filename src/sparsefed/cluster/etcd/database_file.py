@@ -10,12 +10,12 @@ import os
 import re
 import struct
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice, pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple, TypeVar
 
 from sparsefed.cluster.etcd.database_records import CorruptDatabaseError as CorruptDatabaseError
 from sparsefed.cluster.etcd.database_records import RecordChecker
@@ -30,6 +30,8 @@ REVISION_BUCKET = b"key"
 _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
 # This many can be read between two of etcd's commits under load.
 _SPANS_PER_STEP = 4096
+
+Result = TypeVar("Result")
 
 
 class ByteRange(NamedTuple):
@@ -68,8 +70,46 @@ def read_applied_index(data_directory: Path) -> int:
 
 
 def _read_counter(data_directory: Path, name: bytes) -> int:
-    matches = search_file(get_database_path(data_directory), name, rb"(.{8})")
-    return max((int.from_bytes(value, "big") for (value,) in matches), default=0)
+    return int.from_bytes(search_bucket(data_directory, b"meta", name + rb"(.{8})"), "big")
+
+
+def search_bucket(data_directory: Path, name: bytes, pattern: bytes) -> bytes:
+    """Return the first group of `pattern` in the records of the small bucket `name`, or b"".
+
+    The rest of the file holds users' text, which can match any pattern. Raise CorruptDatabaseError
+    for a damaged tree. etcd may write meanwhile.
+    """
+    path = get_database_path(data_directory)
+    with suppress(FileNotFoundError), path.open("rb", buffering=0) as file:
+        content = _read_snapshot(file, partial(_read_bucket, name=name))
+        if match := re.search(pattern, content, re.DOTALL):
+            return match[1]
+    return b""
+
+
+def _read_bucket(data: mmap.mmap, name: bytes) -> bytes:
+    # The start key skips all but the last page of the revisions.
+    spans = _iterate_spans(data, start_key=b"\xff")
+    return b"".join(
+        data[offsets.start : offsets.stop]
+        for offsets, bucket, key in spans
+        if key is not None and (bucket or key) == name
+    )
+
+
+def _read_snapshot(file: BinaryIO, read: Callable[[mmap.mmap], Result]) -> Result:
+    """Repeat `read` until no commit overlaps it, because a commit frees pages for reuse."""
+    while meta_pages := os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0):
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+            try:
+                result = read(data)
+            except CorruptDatabaseError:
+                if data[: len(meta_pages)] == meta_pages:
+                    raise
+            else:
+                if data[: len(meta_pages)] == meta_pages:
+                    return result
+    raise CorruptDatabaseError("the file is empty")
 
 
 def check_database_file(data_directory: Path) -> None:
@@ -78,19 +118,9 @@ def check_database_file(data_directory: Path) -> None:
     checker = RecordChecker()
     with get_database_path(data_directory).open("rb", buffering=0) as file:
         while start_key is not None:
-            if not (meta_pages := os.pread(file.fileno(), 2 * mmap.PAGESIZE, 0)):
-                raise CorruptDatabaseError("the file is empty")
-            with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
-                try:
-                    records, next_key = _read_records(data, start_key)
-                except CorruptDatabaseError:
-                    if data[: len(meta_pages)] == meta_pages:
-                        raise
-                else:
-                    if data[: len(meta_pages)] == meta_pages:  # A commit frees pages for reuse.
-                        start_key = next_key
-                        for revision_key, value in records:
-                            checker.add_record(revision_key, value)
+            records, start_key = _read_snapshot(file, partial(_read_records, start_key=start_key))
+            for revision_key, value in records:
+                checker.add_record(revision_key, value)
     # Read last, because a compaction may have begun meanwhile.
     checker.check_deletions(_read_counter(data_directory, b"scheduledCompactRev"))
 

@@ -9,7 +9,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from sparsefed.cluster.etcd.database_file import get_database_path, search_file
+from sparsefed.cluster.etcd.database_file import CorruptDatabaseError, search_bucket
 from sparsefed.cluster.node.runtime import FatalNodeError
 from sparsefed.errors import InputError
 
@@ -88,8 +88,11 @@ def get_local_version() -> EtcdVersion:
 
 def read_cluster_version(data_directory: Path) -> EtcdVersion:
     """Return the series that a stopped member's cluster has reached, or else 0.0.0."""
-    matches = search_file(get_database_path(data_directory), b"clusterVersion", rb"(3\.\d\.0)")
-    return parse_version(max(matches)[0].decode() if matches else "")
+    try:
+        version = search_bucket(data_directory, b"cluster", rb"clusterVersion(3\.\d\.0)")
+    except CorruptDatabaseError:  # The check before the start reports the damage.
+        version = b""
+    return parse_version(version.decode())
 
 
 def check_cluster_version(cluster_version: EtcdVersion) -> None:

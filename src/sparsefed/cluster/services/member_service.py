@@ -467,6 +467,8 @@ class MemberService:
                 await asyncio.wait([task, process_exit], return_when=asyncio.FIRST_COMPLETED)
             finally:
                 task.cancel()
+                if monitor.has_voted:  # Also at a shutdown, whose stop record needs usable data.
+                    self._failed_start_count = 0
             cause = task.result() if task.done() else None
             if cause:
                 logger.warning("etcd_stopping", cause=cause)
