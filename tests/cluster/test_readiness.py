@@ -13,6 +13,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from sparsefed.cluster.health import reachability
 from sparsefed.cluster.health.writable_disk import watch_disk
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.cluster.services.member_service import run_member_service
@@ -46,6 +47,24 @@ def test_leader_that_reaches_no_blob_port_is_unready_and_replaced(tmp_path, monk
 
         (rule_directory / f"--name={name}").unlink()
         cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("answering_name", ["voter1", "non-voter1"])
+async def test_blob_quorum_does_not_wait_for_silent_nodes(monkeypatch, answering_name):
+    voters, node = ["voter0", "voter1", "voter2"], Mock()
+    node.membership.load.return_value = Mock(
+        voters=voters, nodes=[*voters, "non-voter0", "non-voter1"], tolerated_loss_count=1
+    )
+    silent_name = "voter2" if answering_name in voters else "non-voter0"
+
+    async def fetch_status(_node, _stores, member, _timeout_seconds):
+        if member == silent_name:
+            await asyncio.Event().wait()
+        return Mock() if member in ("voter0", answering_name) else None
+
+    monkeypatch.setattr(reachability, "fetch_status", fetch_status)
+    await asyncio.wait_for(reachability.wait_for_blob_quorum(node, Mock()), 20)
+    node.set_blob_quorum_missing.assert_called_once_with(False)
 
 
 def test_single_node_is_unready_while_it_cannot_write_or_its_gateways_crash(tmp_path):

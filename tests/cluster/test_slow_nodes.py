@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from contextlib import closing, suppress
 from http import HTTPStatus
 from http.client import HTTPSConnection
@@ -13,6 +14,7 @@ import pytest
 from sparsefed.cluster.health.comparison import Anomaly, Sample, SampleWindow, needs_slow_disk
 from sparsefed.cluster.health.link_load import LinkRates
 from sparsefed.cluster.health.monitor import HealthMonitor
+from sparsefed.cluster.node.runtime import Node, NodeState
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -101,6 +103,14 @@ def test_short_burst_that_overflows_a_queue_makes_no_node_slow():
 def test_checkpoint_that_fills_the_link_makes_no_node_slow():
     sample = DELAYED._replace(is_replicating=True)
     assert not any(list_anomalies(add_traffic(sample, 120, sent=12_500_000)))
+
+
+def test_only_a_bulk_write_postpones_the_detection_of_a_slow_link():
+    node, start_time = Mock(state=NodeState()), time.monotonic()
+    Node.record_blob_write(node, 6_400_000)  # A batch of updates.
+    assert node.state.replication_end_time < start_time
+    Node.record_blob_write(node, 200_000_000)
+    assert node.state.replication_end_time >= start_time + 100
 
 
 def test_link_that_alone_stays_saturated_is_slow():

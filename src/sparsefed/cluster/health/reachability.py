@@ -1,10 +1,14 @@
 """Detects that a node reaches too few blob ports to store a blob, although etcd may work."""
 
 import asyncio
+from contextlib import suppress
 
+from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import Stores
+from sparsefed.storage.blobs import BlobUnavailableError
+from sparsefed.storage.hedging import collect_results
 
 _TIMEOUT_SECONDS = 3.0
 _RETRY_SECONDS = 0.5
@@ -23,14 +27,25 @@ async def wait_for_blob_quorum(node: Node, stores: Stores) -> None:
 
 
 async def _reaches_blob_quorum(node: Node, stores: Stores) -> bool:
-    """Request the status, because a node of 0.2.0 answers no health probe."""
+    """Return at the first quorum of answers, so that a silent node does not delay a recovery."""
     membership = node.membership.load()
     for members in (membership.voters, membership.nodes):  # Non-voters can be many.
-        statuses = await asyncio.gather(
-            *(fetch_status(node, stores, member, _TIMEOUT_SECONDS) for member in members)
-        )
-        if sum(status is not None for status in statuses) > membership.tolerated_loss_count:
+        with suppress(BlobUnavailableError):
+            await collect_results(
+                (asyncio.create_task(_check_blob_port(node, stores, item)) for item in members),
+                BlobUnavailableError,
+                _TIMEOUT_SECONDS,
+                required_count=membership.tolerated_loss_count + 1,
+                initial_count=len(members),
+                cancel_remaining=False,  # Cancelling a request closes its connection.
+            )
             return True
         if len(members) == len(membership.nodes):
             break
     return False
+
+
+async def _check_blob_port(node: Node, stores: Stores, member: NodeConfig) -> None:
+    """Request the status, because a node of 0.2.0 answers no health probe."""
+    if await fetch_status(node, stores, member, _TIMEOUT_SECONDS) is None:
+        raise BlobUnavailableError("no status")

@@ -174,9 +174,10 @@ class Node:
         return bool(time.monotonic() - self.state.device_activity_time < _DEVICE_ACTIVITY_SECONDS)
 
     def record_blob_write(self, size: int) -> None:
-        latest_end_time = time.monotonic() + size / MINIMUM_BYTES_PER_SECOND
-        self.state.replication_end_time = max(self.state.replication_end_time, latest_end_time)
+        # Smaller blobs arrive all the time under load, and would hide a slow link for ever.
         if size > _BULK_WRITE_BYTES:
+            latest_end_time = time.monotonic() + size / MINIMUM_BYTES_PER_SECOND
+            self.state.replication_end_time = max(self.state.replication_end_time, latest_end_time)
             end_time = time.monotonic() + size / _BULK_BYTES_PER_SECOND
             self.state.bulk_write_end_time = max(self.state.bulk_write_end_time, end_time)
 
