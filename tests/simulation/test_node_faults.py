@@ -40,9 +40,15 @@ def test_outage_of_the_cluster_costs_devices_no_simulated_time(tmp_path):
 
 def test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early(tmp_path):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
-    expected = simulate_scenario(tmp_path / "healthy")
     report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]})
     assert find_problems(report) == []
+    # Device faults make two runs differ by themselves. A timeout costs a third of this budget, and
+    # near its end a TCP acknowledgement decides a contact. A reboot races with its last request.
+    fleet = dict.fromkeys(("request_loss", "response_loss", "transfer_cut", "reboots_per_day"), 0.0)
+    expected = simulate_scenario(tmp_path / "healthy", fleet=fleet)
+    report = simulate_scenario(tmp_path / "equal", fleet=fleet, cluster={"faults": [fault]})
+    assert find_problems(report) == []
+    assert expected["budget"]["over_budget_refusals"] == 0
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
     assert re.search(r'"is_early": ?true', (tmp_path / "jump" / "logs" / "node0.log").read_text())
 
