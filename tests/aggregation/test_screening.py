@@ -130,3 +130,14 @@ def test_repetition_is_no_anomaly_if_every_device_repeats_its_own_update():
 def test_update_with_few_values_in_the_narrowest_slice_is_no_anomaly(indices):
     payload = encode_sparse(np.array(indices, int), np.ones(len(indices), int))
     assert UpdateScreen(SLICE_SIZE).assess_update(payload, 1.0, b"") == (None, b"")
+
+
+@pytest.mark.xfail(strict=True, reason="updates with fewer than 8 values are not assessed")
+def test_stuck_update_of_a_small_model_is_repeated():
+    def create_healthy(generator):
+        indices = np.sort(generator.choice(600, 6, replace=False))
+        return encode_sparse(indices, generator.choice([9, -9], 6)), 0.1
+
+    stuck_update = encode_sparse(np.arange(6), np.full(6, 9)), 1.0
+    faulty, healthy = list_anomalies(lambda _: stuck_update, create_healthy)
+    assert (None in faulty, healthy) == (False, {None})

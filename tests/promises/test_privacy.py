@@ -19,7 +19,9 @@ CONSTANT_FEATURE = 583.26171
 PEAK_TARGET = 946.70291
 # The statistics of a constant column are the same for any rows that a device has seen so far.
 STATISTIC_MARKERS = (compute_target_scale(np.array([CONSTANT_TARGET])), CONSTANT_FEATURE)
-MARKERS = (CONSTANT_TARGET, PEAK_TARGET, math.log1p(PEAK_TARGET), *STATISTIC_MARKERS)
+# Forecaster formats 1 and 2 have the logarithm of a constant target as its mean.
+TARGET_MARKERS = (CONSTANT_TARGET, PEAK_TARGET)
+MARKERS = (*TARGET_MARKERS, *map(math.log1p, TARGET_MARKERS), *STATISTIC_MARKERS)
 # Covers the rounding of a float32 mean.
 TOLERANCE = 2e-6
 

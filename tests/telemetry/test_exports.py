@@ -432,3 +432,10 @@ def test_commented_header_that_shares_only_the_timestamp_applies(read_lines):
     assert_has_loads(read_lines("# time,load", [*rows[:30], "# time, set by NTP", *rows[30:]]))
     with pytest.raises(InputError, match="line 32: the header has no column 'load'"):
         read_lines("# time,load", [*rows[:30], "# time,clients", *rows[30:]])
+
+
+@pytest.mark.xfail(strict=True, reason="a few alternating states look like two series")
+def test_short_file_with_a_changing_state_is_one_series(read_lines):
+    rows = zip(format_rows("{time},{load}"), "bibibibbbiii", strict=False)
+    telemetry = read_lines("time,load,state", [f"{line},{state}" for line, state in rows])
+    assert telemetry.values[:, 0].tolist() == LOADS[:12]
