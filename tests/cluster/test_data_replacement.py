@@ -1,5 +1,6 @@
 """A voter keeps its metadata until it has a verified replacement, and always rejoins in the end."""
 
+import asyncio
 import os
 import resource
 import signal
@@ -12,7 +13,7 @@ from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
 from tests.cluster.test_disk_faults import limit_file_size
 from tests.cluster.test_etcd_recovery import list_members
-from tests.storage.test_etcd_integrity import pause_process
+from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (
     connect_etcd,
     create_local_cluster,
@@ -24,7 +25,7 @@ from tests.support.etcd import (
 )
 from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import delay_verification
-from tests.support.polling import wait_until
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 
 @pytest.fixture
@@ -217,3 +218,37 @@ async def test_text_that_resembles_the_counters_of_etcd_is_not_read_as_them(clus
     assert read_cluster_version(directory).series <= get_local_version().series
     await check_recovery(cluster, client)
     assert b"etcd_data_corrupt" not in node.log_path.read_bytes()
+
+
+@pytest.mark.parametrize("node_count", [5])
+async def test_voter_gives_up_its_vote_while_it_waits_for_another_learner(
+    cluster, client, delay_path
+):
+    """Otherwise a damaged leader cannot stop, and the learner copies its database repeatedly."""
+    delay_path.touch()
+    start_learner(cluster, "node4")
+    [old_id] = list_logged_member_ids(cluster.nodes["node3"])
+    kill_nodes(cluster, "node3")
+
+    cluster.nodes["node3"].start()
+
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while old_id in {member.member_id for member in await list_members(client)}:
+            await asyncio.sleep(0.05)
+    delay_path.unlink()
+    await check_recovery(cluster, client)
+
+
+@pytest.mark.parametrize("node_count", [5])
+async def test_two_members_with_empty_logs_start_in_one_cold_start(cluster, client):
+    peer_url = etcd_members.get_peer_url(cluster.config.get_node("node4"))
+    kill_nodes(cluster, "node4")
+    await retry_until_available(lambda: etcd_members.remove_member(client, peer_url))
+    await write_value(client, "key", b"acknowledged")
+    for name in ["node0", "node1"]:
+        await Member(cluster, client, name).read_record("key")
+    cluster.stop()
+    for name in ["node2", "node3"]:
+        cluster.nodes[name].wipe_disk()
+
+    await check_recovery(cluster, client)

@@ -9,7 +9,7 @@ that starts empty keeps its previous data until the new data is verified.
 import asyncio
 import statistics
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import AsyncExitStack, suppress
 
 import aiohttp
@@ -353,6 +353,9 @@ class MemberService:
             if plan.empty_log_ids and node.name in plan.starter_names:
                 peer_urls = await etcd_members.fetch_peer_urls(self._session, node)
                 if self._peer_url in map(peer_urls.get, plan.empty_log_ids):
+                    empty_urls = {peer_urls.get(member_id) for member_id in plan.empty_log_ids}
+                    if await self._is_other_empty_start_pending(empty_urls):
+                        return None
                     report = self._exchange.voter_reports[node.name]
                     check_cluster_version(
                         await etcd_members.fetch_cluster_version(self._session, node)
@@ -360,6 +363,20 @@ class MemberService:
                     start_time = report.history.start_time if report.history else 0.0
                     return await self._prepare_empty_start(peer_urls, start_time)
         return None
+
+    async def _is_other_empty_start_pending(self, empty_urls: Collection[str | None]) -> bool:
+        """An empty etcd queries every peer before it answers any, so two at once deadlock."""
+        for node in self._exchange.membership.voters:
+            report = self._exchange.voter_reports.get(node.name)
+            if (
+                node.name < self._node.name
+                and etcd_members.get_peer_url(node) in empty_urls
+                and report
+                and not report.disk_error
+                and not await etcd_members.fetch_peer_urls(self._session, node)
+            ):
+                return True
+        return False
 
     async def _prepare_new_cluster(self) -> EtcdStart | None:
         membership, reports = self._exchange.membership, self._exchange.voter_reports.values()
@@ -384,12 +401,14 @@ class MemberService:
         check_cluster_version(await etcd_members.fetch_cluster_version(self._session, source))
         start_time = await self._fetch_start_time(source)
         self._node.set_etcd_unready_reason("rejoining etcd as a learner")
+        self._exchange.stop_records.pop_record(self._node.name)
+        # Before the wait: the other learner's source may be damaged, and stops only once the
+        # quorum no longer counts this stopped member.
+        await etcd_members.remove_member(self._client, self._peer_url)
         await self._wait_for_other_learner(membership)
         failed_count = self._failed_rejoin_count
         if failed_count and failed_count % MAXIMUM_FAILED_REJOIN_COUNT == 0:
             await replace_leader(self._client)
-        self._exchange.stop_records.pop_record(self._node.name)
-        await etcd_members.remove_member(self._client, self._peer_url)
         minimum_voter_count = membership.tolerated_loss_count + 1
         await etcd_members.remove_unresolvable_members(self._client, minimum_voter_count)
         peer_urls = await etcd_members.add_learner(self._client, self._peer_url)
