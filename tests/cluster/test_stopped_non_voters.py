@@ -1,0 +1,51 @@
+"""Training while non-voters are stopped."""
+
+import os
+import signal
+from http import HTTPStatus
+from http.client import HTTPException
+
+import pytest
+
+from tests.cluster.test_partial_sums import count_events
+from tests.support.polling import wait_until
+from tests.support.scripted_fleet import run_fleet
+
+# A slow write is hedged to node1. One segment without that copy is enough.
+DEVICE_COUNT = 12
+
+
+def try_upload(device):
+    try:
+        return device.post(device.create_upload())[0] == HTTPStatus.OK
+    except (OSError, HTTPException):
+        return False
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a segment that node3 writes is stored only on node3, node4 and node0",
+)
+def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
+    with run_fleet(
+        tmp_path, DEVICE_COUNT, DEVICE_COUNT, node_count=5, real_round_seconds=3600, voter_count=3
+    ) as fleet:
+        nodes, (*devices, last_device) = fleet.cluster.nodes, fleet.devices
+        for device in devices:
+            device.address = fleet.cluster.config.get_node("node3").device_address
+            device.contribute()
+        last_device.address = fleet.cluster.config.get_node("node1").device_address
+        last_device.train()
+
+        for name in ("node3", "node4", "node0"):
+            nodes[name].drain()
+        for name in ("node1", "node2"):  # The leader may have the segments' sum in memory.
+            os.kill(nodes[name].get_process_id("controller"), signal.SIGKILL)
+        wait_until(lambda: try_upload(last_device))
+
+        wait_until(
+            lambda: fleet.client.list_versions() or count_events(fleet, "leader_makes_no_progress")
+        )
+        if not fleet.client.list_versions():
+            pytest.fail("the leader logged leader_makes_no_progress instead of publishing")
