@@ -8,6 +8,13 @@ dates looked wrong.
 
 **Fix.** The first and last row of each export stay while the file is read, and while the kept rows have a long step back.
 
-**Cost.** Two rows for each export.
+**Second case.** A model that reviewed this fix shuffled 3 to 12 exports. Two exports with a gap between them form one
+increasing run, so the rows that a later export continues were still freed. The rows on both sides of a gap now stay during
+the read, and the neighbors in time of each first and last row stay with it.
 
-**Test.** `test_long_exports_that_are_concatenated_newest_first_are_sorted`.
+**Cost.** Up to four rows for each export, and two for each gap during the read.
+
+**Open.** Of 240 shuffled files, 4 still had wrong telemetry until the next row was appended, against 6 with 0.3.0.
+
+**Tests.** `test_long_exports_that_are_concatenated_newest_first_are_sorted`,
+`test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted`.

@@ -439,3 +439,12 @@ def test_short_file_with_a_changing_state_is_one_series(read_lines):
     rows = zip(format_rows("{time},{load}"), "bibibibbbiii", strict=False)
     telemetry = read_lines("time,load,state", [f"{line},{state}" for line, state in rows])
     assert telemetry.values[:, 0].tolist() == LOADS[:12]
+
+
+@pytest.mark.xfail(strict=True, reason="one date that is valid only with the other order decides")
+def test_one_corrupt_date_does_not_swap_day_and_month(tmp_path):
+    lines = [f"3/{1 + row // 6}/2026 {4 * (row % 6):02}:00,{x}" for row, x in enumerate(LOADS)]
+    lines.insert(30, "13/5/2026 10:00,4")
+    (path := tmp_path / "export.csv").write_text("\n".join(["time,load", *lines, ""]))
+    with pytest.raises(InputError, match="line 32"):
+        read_telemetry(path)

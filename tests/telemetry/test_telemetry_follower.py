@@ -191,6 +191,29 @@ def test_long_exports_that_are_concatenated_newest_first_are_sorted(path, bounda
             append_text(path, format_rows(row_count, row_count + 1, 300))
 
 
+@pytest.mark.parametrize(
+    "row_ranges",
+    [
+        [(0, 4_000), (24_000, 45_000), (7_000, 24_000), (4_000, 7_000)],
+        [(13_000, 19_000), (0, 5_000), (19_000, 45_000), (5_000, 13_000)],
+        [(11_000, 25_000), (38_000, 45_000), (0, 11_000), (25_000, 38_000)],
+        pytest.param(
+            [(3_400, 20_900), (0, 3_400), (22_200, 25_000), (20_900, 22_200)],
+            marks=pytest.mark.xfail(strict=True, reason="the newest export looks misdated"),
+        ),
+    ],
+)
+def test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted(path, row_ranges):
+    path.write_text(HEADER + "".join(format_rows(start, stop, 300) for start, stop in row_ranges))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        first_row_count = max(stop for _, stop in row_ranges)
+        for row_count in range(first_row_count, first_row_count + 3):
+            loads = follower.poll().values[:, 0]
+            assert loads.tolist() == list(range(row_count - 28 * 288 - 1, row_count))
+            assert not follower.faults
+            append_text(path, format_rows(row_count, row_count + 1, 300))
+
+
 @pytest.mark.parametrize(("interval_seconds", "kept_count"), [(None, 12_001), (180, 36_001)])
 def test_samples_beyond_the_row_limit_are_freed(path, interval_seconds, kept_count):
     path.write_text(HEADER + format_rows(0, 45_000))

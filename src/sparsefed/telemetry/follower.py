@@ -23,6 +23,7 @@ MAXIMUM_FOLLOWED_ROW_COUNT = 50_000
 
 _MINIMUM_KEPT_ROW_COUNT = 10_000
 _DISCARD_INTERVAL_ROW_COUNT = 5_000
+_MINIMUM_EXPORT_GAP_ROW_COUNT = 12
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS)
 
 
@@ -149,16 +150,25 @@ class TelemetryFollower:
             is_kept |= np.abs(samples["time"] - self._telemetry.end_time) <= seconds
             is_kept[-kept_count:] = True
             if is_reading or np.diff(samples["time"][is_kept]).min() < -seconds:
-                is_kept |= _find_export_boundaries(samples["time"])
+                gap_seconds = _MINIMUM_EXPORT_GAP_ROW_COUNT * usual_step if is_reading else math.inf
+                is_kept |= _find_export_boundaries(samples["time"], gap_seconds)
             self._parser.batches = [samples.compress(is_kept)]
 
 
-def _find_export_boundaries(times: NDArray[np.float64]) -> NDArray[np.bool_]:
-    """Mark the first and last of each increasing run of `times`.
+def _find_export_boundaries(times: NDArray[np.float64], gap_seconds: float) -> NDArray[np.bool_]:
+    """Mark the first and last of each increasing run of `times`, and their neighbors in time.
 
     They show that concatenated exports continue each other, and so do not have wrong dates.
+    The two sides of a gap above `gap_seconds` are marked too, because a later export may fill it.
     """
     if is_newest_first(times):
         return np.zeros(len(times), bool)
-    is_start: NDArray[np.bool_] = np.diff(times, prepend=np.inf) < 0
-    return is_start | np.roll(is_start, -1)
+    steps = np.diff(times, prepend=np.inf)
+    is_start: NDArray[np.bool_] = steps < 0
+    is_end = np.roll(is_start, -1)
+    follows_gap = steps > gap_seconds
+    is_boundary = is_start | is_end | follows_gap | np.roll(follows_gap, -1)
+    order = np.argsort(times, kind="stable")
+    is_boundary[order[:-1]] |= is_start[order[1:]]
+    is_boundary[order[1:]] |= is_end[order[:-1]]
+    return is_boundary
