@@ -14,6 +14,9 @@ no longer check the real meter. The test keeps its faulty fleet for the audit an
 figures exactly on a fleet without device faults. Without only the losses, 1 of 16 runs still counted one more repeated
 request; the likely cause is a reboot that races with its last request.
 
-**Cost.** One more simulation in that test. Its exact comparison no longer includes retries.
+A second reader found that comparison narrower than the old one. So another test compares a fleet with all device faults
+and ten times the budget, which then does not bind.
 
-**Test.** The same.
+**Cost.** Three more simulations. With device faults, the count of repeated requests is no longer compared.
+
+**Tests.** The same, and `test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_budget`.

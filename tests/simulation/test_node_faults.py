@@ -53,6 +53,18 @@ def test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early(tmp_path):
     assert re.search(r'"is_early": ?true', (tmp_path / "jump" / "logs" / "node0.log").read_text())
 
 
+def test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_budget(tmp_path):
+    fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
+    pace = {"round_seconds": 2190.0, "cohort_size": 12}
+    options = {"training": {"daily_bytes": 400_000}, "rounds": pace}
+    expected = simulate_scenario(tmp_path / "healthy", **options)
+    report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]}, **options)
+    assert find_problems(report) == []
+    for updates in (report["updates"], expected["updates"]):
+        assert updates.pop("duplicate_requests") > 0  # A reboot races with its last request.
+    assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
+
+
 def test_short_campaign_passes_on_three_and_five_nodes(tmp_path):
     status, output, errors = run_sparsefed(
         "campaign", "--schedule-count=2", "--job-count=1", "--output-directory", tmp_path
