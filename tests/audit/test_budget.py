@@ -126,6 +126,19 @@ def test_lost_assignment_may_have_the_limit_of_either_pace(
     assert len(run.run_audit().violations) == violation_count
 
 
+@pytest.mark.parametrize(("extra_bytes", "violation_count"), [(13, 0), (14, 1)])
+def test_pace_may_change_between_a_lost_assignment_and_its_repeat(
+    tmp_path, extra_bytes, violation_count
+):
+    run = ScriptedRun(tmp_path / "shard-0", first_day_upload_limits=(33, 50, UPLOAD_BYTES))
+    run.send_check_in(0)
+    run.charge_transfer(0, shell_count=1)
+    run.devices[0].charged_bytes += extra_bytes
+    run.send_check_in(0)
+    run.receive_assignment(0, shell_count=1)
+    assert len(run.run_audit().violations) == violation_count
+
+
 def test_lost_repeat_of_a_known_transfer_explains_no_charge(run):
     run.send_check_in(0)
     run.charge_transfer(0, shell_count=1)

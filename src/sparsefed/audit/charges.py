@@ -139,11 +139,14 @@ class ChargeTracker:
         allowance = self._allowance
         lowest = allowance.credit_bytes + allowance.count_excess_bytes()
         highest = lowest + allowance.credit_tolerance_bytes
-        if any(
-            lowest <= limit <= highest
+        limits = {
+            limit
             for shell_count in self._list_lost_shell_counts(check_in, reply)
             for limit in self._upload_limits.get(shell_count, {lowest})
-        ):
+        }
+        # The plan can change before the repeat, whose upload is then smaller at the same width.
+        limits |= self._upload_limits.get(reply.assigned_shell_count, set())
+        if any(lowest <= limit <= highest for limit in limits):
             allowance.raise_credit(lowest)
 
     def _list_lost_shell_counts(
