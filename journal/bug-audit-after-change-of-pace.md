@@ -9,9 +9,11 @@ ledger had 1,548 + 943, and 943 is the first day's upload at that width: each wa
 **Cause.** The checker allowed a lost assignment to be wider than its repeat, but not to have the other pace's size at the
 same width.
 
-**Fix.** It accepts exactly that size too. The kept history then has no violation. A second charge of either size does not
-match.
+**Fix.** It accepts exactly that size, and only if the repeat is the device's first assignment of its size. The kept
+history then has no violation. A first version had neither condition, and a second reader built two double charges that
+it missed.
 
-**Cost.** None.
+**Cost.** In that one exchange, an overcharge of exactly the difference between the two sizes goes unnoticed.
 
-**Test.** `test_pace_may_change_between_a_lost_assignment_and_its_repeat`.
+**Tests.** `test_pace_may_change_between_a_lost_assignment_and_its_repeat` and
+`test_earlier_pace_explains_no_charge_once_the_device_has_had_the_later_one`.

@@ -139,6 +139,19 @@ def test_pace_may_change_between_a_lost_assignment_and_its_repeat(
     assert len(run.run_audit().violations) == violation_count
 
 
+def test_earlier_pace_explains_no_charge_once_the_device_has_had_the_later_one(tmp_path):
+    run = ScriptedRun(tmp_path / "shard-0", first_day_upload_limits=(33, 50, UPLOAD_BYTES))
+    for extra_bytes in (0, 13):
+        run.send_check_in(0)
+        run.charge_transfer(0, shell_count=1)
+        run.devices[0].charged_bytes += extra_bytes
+        run.send_check_in(0)
+        run.receive_assignment(0, shell_count=1)
+        run.receive_verdict(run.send_update(0), Verdict.REFUSED)
+        run.devices[0].transfer_number += 1
+    assert_only_violation(run.run_audit(), "P2", "13 more than its distinct transfers")
+
+
 def test_lost_repeat_of_a_known_transfer_explains_no_charge(run):
     run.send_check_in(0)
     run.charge_transfer(0, shell_count=1)

@@ -60,6 +60,7 @@ def test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_bu
     expected = simulate_scenario(tmp_path / "healthy", **options)
     report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]}, **options)
     assert find_problems(report) == []
+    assert expected["budget"]["over_budget_refusals"] == 0
     for updates in (report["updates"], expected["updates"]):
         assert updates.pop("duplicate_requests") > 0  # A reboot races with its last request.
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])

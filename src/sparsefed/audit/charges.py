@@ -65,6 +65,7 @@ class ChargeTracker:
         self._allowance = _DayAllowance(day=-1)
         self._answered_updates: set[events.UpdateName] = set()
         self._assigned_upload_bytes = 0
+        self._seen_upload_sizes: set[int] = set()
         self._lost_transfer_numbers: set[int] = set()
         """Of check-ins without a reply. One can still be charged after later requests' replies."""
 
@@ -75,6 +76,7 @@ class ChargeTracker:
             # A restored ledger has the charges of the backup, which only its first reply shows.
             self._allowance, is_restored = _DayAllowance(day=-1), epoch_id != 0
             self._answered_updates.clear()
+            self._seen_upload_sizes.clear()
             for request, reply in events.pair_exchanges(epoch_events):
                 if reply is not None:
                     self._check_total(reply)
@@ -115,6 +117,7 @@ class ChargeTracker:
                 allows_excess = True
             elif is_unseen and not allows_excess:
                 self._add_lost_assignment(request, reply)
+            self._seen_upload_sizes.add(reply.assigned_upload_bytes)
         self._check_allowance(reply, allows_excess)
 
     def _add_upload(self, update: events.UpdateName | None, reply: events.ReplyReceived) -> None:
@@ -139,14 +142,15 @@ class ChargeTracker:
         allowance = self._allowance
         lowest = allowance.credit_bytes + allowance.count_excess_bytes()
         highest = lowest + allowance.credit_tolerance_bytes
-        limits = {
-            limit
+        # The pace can change before the repeat, which then is the first to have its upload size.
+        has_changed_pace = reply.assigned_upload_bytes not in self._seen_upload_sizes and (
+            lowest in self._upload_limits.get(reply.assigned_shell_count, ())
+        )
+        if has_changed_pace or any(
+            lowest <= limit <= highest
             for shell_count in self._list_lost_shell_counts(check_in, reply)
             for limit in self._upload_limits.get(shell_count, {lowest})
-        }
-        # The plan can change before the repeat, whose upload is then smaller at the same width.
-        limits |= self._upload_limits.get(reply.assigned_shell_count, set())
-        if any(lowest <= limit <= highest for limit in limits):
+        ):
             allowance.raise_credit(lowest)
 
     def _list_lost_shell_counts(
