@@ -3,6 +3,8 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 
 import psutil
 import pytest
@@ -123,3 +125,30 @@ def test_signal_ends_an_attached_shard_whose_cluster_is_down(tmp_path):
         wait_for_line(process, "Training")
         cluster.stop()
         end_command(process, SIGNAL_SENDERS["terminate"])
+
+
+DISCARDING_PROGRAM = """
+import contextlib, os, signal, sys, time
+from sparsefed.cli import simulate
+from sparsefed.cli.main import main
+
+def discard_interrupt(*_):
+    with contextlib.suppress(KeyboardInterrupt):
+        os.kill(os.getpid(), signal.SIGINT)
+        time.sleep(60)
+    try:
+        time.sleep(60)
+    finally:
+        time.sleep(2.5)
+        print("cleaned up")
+
+simulate.run_simulation = discard_interrupt
+sys.exit(main())
+"""
+
+
+def test_discarded_interrupt_is_repeated_but_spares_the_cleanup(tmp_path):
+    arguments = ["simulate", write_scenario(tmp_path), "--output-directory", tmp_path]
+    command = [sys.executable, "-c", DISCARDING_PROGRAM, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert (result.returncode, result.stdout) == (130, "cleaned up\n")

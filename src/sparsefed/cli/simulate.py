@@ -1,11 +1,11 @@
 """`sparsefed simulate`."""
 
 import argparse
-import signal
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
+from sparsefed.process.interrupts import repeat_interrupts
 from sparsefed.simulation.report.summary import print_summary
 from sparsefed.simulation.run.attached import run_attached_shard
 from sparsefed.simulation.run.local_run import RunOptions, run_simulation
@@ -35,9 +35,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     attached.add_argument("--shard-count", type=int, default=1, metavar="N")
 
 
+@repeat_interrupts()
 def run_command(arguments: argparse.Namespace) -> int:
     _check_arguments(arguments)
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Clean up as after Ctrl-C.
     scenario = load_scenario(arguments.scenario)
     options = RunOptions(
         arguments.output_directory,
