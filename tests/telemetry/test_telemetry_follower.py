@@ -186,7 +186,8 @@ def test_long_exports_that_are_concatenated_newest_first_are_sorted(path, bounda
     with closing(TelemetryFollower(path, ["load"])) as follower:
         for row_count in range(boundaries[0], boundaries[0] + 3):
             loads = follower.poll().values[:, 0]
-            assert loads.tolist() == list(range(row_count - 28 * 288 - 1, row_count))
+            # With CI set, pytest takes over ten minutes to describe two unequal lists of this size.
+            np.testing.assert_array_equal(loads, np.arange(row_count - 28 * 288 - 1, row_count))
             assert not follower.faults
             append_text(path, format_rows(row_count, row_count + 1, 300))
 
