@@ -210,7 +210,7 @@ def test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted(path, row_
         first_row_count = max(stop for _, stop in row_ranges)
         for row_count in range(first_row_count, first_row_count + 3):
             loads = follower.poll().values[:, 0]
-            assert loads.tolist() == list(range(row_count - 28 * 288 - 1, row_count))
+            np.testing.assert_array_equal(loads, np.arange(row_count - 28 * 288 - 1, row_count))
             assert not follower.faults
             append_text(path, format_rows(row_count, row_count + 1, 300))
 
