@@ -14,7 +14,10 @@ the read, and the neighbors in time of each first and last row stay with it.
 
 **Cost.** Up to four rows for each export, and two for each gap during the read.
 
-**Open.** Of 240 shuffled files, 4 still had wrong telemetry until the next row was appended, against 6 with 0.3.0.
+**Third case.** Of 120 files of 3 to 12 shuffled exports, 10 were still misread, 7 of them by the reader too. A run of
+several exports counted as continued only at its two ends. It now also does at each of its gaps. Splitting runs only where
+they cross the ordered rows left 1 of the 120. Of 500 files, one then had right rows but a false `wrong_dates`, so the
+boundaries now stay while the kept rows have any step back.
 
-**Tests.** `test_long_exports_that_are_concatenated_newest_first_are_sorted`,
+**Tests.** `test_exports_in_any_order_are_sorted`, `test_long_exports_that_are_concatenated_newest_first_are_sorted`,
 `test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted`.

@@ -23,6 +23,10 @@ The bytes and packets of 100 `cesnet` hosts were summed into counters with means
 **What stays.** With one counter, the rows cannot decide. Each stricter rule lost at least 25 real values for each false
 one that it avoided. The false value is at most 1.25 times a neighbor, so it invents no new peak.
 
+No rule can be right for both: a counter at 4,200,000,000 that restarts and counts 1,000 bytes writes `1000`, and so does one
+that counts 94,968,296 more. The two files are equal byte for byte, and the right results are a missing value and that
+increase. A column that is not read could differ, but the reader does not parse it, so that its faults stop no device.
+
 **Cost.** 0.4% of the recovered wraps, which coincide with a doubtful wrap of the other counter, are missing values.
 
 **Test.** `tests/telemetry/test_counter_resets.py`.

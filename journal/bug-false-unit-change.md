@@ -21,6 +21,9 @@ old level, and `compute_change_shares` needs most of a day to notice.
 a job that differs, no rule can name one and not the other. The forecasts are then right, and only the name is wrong. A
 job's first run after a false conversion can be forecast at up to 3 times the highest row, or be missed.
 
+The tests show that no fix exists: `create_holiday(False)` and `test_new_unit_on_a_weekend_is_converted` both divide the
+load of a generated office by 1,000 and change nothing else. From the same row on, they give equal rows and expect opposite names.
+
 **Cost.** A real change of unit in a week in which a count changes that much is not converted. Of 800 changes injected
 into 100 CESNET hosts, 0.3.0 converts 621, the first attempt 589 and this rule 606. After a real change
 to a smaller unit, no forecast exceeds 3 times the highest row that was written in it.

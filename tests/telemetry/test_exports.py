@@ -434,17 +434,38 @@ def test_commented_header_that_shares_only_the_timestamp_applies(read_lines):
         read_lines("# time,load", [*rows[:30], "# time,clients", *rows[30:]])
 
 
-@pytest.mark.xfail(strict=True, reason="a few alternating states look like two series")
 def test_short_file_with_a_changing_state_is_one_series(read_lines):
     rows = zip(format_rows("{time},{load}"), "bibibibbbiii", strict=False)
     telemetry = read_lines("time,load,state", [f"{line},{state}" for line, state in rows])
     assert telemetry.values[:, 0].tolist() == LOADS[:12]
 
 
-@pytest.mark.xfail(strict=True, reason="one date that is valid only with the other order decides")
 def test_one_corrupt_date_does_not_swap_day_and_month(tmp_path):
     lines = [f"3/{1 + row // 6}/2026 {4 * (row % 6):02}:00,{x}" for row, x in enumerate(LOADS)]
     lines.insert(30, "13/5/2026 10:00,4")
     (path := tmp_path / "export.csv").write_text("\n".join(["time,load", *lines, ""]))
     with pytest.raises(InputError, match="line 32"):
         read_telemetry(path)
+
+
+@pytest.mark.parametrize("index", [0, 25, 60])
+@pytest.mark.parametrize("interval_seconds", [300, 3_600, 14_400])
+@pytest.mark.parametrize(
+    ("pattern", "date"), [("%m/%d/%Y", "13/03/2026"), ("%d/%m/%Y", "03/31/2026")]
+)
+def test_corrupt_date_never_decides_the_order(tmp_path, pattern, date, interval_seconds, index):
+    start_time = 1_772_496_000  # 2026-03-03
+    times = (datetime.fromtimestamp(start_time + interval_seconds * row, UTC) for row in range(60))
+    lines = [f"{time:{pattern} %R},{load}" for time, load in zip(times, LOADS, strict=True)]
+    lines.insert(index, f"{date} 10:00,4")
+    (path := tmp_path / "export.csv").write_text("\n".join(["time,load", *lines, ""]))
+    with pytest.raises(InputError, match="set date_order"):
+        read_telemetry(path)
+    if interval_seconds > 300:  # Consecutive days show the order, and an agent skips the row.
+        with closing(TelemetryFollower(path, ["load"])) as follower:
+            assert_has_loads(follower.start(), interval_seconds, start_time)
+
+
+def test_first_row_of_the_thirteenth_decides_the_order(read_lines):
+    lines = [f"{12 + hour // 24}/3/2026 {hour % 24:02}:00,{LOADS[hour]}" for hour in range(25)]
+    assert read_lines("time,load", lines).end_time == datetime(2026, 3, 13, tzinfo=UTC).timestamp()

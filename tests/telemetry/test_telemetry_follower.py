@@ -198,10 +198,12 @@ def test_long_exports_that_are_concatenated_newest_first_are_sorted(path, bounda
         [(0, 4_000), (24_000, 45_000), (7_000, 24_000), (4_000, 7_000)],
         [(13_000, 19_000), (0, 5_000), (19_000, 45_000), (5_000, 13_000)],
         [(11_000, 25_000), (38_000, 45_000), (0, 11_000), (25_000, 38_000)],
-        pytest.param(
-            [(3_400, 20_900), (0, 3_400), (22_200, 25_000), (20_900, 22_200)],
-            marks=pytest.mark.xfail(strict=True, reason="the newest export looks misdated"),
-        ),
+        [(3_400, 20_900), (0, 3_400), (22_200, 25_000), (20_900, 22_200)],
+        [
+            *[(2_551, 3_933), (16_521, 22_356), (14_859, 16_283), (620, 2_551), (0, 620)],
+            *[(10_109, 14_859), (7_273, 10_109), (3_933, 7_273), (16_283, 16_521)],
+            (22_356, 25_000),
+        ],
     ],
 )
 def test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted(path, row_ranges):
@@ -213,6 +215,19 @@ def test_long_exports_that_fill_a_gap_between_earlier_ones_are_sorted(path, row_
             np.testing.assert_array_equal(loads, np.arange(row_count - 28 * 288 - 1, row_count))
             assert not follower.faults
             append_text(path, format_rows(row_count, row_count + 1, 300))
+
+
+@pytest.mark.parametrize(("row_count", "file_count"), [(600, 200), (30_000, 20)])
+def test_exports_in_any_order_are_sorted(path, row_count, file_count):
+    generator, lines = np.random.default_rng(0), format_rows(0, row_count, 300).splitlines(True)
+    for _ in range(file_count):
+        starts = np.unique(generator.integers(1, row_count, generator.integers(2, 12)))
+        ranges = generator.permutation(list(itertools.pairwise([0, *starts, row_count])))
+        path.write_text(HEADER + "".join("".join(lines[start:stop]) for start, stop in ranges))
+        with closing(TelemetryFollower(path, ["load"])) as follower:
+            expected = np.arange(row_count)[-28 * 288 - 1 :]
+            np.testing.assert_array_equal(follower.poll().values[:, 0], expected, str(ranges))
+            assert not follower.faults
 
 
 @pytest.mark.parametrize(("interval_seconds", "kept_count"), [(None, 12_001), (180, 36_001)])

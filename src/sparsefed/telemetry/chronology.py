@@ -86,16 +86,19 @@ def _find_displaced_rows(times: _Times, interval: float) -> NDArray[np.bool_]:
     ordered, rows = times[~is_displaced], np.flatnonzero(is_displaced)
     displaced, sorted_times = times[rows], np.sort(times)
     is_start = (np.diff(rows, prepend=-2) > 1) | (np.diff(displaced, prepend=np.inf) <= 0)
-    starts = np.flatnonzero(is_start)
+    # Exports with a gap between them form one run, which other rows can continue at that gap.
+    starts = np.flatnonzero(is_start | (np.diff(displaced, prepend=np.inf) > 1.5 * interval))
     first, last = displaced[starts], np.maximum.reduceat(displaced, starts)
+    is_continued = _has_time_between(sorted_times, first - 1.5 * interval, first - interval / 2)
+    is_continued |= _has_time_between(sorted_times, last + interval / 2, last + 1.5 * interval)
+    first_parts = np.flatnonzero(is_start[starts])
+    is_connected = np.logical_or.reduceat(is_continued, first_parts)
+    is_connected |= np.logical_and.reduceat(
+        (first > ordered[0]) & (last < ordered[-1]), first_parts
+    )
 
     is_overlapping = _has_time_between(ordered, displaced - interval / 2, displaced + interval / 2)
-    is_connected = (
-        ((first > ordered[0]) & (last < ordered[-1]))
-        | _has_time_between(sorted_times, first - 1.5 * interval, first - interval / 2)
-        | _has_time_between(sorted_times, last + interval / 2, last + 1.5 * interval)
-    )
-    is_wrong = np.logical_or.reduceat(is_overlapping, starts) | ~is_connected
+    is_wrong = np.logical_or.reduceat(is_overlapping, starts[first_parts]) | ~is_connected
     is_displaced[rows] = is_wrong[is_start.cumsum() - 1]
     return is_displaced
 

@@ -149,7 +149,7 @@ class TelemetryFollower:
             is_kept = samples["time"] >= min(times[-kept_count], times[-1] - seconds)
             is_kept |= np.abs(samples["time"] - self._telemetry.end_time) <= seconds
             is_kept[-kept_count:] = True
-            if is_reading or np.diff(samples["time"][is_kept]).min() < -seconds:
+            if is_reading or np.diff(samples["time"][is_kept]).min() < 0:
                 gap_seconds = _MINIMUM_EXPORT_GAP_ROW_COUNT * usual_step if is_reading else math.inf
                 is_kept |= _find_export_boundaries(samples["time"], gap_seconds)
             self._parser.batches = [samples.compress(is_kept)]

@@ -72,7 +72,8 @@ class TelemetryFile(Diagnostics):
         if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
             self.report_fault(
                 "the file holds several series for the same period; split it, or select one with "
-                f"row_filter, such as {','.join(series)[:200]!r}",
+                f"row_filter, such as {','.join(series)[:200]!r}. If that column is the state "
+                "of a single series, remove the column or add rows",
                 FileFault.AMBIGUOUS,
             )
             samples = samples.compress(next(iter(series.values())))

@@ -94,9 +94,22 @@ def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
     is_inside = is_single[frequent.searchsorted(rare[:-1], "right") - 1]
     steps = rare_gaps / rare_interval
     count = np.sum(is_inside & (np.abs(steps - steps.round().clip(min=1)) <= 0.25))
-    # A few rows match by chance, so nearly all of a short series must.
-    minimum_count = min(0.4 * len(steps) + _CHANCE_ROW_COUNT, _MINIMUM_COVERAGE * len(steps))
+    minimum_count = 0.4 * len(steps) + _CHANCE_ROW_COUNT
+    if not _has_repeated_label(pair):
+        # A few rows match by chance, so nearly all of a short series must.
+        minimum_count = min(minimum_count, _MINIMUM_COVERAGE * len(steps))
     return bool(count >= minimum_count and min(interval, rare_interval) < interval_limit)
+
+
+def _has_repeated_label(pair: tuple[_Times, _Times]) -> bool:
+    """Return whether all rows lie on one grid, and two adjacent ones there have the same label.
+
+    Interleaved series cannot do that: the interval of each is longer than that of their union.
+    """
+    gaps = np.diff(np.sort(np.concatenate(pair)))
+    interval = np.median(gaps)
+    label_gap = min(np.diff(np.sort(times)).min() for times in pair)
+    return bool(gaps.min() > 0.75 * interval and label_gap < 1.25 * interval)
 
 
 def _are_grouped(rows: _Times, times: _Times) -> bool:

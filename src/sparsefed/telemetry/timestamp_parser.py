@@ -1,7 +1,7 @@
 """Converts table cells to Unix times. The device has no date library, only the standard one."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
@@ -20,6 +20,8 @@ _MINIMUM_UNIX_SECONDS = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_UNIX_SECONDS = 1e11  # In the year 5138.
 _PLAIN_UNIX_SECONDS = (1e8, 1e10)  # No finer unit, and no spreadsheet's day number.
 _SAMPLED_CELL_COUNT = 100
+_MAXIMUM_CORRUPT_SHARE = 0.25
+_CONFIRMING_ROW_COUNT = 3
 _MAXIMUM_CELL_LENGTH = 100  # Bounds the time of a search with `_TIME`, which is quadratic.
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
@@ -82,9 +84,12 @@ class TimestampParser:
                     raise ValueError("year out of range")
                 times[row] = time
             except (ValueError, OverflowError) as error:
+                advice = "write ISO 8601, such as 2026-01-05T08:00:00Z, or Unix seconds"
+                if self._date_order and _needs_date_order(_split_date(cell[:_MAXIMUM_CELL_LENGTH])):
+                    advice += f", or set date_order if it is not {self._date_order}"
                 self._diagnostics.report_fault(
                     f"line {line_numbers[row]}: timestamp {cell[:100]!r} is invalid ({error}); "
-                    "write ISO 8601, such as 2026-01-05T08:00:00Z, or Unix seconds"
+                    f"{advice}"
                 )
         return times.round(3)
 
@@ -216,23 +221,51 @@ def _parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
     return date(int(year) + 2000 * (len(year) <= 2), month_number, int(day))
 
 
+def _parse_valid_dates(
+    dates: set[tuple[str, ...]], order: DateOrder
+) -> dict[tuple[str, ...], date]:
+    days = {}
+    for fields in dates:
+        with suppress(ValueError, OverflowError):
+            days[fields] = _parse_date(fields, order)
+    return days
+
+
+def _count_consecutive_days(days: Iterable[date]) -> int:
+    ordinals = {day.toordinal() for day in days}
+    return sum(ordinal + 1 in ordinals for ordinal in ordinals)
+
+
+def _find_doubtful_dates(row_dates: list[tuple[str, ...]]) -> set[tuple[str, ...]]:
+    """Return the dates that exclude one order of day and month, but may just as well be corrupt."""
+    dates, doubtful_dates = set(row_dates), set()
+    readings = _parse_valid_dates(dates, "day_first"), _parse_valid_dates(dates, "month_first")
+    for days, other_days in (readings, readings[::-1]):
+        exclusive_dates = days.keys() - other_days.keys()
+        row_count = sum(fields in exclusive_dates for fields in row_dates)
+        is_confirmed = row_count >= _CONFIRMING_ROW_COUNT
+        # Only the first or the last day of a file can really have so few rows.
+        ignored_dates = set() if is_confirmed else exclusive_dates - {row_dates[0], row_dates[-1]}
+        count = _count_consecutive_days(days[fields] for fields in days.keys() - ignored_dates)
+        is_supported = count + is_confirmed > _count_consecutive_days(other_days.values())
+        if not is_supported and row_count <= _MAXIMUM_CORRUPT_SHARE * len(row_dates):
+            doubtful_dates |= exclusive_dates
+    return doubtful_dates
+
+
 def _infer_date_order(cells: Sequence[str]) -> DateOrder | None:
     """Return the order with more consecutive days, or else more valid dates or fewer years."""
     cells = [cell[:_MAXIMUM_CELL_LENGTH] for cell in cells]
     if not any(_needs_date_order(_split_date(cell)) for cell in cells[:3]):
         return None
-    dates = set(filter(_needs_date_order, set(map(_split_date, cells))))
+    row_dates = list(filter(_needs_date_order, map(_split_date, cells)))
+    dates = set(row_dates) - _find_doubtful_dates(row_dates)
     # A year has two digits, and the forms that start with it pad the month and the day too.
     is_padded = all(len(field) == 2 for fields in dates for field in fields)
     scores = {}
     for order in get_args(DateOrder)[: 2 + is_padded]:
-        days = set()
-        for fields in dates:
-            with suppress(ValueError, OverflowError):
-                days.add(_parse_date(fields, order))
-        ordinals = {day.toordinal() for day in days}
-        consecutive_count = sum(ordinal + 1 in ordinals for ordinal in ordinals)
-        scores[order] = consecutive_count, len(days), -len({day.year for day in days})
+        days = set(_parse_valid_dates(dates, order).values())
+        scores[order] = _count_consecutive_days(days), len(days), -len({day.year for day in days})
     # With day and month swapped, dates a month apart are consecutive, but others are invalid.
     valid_count = max(scores["day_first"][1], scores["month_first"][1])
     scores = {
