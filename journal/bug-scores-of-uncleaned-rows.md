@@ -17,12 +17,13 @@ Cleaning at every row takes 0.7 to 1.5 ms a row. So blocks of 12 rows are skippe
 suspect. A verdict that starts and ends inside such a block would be missed. On 25 `cesnet` hosts, none of 50,300
 origins differed from cleaning at every row.
 
-**Not changed.** Fits stay frozen in the test period, for the model and for the reference regression, whereas an agent
-refits at each row. So the first forecast is equal, and later ones are close. Refitting would train on test rows, and
-needs a fit for every row, device and evaluation.
+Fits still stayed frozen in the test period: see [bug-frozen-fits.md](bug-frozen-fits.md).
 
 **Cost.** The replay took 0.6 s a host for 2,016 test rows, on a loaded machine. With 42 days of history, the row limit
 raised the error without a version by 0.4% on those hosts. The figures of `docs/performance.md` were not measured again.
+
+The search for faults first cleaned all earlier rows at each block, which delayed the start of a 100-day run by 3.3 s a
+device. It now cleans only the rows that an agent keeps. Preparing 6 such devices fell from 23.4 to 13.4 s under a profiler.
 
 **Test.** `tests/simulation/test_agent_parity.py`, `test_row_that_an_agent_removes_hardly_changes_a_score`,
 `test_file_that_starts_in_the_test_period_is_not_scored`.

@@ -99,11 +99,16 @@ def test_faults_are_not_scored_but_a_bounded_crowd_is():
     np.testing.assert_array_equal(views.get_scored_telemetry().values, expected)
 
 
-@pytest.mark.xfail(strict=True, reason="an agent refits during the test period")
-def test_later_forecast_equals_that_of_an_agent(tmp_path):
-    telemetry, row_count = generate_office(1, 10, 2, 20), TRAINING_ROW_COUNT + ROWS_PER_DAY
-    forecast = simulate_forecast(telemetry, TRAINING_ROW_COUNT, row_count)
-    assert forecast == pytest.approx(emit_forecast(tmp_path, telemetry, row_count), rel=1e-4)
+def test_faultless_rows_are_searched_only_within_the_row_limit(monkeypatch):
+    row_counts = []
+
+    def clean_rows(rows):
+        row_counts.append(rows.row_count)
+        return clean_telemetry(rows)
+
+    monkeypatch.setattr("sparsefed.simulation.devices.cleaned_views.clean_telemetry", clean_rows)
+    CleanedViews(generate_office(1, 10, 2, 20), TRAINING_ROW_COUNT, 2_016).get_scored_telemetry()
+    assert [count for count in row_counts if count > 2_016] == [TRAINING_ROW_COUNT]
 
 
 def test_due_job_keeps_its_flag_under_a_fleet_threshold():

@@ -40,7 +40,8 @@ def write_export(directory, manifest, index_limit=2, version=7):
 
 def run_evaluate(directory, *options):
     paths = ["--weights", str(directory / "weights"), "--telemetry", str(directory / "telemetry")]
-    return main(["evaluate", *paths, *options])
+    # test_agent_replay.py covers refitting, which would take minutes for these files.
+    return main(["evaluate", *paths, "--no-refit", *options])
 
 
 @pytest.mark.parametrize("forecaster_format", DESIGNS)

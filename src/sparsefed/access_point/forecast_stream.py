@@ -5,14 +5,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from sparsefed.access_point.guarded_predictor import GuardedPredictor
-from sparsefed.device.local_model import LocalModel
+from sparsefed.access_point.guarded_predictor import ActiveModel, GuardedPredictor
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.bounds import limit_to_recorded_range
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, Source
-from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
+from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY, Surges
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.upper_forecast import (
     CALIBRATION_INTERVAL_ROW_COUNT,
@@ -55,16 +54,19 @@ class ForecastStream:
     def __init__(
         self,
         config: ForecasterConfig,
-        model: LocalModel,
+        model: ActiveModel,
         forecaster: Forecaster,
         get_telemetry: Callable[[], Telemetry],
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
+        surge_margin: float | None = None,
     ) -> None:
+        self.last_surges = Surges.from_prior(0)
+        """Those of the last forecasts that `poll` has returned."""
         self.fleet_threshold: float | None = None
         self._config = config
         self._model = model
         self._forecaster = forecaster
-        self._predictor = GuardedPredictor(config.target_column, model, forecaster)
+        self._predictor = GuardedPredictor(config.target_column, model, forecaster, surge_margin)
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
         self._due_times: Values = np.empty(0)
@@ -101,6 +103,7 @@ class ForecastStream:
         forecasts, source, baselines, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
+        self.last_surges = surges
         uppers = self._compute_uppers(target, rows, forecasts)
         uppers = self._forecaster.create_schedule(telemetry).raise_uppers(rows, uppers)
         column = self._config.target_column

@@ -3,12 +3,12 @@
 import logging
 import traceback
 from collections.abc import Iterator
+from typing import Protocol
 
 import numpy as np
 
 from sparsefed.access_point.heap import trim_heap
-from sparsefed.device.local_model import LocalModel
-from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
@@ -22,10 +22,33 @@ _FIRST_GUARD_ROW_COUNT = 32
 _logger = logging.getLogger(__name__)
 
 
+class ActiveModel(Protocol):
+    """What forecasts need of a `LocalModel`."""
+
+    @property
+    def version(self) -> int: ...
+    @property
+    def shell_count(self) -> int: ...
+    @property
+    def is_loaded(self) -> bool: ...
+    @property
+    def is_usable(self) -> bool: ...
+    @property
+    def training_slice(self) -> ModelSlice | None: ...
+    def get_weights(self) -> Floats: ...
+
+
 class GuardedPredictor:
     """Falls back to the regression without readable weights, and to persistence after an error."""
 
-    def __init__(self, target_column: str, model: LocalModel, forecaster: Forecaster) -> None:
+    def __init__(
+        self,
+        target_column: str,
+        model: ActiveModel,
+        forecaster: Forecaster,
+        surge_margin: float | None = None,
+    ) -> None:
+        self._surge_margin = surge_margin
         self._target_column = target_column
         self._model = model
         self._forecaster = forecaster
@@ -92,7 +115,9 @@ class GuardedPredictor:
         self._guard = self._classifier = None
 
     def refit_surge_classifier(self) -> None:
-        self._classifier = self._forecaster.fit_surge_classifier(self._get_model_slice())
+        self._classifier = self._forecaster.fit_surge_classifier(
+            self._get_model_slice(), self._surge_margin
+        )
 
     def generate_refit_steps(self) -> Iterator[bool]:
         """Refit the guard, and yield True after each short step."""

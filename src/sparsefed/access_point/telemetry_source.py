@@ -11,7 +11,7 @@ from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHisto
 from sparsefed.device.host import Host
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.forecasting.bounds import limit_to_recorded_range
-from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.forecasting.cleaning.cleaner import CleanedTelemetry, clean_telemetry
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.faults import FileFault
@@ -27,6 +27,17 @@ _FILE_FAULT_KINDS = {
 # The follower omits invalid and misdated rows.
 _UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS, FileFault.WRONG_DATES}
 _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
+
+
+def clean_newest_rows(rows: Telemetry, row_limit: int) -> tuple[CleanedTelemetry, Floats]:
+    """Return the newest `row_limit` of `rows`, and the first column of all `rows`, both cleaned."""
+    cleaned = clean_telemetry(rows.select_newest_rows(row_limit))
+    if rows.row_count <= row_limit:
+        return cleaned, cleaned.telemetry.values[:, 0]
+    target = clean_telemetry(rows.select_columns(rows.columns[:1])).telemetry
+    # Only this one may have been converted.
+    limited = limit_to_recorded_range(target.values[:, 0], target, target.columns[0], 1)
+    return cleaned, limited.astype(np.float32, copy=False)
 
 
 class TelemetrySource:
@@ -128,14 +139,7 @@ class TelemetrySource:
         self._save_departing_rows(rows)
         self._recent_rows = rows = rows.select_newest_rows(HISTORY_ROW_COUNT)
         all_rows = self._history.add_stored_rows(rows)
-        self._cleaned = clean_telemetry(all_rows.select_newest_rows(self._row_limit))
-        target = self._cleaned.telemetry
-        if all_rows.row_count > self._row_limit:
-            target = clean_telemetry(all_rows.select_columns(all_rows.columns[:1])).telemetry
-        self._whole_target = target.values[:, 0]
-        if target is not self._cleaned.telemetry:  # Only this one may have been converted.
-            limited = limit_to_recorded_range(self._whole_target, target, target.columns[0], 1)
-            self._whole_target = limited.astype(np.float32, copy=False)
+        self._cleaned, self._whole_target = clean_newest_rows(all_rows, self._row_limit)
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)
         self._history.save_rows(rows, SAVE_INTERVAL_SECONDS)
         self._follower.known_interval = self._history.estimate_interval()

@@ -40,6 +40,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="read at most this many files, evenly spaced by name (default: %(default)s)",
     )
+    parser.add_argument(
+        "--refit",
+        action=argparse.BooleanOptionalAction,
+        help="refit at each test row as an agent does, in about 0.1 s of CPU time a row, or "
+        "estimate with frozen fits (default: refit if the files have few test rows)",
+    )
     parser.add_argument("--json", action="store_true", help="print the fields of report.json")
     add_read_arguments(parser)
 
@@ -55,6 +61,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         get_read_options(arguments),
         arguments.test_share,
         arguments.device_count,
+        arguments.refit,
     )
     if arguments.json:
         print(json.dumps(scores, indent=2, allow_nan=False))
@@ -79,6 +86,8 @@ def _print_scores(scores: dict[str, Any]) -> None:
             format_number(errors["worse_device_count"], ","),
         )
     console.print(table)
+    if not scores["refit"]:
+        console.print("Estimated with frozen fits. --refit scores the exact forecasts of agents.")
     for label, key in (("Surges", "surges"), ("Without a version", "surges_alone")):
         console.print(
             f"{label}: {format_number(scores[key]['onset_recall'], '.0%')} of the onsets flagged, "

@@ -47,7 +47,7 @@ class Surges:
     probabilities: Floats
     flags: Mask
     """With the device's own threshold."""
-    onset_rate: float = 0.0
+    onset_rate: Floats | float = 0.0
     """The share of the device's past rows with an onset."""
     is_prior: bool = False
     """If True, no classifier has scored the rows."""

@@ -17,6 +17,7 @@ from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.simulation.devices.agent_replay import AgentReplay
 from sparsefed.simulation.devices.cached_history import CachedHistory
 from sparsefed.simulation.devices.cleaned_views import CleanedViews
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
@@ -35,11 +36,11 @@ class BuiltInModel:
         training_row_count: int,
         tier: int = TIERS[-1],
     ) -> None:
-        self._section = scenario.telemetry
+        self._section, self._telemetry = scenario.telemetry, telemetry
         self._has_coordinator = scenario.training.preset != "local"
         self._manifest, self._training_row_count = manifest, training_row_count
         config = ForecasterConfig.from_manifest(manifest)
-        row_limit = min(
+        self._row_limit = row_limit = min(
             get_history_capacity(telemetry.interval_seconds),
             compute_row_limit(tier, len(config.columns)),
         )
@@ -71,6 +72,27 @@ class BuiltInModel:
         forecaster = Forecaster(self._manifest, get_telemetry)
         forecaster.history = self._cached_history or forecaster.history
         return forecaster
+
+    def create_agent_predictor(self, model: ModelSlice | None) -> DevicePredictor:
+        """Return the outputs in the test period of an agent with `model`, which refits."""
+        frozen = self.create_predictor(model, self._training_row_count)
+        assert frozen.predict_surges is not None
+        replay = AgentReplay(
+            self._manifest,
+            model,
+            self._telemetry,
+            self._training_row_count,
+            self._row_limit,
+            self._section.false_alarms_per_day,
+            self._section.surge_margin,
+            frozen.predict_surges,
+        )
+        return dataclasses.replace(
+            frozen,
+            predict=replay.predict_forecasts,
+            predict_surges=replay.predict_surges,
+            predict_uppers=replay.predict_uppers,
+        )
 
     def create_predictor(self, model: ModelSlice | None, row_count: int) -> DevicePredictor:
         """Return the outputs of `model`, with all local fits on the first `row_count` rows."""

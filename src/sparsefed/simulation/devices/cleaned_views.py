@@ -89,19 +89,19 @@ class CleanedViews:
     def _generate_cleanings(self) -> Iterator[tuple[int, CleanedTelemetry]]:
         """Yield rising row counts, each with its result. An omitted count leaves all rows as is."""
         is_suspect, start = find_suspect_rows(self._telemetry), self._training_row_count
-        first = clean_telemetry(self._select_rows(start))
-        yield start, first
+        yield start, clean_telemetry(self._select_rows(start))
+        had_findings = self._has_findings(start)
         while start < self._telemetry.row_count:
             stop = min(start + _BLOCK_ROW_COUNT, self._telemetry.row_count)
-            last = clean_telemetry(self._select_rows(stop))
+            has_findings = self._has_findings(stop)
             has_suspect_row = is_suspect[max(start - _BLOCK_ROW_COUNT, 0) : stop].any()
-            if has_suspect_row or self._has_findings(first) or self._has_findings(last):
-                for row_count in range(start + 1, stop):
+            if has_suspect_row or had_findings or has_findings:
+                for row_count in range(start + 1, stop + 1):
                     yield row_count, clean_telemetry(self._select_rows(row_count))
-                yield stop, last
-            start, first = stop, last
+            start, had_findings = stop, has_findings
 
-    def _has_findings(self, cleaned: CleanedTelemetry) -> bool:
+    def _has_findings(self, row_count: int) -> bool:
+        cleaned = clean_telemetry(self._select_rows(row_count).select_newest_rows(self._row_limit))
         is_unchanged = np.may_share_memory(cleaned.telemetry.values, self._telemetry.values)
         return _has_value_faults(cleaned) or not is_unchanged
 

@@ -100,11 +100,16 @@ class SimulatedDevice(ABC):
     def _get_trained_weights(self) -> NDArray[np.float32] | None:
         """Return the active slice, or None without a trained model."""
 
-    def create_predictor(self, time: float, uses_model: bool = True) -> DevicePredictor:
-        """Return the device's outputs, with its weights and all local fits as of `time`."""
+    def create_predictor(
+        self, time: float, uses_model: bool = True, refits: bool = False
+    ) -> DevicePredictor:
+        """Return the device's outputs, with its weights and, unless `refits`, fits as of `time`."""
         weights = self._get_trained_weights() if uses_model else None
         model = None if weights is None else (weights, self.get_held_model()[1])
-        predictor = self._model.create_predictor(model, self._count_readable_rows(time))
+        if refits and isinstance(self._model, BuiltInModel):
+            predictor = self._model.create_agent_predictor(model)
+        else:
+            predictor = self._model.create_predictor(model, self._count_readable_rows(time))
         plan = self._context.plan
         tier = plan.tiers[self.profile.tier]
         period_seconds = tier.later_period_seconds or tier.period_slots * plan.round_seconds

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import msgspec
@@ -50,6 +50,8 @@ class DevicePredictor:
     uses_fleet_threshold: bool = False
     contact_delay_seconds: float = 0.0
     """The mean time until the device learns of a new or withdrawn threshold."""
+    predict_uppers: Predictor | None = None
+    """None: the upper forecast is calibrated on the results of `predict`."""
 
 
 def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
@@ -90,6 +92,7 @@ class DeviceEvaluation:
         tier: int,
         telemetry: Telemetry,
         gain_scale: float = 1.0,
+        refits: bool = False,
     ) -> None:
         self._device_id, self._gain_scale = device_id, gain_scale
         self._site, self._tier, self._telemetry = site, tier, telemetry
@@ -116,7 +119,10 @@ class DeviceEvaluation:
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
         self._scaled_outcomes = apply_log_scale(outcomes, gain_scale)
-        references = self._fit_reference()(self.origin_rows)
+        self._predict_reference = self._fit_reference(telemetry, self._training_row_count)
+        if refits:  # The gain would otherwise include that of refitting.
+            self._predict_reference = self._refit_reference()
+        references = self._predict_reference(self.origin_rows)
         self._reference_squared_error = self._sum_scaled_errors(references)
 
     def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
@@ -148,7 +154,7 @@ class DeviceEvaluation:
                 horizon_steps,
                 telemetry.interval_seconds,
             ),
-            "regression": self._fit_reference(),
+            "regression": self._predict_reference,
             "ridge": baselines.fit_ridge(
                 telemetry,
                 self._target_column,
@@ -190,7 +196,10 @@ class DeviceEvaluation:
         self, sums: SurgeSums, predictor: DevicePredictor, forecasts: Forecasts
     ) -> None:
         """Record the device's surge flags and upper forecasts."""
-        upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
+        if predictor.predict_uppers:
+            upper_forecasts = predictor.predict_uppers(self.origin_rows)
+        else:
+            upper_forecasts = self._compute_upper_forecasts(predictor.predict, forecasts)
         is_covered = (self._log_outcomes <= upper_forecasts)[self._log_outcomes != 0]
         sums.row_count += len(is_covered)
         sums.covered_row_count += int(np.count_nonzero(is_covered))
@@ -221,14 +230,18 @@ class DeviceEvaluation:
             round(predictor.contact_delay_seconds / telemetry.interval_seconds),
         )
 
-    def _fit_reference(self) -> Predictor:
+    def _fit_reference(self, telemetry: Telemetry, row_count: int) -> Predictor:
         return baselines.fit_reference_regression(
-            self._telemetry,
-            self._target_column,
-            self._horizon_steps,
-            self._training_row_count,
-            self._gain_scale,
+            telemetry, self._target_column, self._horizon_steps, row_count, self._gain_scale
         )
+
+    def _refit_reference(self) -> Predictor:
+        """Return the reference's forecasts from `origin_rows`, each fitted to the rows up to it."""
+        forecasts = np.full(self._telemetry.row_count, np.nan, np.float32)
+        for row in self.origin_rows.tolist():
+            known_rows = replace(self._telemetry, values=self._telemetry.values[: row + 1])
+            [forecasts[row]] = self._fit_reference(known_rows, row + 1)(np.array([row]))
+        return forecasts.take
 
     def _sum_scaled_errors(self, forecasts: Forecasts) -> float:
         scaled = apply_log_scale(invert_log_scale(forecasts), self._gain_scale)

@@ -39,6 +39,7 @@ class QualitySums(msgspec.Struct):
     surges: SurgeSums = msgspec.field(default_factory=SurgeSums)
     surges_alone: SurgeSums = msgspec.field(default_factory=SurgeSums)
     gain_scale: float = 1.0
+    refits: bool = False
 
 
 def select_evaluated_devices(scenario: Scenario) -> list[int]:
@@ -55,8 +56,14 @@ def select_forecast_devices(scenario: Scenario) -> list[int]:
 class QualityRecorder:
     """Evaluates one shard's devices."""
 
-    def __init__(self, scenario: Scenario, test_start_time: float, gain_scale: float = 1.0) -> None:
-        self.sums = QualitySums(gain_scale=gain_scale)
+    def __init__(
+        self,
+        scenario: Scenario,
+        test_start_time: float,
+        gain_scale: float = 1.0,
+        refits: bool = False,
+    ) -> None:
+        self.sums = QualitySums(gain_scale=gain_scale, refits=refits)
         self._scenario = scenario
         self._test_start_time = test_start_time
         self._devices: dict[str, DeviceEvaluation] = {}
@@ -76,6 +83,7 @@ class QualityRecorder:
             tier,
             telemetry,
             self.sums.gain_scale,
+            self.sums.refits,
         )
         self._devices[device_id] = device
         for name, predict in (device.create_baselines() | {"alone": alone.predict}).items():
@@ -144,6 +152,7 @@ def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
     last_day = max(by_day, default=0.0)
     return {
         "gain_scale": shards[0].gain_scale,
+        "refit": shards[0].refits,
         "quality": [_summarize_fleet(day, by_day[day]) for day in sorted(by_day)],
         "baselines": {
             name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()

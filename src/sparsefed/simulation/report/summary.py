@@ -15,6 +15,10 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
     console = Console(highlight=False, markup=False, soft_wrap=True)
     if report["quality"]:  # Some shards of a large fleet have no evaluated device.
         console.print(_create_quality_table(report))
+        if not report["refit"]:
+            console.print(
+                "Scores:   with fits that are frozen in the test period (evaluation.refit)"
+            )
     budget, rounds, updates = report["budget"], report["rounds"], report["updates"]
     console.print(
         f"Training: {report['device_count']:,} devices, {rounds['committed']:,} versions, "

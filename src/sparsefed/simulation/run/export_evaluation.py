@@ -78,6 +78,7 @@ def evaluate_export(
     options: ReadOptions,
     test_share: float,
     device_count: int,
+    refit: bool | None = None,
 ) -> dict[str, Any]:
     """Return the scores on the newest `test_share` of up to `device_count` evenly spaced files."""
     export = read_export(weights_path)
@@ -93,14 +94,15 @@ def evaluate_export(
         days=0.0,
         fleet=FleetSection(device_count=len(telemetry_paths)),
         telemetry=TelemetrySection(**section),
-        evaluation=EvaluationSection(device_count),
+        evaluation=EvaluationSection(device_count, refit=refit),
     )
     paths = [telemetry_paths[index] for index in select_evaluated_devices(scenario)]
     fleet = FleetTelemetry(scenario, paths)
     evaluate_device = partial(
         _evaluate_device, weights_path, scenario, fleet, fleet.compute_gain_scale()
     )
-    with open_parallel_map(len(paths) // _DEVICES_PER_PROCESS) as map_function:
+    process_count = len(paths) if fleet.refits else len(paths) // _DEVICES_PER_PROCESS
+    with open_parallel_map(process_count) as map_function:
         scores = summarize_quality(list(map_function(evaluate_device, range(len(paths)))))
     test_start = format_timestamp(fleet.test_start_time)
     if scores["quality"][0]["log_rmse"] is None:
@@ -130,10 +132,12 @@ def _evaluate_device(
     row_count = telemetry.count_rows_until(fleet.test_start_time)
     tier = TIERS[export.model[1] - 1]
     model = BuiltInModel(scenario, export.manifest, telemetry, row_count, tier)
-    recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale)
-    alone = model.create_predictor(None, row_count)
+    recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale, fleet.refits)
+    create_frozen_predictor = partial(model.create_predictor, row_count=row_count)
+    create_predictor = model.create_agent_predictor if fleet.refits else create_frozen_predictor
+    alone = create_predictor(None)
     # A file names no site, so each device is its own.
     recorder.add_device(device_id, device_id, tier, model.get_scored_telemetry(), alone)
-    final = model.create_predictor(export.model, row_count) if export.is_trained else alone
+    final = create_predictor(export.model) if export.is_trained else alone
     recorder.record_final(scenario.days, device_id, final)
     return recorder.sums

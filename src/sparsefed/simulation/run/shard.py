@@ -80,13 +80,16 @@ class Shard:
         self._actions = self._list_actions()
         self._held_models: dict[float, list[results.HeldModel]] = {}
         self._usage: dict[float, tuple[int, int]] = {}
+        fleet = setup.telemetry
         self._quality = QualityRecorder(
-            setup.scenario, setup.telemetry.test_start_time, setup.telemetry.compute_gain_scale()
+            setup.scenario, fleet.test_start_time, fleet.compute_gain_scale(), fleet.refits
         )
         self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
         for device in self._evaluated:
             profile, telemetry = device.profile, device.get_scored_telemetry()
-            predict_alone = device.create_predictor(setup.end_time, uses_model=False)
+            predict_alone = device.create_predictor(
+                setup.end_time, uses_model=False, refits=fleet.refits
+            )
             self._quality.add_device(
                 device.device_id, profile.site, profile.tier, telemetry, predict_alone
             )
@@ -180,8 +183,11 @@ class Shard:
     def _evaluate(self, day: float) -> None:
         now, is_final = self._setup.get_time(day), day == self._setup.scenario.days
         record = self._quality.record_final if is_final else self._quality.record_quality
+        refits, replays = is_final and self._setup.telemetry.refits, {}
         for device in self._evaluated:
-            record(day, device.device_id, device.create_predictor(now))
+            record(day, device.device_id, predictor := device.create_predictor(now, refits=refits))
+            if refits:  # `forecasts.csv` must not need a second replay.
+                replays[device] = predictor
         counts = Counter(
             (device.profile.tier, *device.get_held_model())
             for device in self._devices
@@ -196,7 +202,10 @@ class Shard:
             devices = self._select_devices(select_forecast_devices(self._setup.scenario))
             self._quality.write_forecasts(
                 self._assignment.output_directory / results.FORECASTS_FILE_NAME,
-                ((device.device_id, device.create_predictor(now)) for device in devices),
+                (
+                    (device.device_id, replays.get(device) or device.create_predictor(now))
+                    for device in devices
+                ),
             )
 
     def _observe_cluster(self) -> results.ClusterSummary:

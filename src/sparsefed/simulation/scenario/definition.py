@@ -204,6 +204,12 @@ class EvaluationSection(_Section, frozen=True):
     """`None`: hourly in the first day, and then every 6 hours."""
     interval_share: _Share = 0.0
     """Lengthens the interval, in whole multiples, up to this share of the elapsed time."""
+    refit: bool | None = None
+    """Whether the final scores are those of agents, which refit at each test row.
+
+    That takes several hundred times as long as fits that stay frozen, so `None` does it only for
+    telemetry files with few test rows. See journal/bug-frozen-fits.md.
+    """
 
 
 class ClusterFault(_Section, frozen=True):
@@ -339,6 +345,10 @@ def _resolve_fleet_size(scenario: Scenario, given_keys: set[str]) -> Scenario:
 
 def _check_consistency(scenario: Scenario) -> None:
     """Check the limits that relate keys of different tables."""
+    if scenario.evaluation.refit and scenario.model.factory:
+        raise InputError(
+            "evaluation.refit needs the built-in forecaster; remove it or model.factory"
+        )
     device_count = scenario.fleet.device_count
     counts = {
         "fleet.site_count": scenario.fleet.site_count,

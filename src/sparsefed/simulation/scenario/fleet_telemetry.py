@@ -16,6 +16,7 @@ from sparsefed.telemetry.reader import read_rotated_telemetry
 from sparsefed.units import SECONDS_PER_DAY
 
 _SCALE_SAMPLE_COUNT = 32
+_DEFAULT_REFIT_ROW_LIMIT = 2_000  # Takes a few minutes of CPU time.
 
 
 class FleetTelemetry:
@@ -29,11 +30,14 @@ class FleetTelemetry:
     feature_columns: tuple[str, ...]
     interval_seconds: float
     test_start_time: float
+    refits: bool
+    """`evaluation.refit`, or its default for these rows."""
 
     def __init__(self, scenario: Scenario, paths: Sequence[Path] = ()) -> None:
         """`paths` selects files of the scenario's directory, instead of its first ones."""
         self._scenario = scenario
         self._paths = paths
+        self.refits = bool(scenario.evaluation.refit)
         self.target_column = scenario.telemetry.target_column
         self.target_scale = scenario.telemetry.target_scale
         if scenario.telemetry.directory is None:
@@ -105,6 +109,9 @@ class FleetTelemetry:
         self.interval_seconds = telemetry_directory.get_common_interval(periods)
         self.test_start_time = self._find_test_start_time(periods)
         telemetry_directory.check_overlap(periods, self.run_start_time, self.test_start_time)
+        if self._scenario.evaluation.refit is None and not self._scenario.model.factory:
+            seconds = sum(max(period.end_time - self.test_start_time, 0) for period in periods)
+            self.refits = seconds / self.interval_seconds <= _DEFAULT_REFIT_ROW_LIMIT
 
     def _add_target(self, columns: Sequence[str]) -> tuple[str, ...]:
         return tuple(dict.fromkeys([*columns, self.target_column]))

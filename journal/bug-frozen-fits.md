@@ -1,0 +1,26 @@
+# `evaluate` and `simulate` froze the fits that an agent renews
+
+**Found by.** A model that tested forecasts.
+
+**Symptom.** Only the first forecast of the test period equalled an agent's.
+
+**Cause.** The simulator fitted once and predicted all test rows in a batch. An agent refits its regression at each row,
+its guard every 12 rows, and its surge classifier and upper forecast every 72.
+
+**Fix.** `AgentReplay` feeds the test rows to the agent's own `ForecastStream`, so no schedule is written twice. It gives
+the final scores, those without a version, and `forecasts.csv`. The reference regression is then refitted at each row too,
+because the gain would otherwise include that of refitting.
+
+**Cost.** An agent assembles its whole history up to three times for a row: 25 ms with 2 days of history, 55 ms with 14
+and 90 ms with 28, once with the model and once without. At that rate the 370,000 test rows of `make demo` would take over
+11 hours of CPU time, against 6 minutes for the whole demo.
+
+**What stays.** The replay is therefore the default only for telemetry files with at most 2,000 test rows in all. Other
+runs need `--refit` or `evaluation.refit`, and otherwise say that their fits are frozen. Evaluations before the last, the
+ridge baseline and the days that set the fleet's first threshold always use frozen fits. No published figure changes.
+
+**Rejected.** A limit of 6,000 rows made a small simulation of the tests take 201 s. Refitting every 12 rows would cost a
+twelfth, but still equal no agent. The fits cannot be updated incrementally: each row changes the scaling and the folds.
+
+**Test.** `tests/simulation/test_agent_replay.py`. It replaces a test that compared with a newly started agent, whose
+guard is newer than that of a running one.

@@ -1,0 +1,131 @@
+"""In the whole test period, `evaluate` and `simulate` give the outputs of a running agent."""
+
+import csv
+import io
+import json
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from sparsefed import unflatten_slice
+from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.cli.main import main
+from sparsefed.device.agent import Agent
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.scenario.definition import Scenario, load_scenario
+from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
+from sparsefed.telemetry.measurements import invert_log_scale
+from sparsefed.telemetry.read_options import ReadOptions
+from tests.simulation.test_agent_parity import MANIFEST, MODEL, WEIGHTS
+from tools.cleaning_cost import ROWS_PER_DAY, generate_office
+
+HORIZON_STEPS = 3
+
+
+def format_lines(telemetry):
+    rows = np.column_stack([telemetry.timestamps, telemetry.values])
+    lines = [",".join(f"{value:.12g}" for value in row) + "\n" for row in rows]
+    return [",".join(["timestamp", *telemetry.columns]) + "\n", *lines]
+
+
+def emit_forecasts(directory, telemetry, first_row_count, weights=WEIGHTS):
+    """Return the lines of an agent whose file starts with `first_row_count` rows, and grows."""
+    path, output, lines = directory / "agent.csv", io.StringIO(), format_lines(telemetry)
+    path.write_text("".join(lines[: first_row_count + 1]))
+    credential = Credential("device", 0, 128, b"", (), "", 0, 100_000)
+    agent = Agent(credential, MANIFEST, MemoryStorage(), initial_weights=weights)
+    host = ForecastHost(agent, path, ReadOptions(), output)
+    for line in ["", *lines[first_row_count + 1 :]]:
+        with path.open("a") as file:
+            file.write(line)
+        host.write_forecasts()
+        while host.stream.update_calibration():
+            pass
+    return list(map(json.loads, output.getvalue().splitlines()))
+
+
+@pytest.mark.parametrize(("day_count", "test_row_count"), [(1, 160), (4, 80), (29, 30)])
+def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_count):
+    telemetry = generate_office(1, day_count, 2, 20)
+    row_count = telemetry.row_count - test_row_count
+    telemetry.values[-20:, 0] *= 1_000
+    telemetry.values[row_count + np.array([2, 4, 5, 8]), 0] = 2.0**32 - 1, np.nan, np.nan, -5
+    lines = emit_forecasts(tmp_path, telemetry, row_count)
+    model = BuiltInModel(Scenario(), MANIFEST, telemetry, row_count, tier=128)
+    predictor = model.create_agent_predictor(MODEL)
+    rows = np.flatnonzero(~np.isnan(telemetry.values[:, 0]))[row_count - 1 :]
+    surges = predictor.predict_surges(rows)
+    outputs = {
+        "forecast": invert_log_scale(predictor.predict(rows)),
+        "upper_forecast": invert_log_scale(predictor.predict_uppers(rows)),
+        "surge_probability": surges.probabilities,
+        "surge": surges.flags.astype(int),
+    }
+    for name, values in outputs.items():
+        np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
+
+
+@pytest.fixture
+def telemetry(tmp_path):
+    """One device with 216 rows before the test period, and 72 in it."""
+    rows = generate_office(1, 1, 2, 20)
+    (tmp_path / "telemetry").mkdir()
+    (tmp_path / "telemetry" / "a.csv").write_text("".join(format_lines(rows)))
+    return rows
+
+
+def test_evaluate_scores_the_forecasts_of_an_agent(tmp_path, telemetry, capsys):
+    metadata = {"version": "7", "width": str(MANIFEST.widths[0]), "manifest": MANIFEST.to_json()}
+    safetensors.numpy.save_file(unflatten_slice(MANIFEST, *MODEL), tmp_path / "weights", metadata)
+    paths = ["--weights", str(tmp_path / "weights"), "--telemetry", str(tmp_path / "telemetry")]
+    results = []
+    for options in ((), ("--no-refit",)):
+        assert main(["evaluate", *paths, "--json", *options]) == 0
+        results.append(json.loads(capsys.readouterr().out))
+    scores, estimates = results
+
+    lines = [emit_forecasts(tmp_path, telemetry, row_count)[0] for row_count in (214, 215)]
+    lines += emit_forecasts(tmp_path, telemetry, 216)[:-HORIZON_STEPS]
+    errors = np.log1p([line["forecast"] for line in lines]) - np.log1p(telemetry.values[216:, 0])
+    assert scores["quality"][0]["log_rmse"] == pytest.approx(np.sqrt(np.mean(errors**2)), 1e-5)
+    assert (scores["refit"], estimates["refit"]) == (True, False)
+    reference, frozen_reference = (result["baselines"]["regression"] for result in results)
+    assert reference["log_rmse"] < frozen_reference["log_rmse"]
+
+
+def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
+    """The device is offline, so it has no version."""
+    (path := tmp_path / "scenario.toml").write_text(
+        "days = 0.01\ntelemetry.directory = 'telemetry'\n"
+        "[[fleet.events]]\nkind = 'outage'\nat_day = 0\nduration_days = 1\n"
+    )
+    options = "--output-directory", str(tmp_path / "output"), "--write-forecasts"
+    assert main(["simulate", str(path), *options]) == 0
+    with (tmp_path / "output" / "forecasts.csv").open() as file:
+        forecasts = {row["timestamp"]: float(row["forecast"]) for row in csv.DictReader(file)}
+    lines = emit_forecasts(tmp_path, telemetry, 216, weights=None)[:-HORIZON_STEPS]
+    expected = [line["forecast"] for line in lines]
+    np.testing.assert_allclose([forecasts[line["timestamp"]] for line in lines], expected, 1e-5)
+
+
+@pytest.mark.parametrize(
+    ("test_row_count", "setting", "expected"),
+    [
+        (6 * ROWS_PER_DAY, "", True),
+        (7 * ROWS_PER_DAY, "", False),
+        (7 * ROWS_PER_DAY, "evaluation.refit = true", True),
+    ],
+)
+def test_many_test_rows_are_refitted_only_on_request(tmp_path, test_row_count, setting, expected):
+    rows = generate_office(1, 4 * test_row_count // ROWS_PER_DAY, 2, 20)
+    (tmp_path / "a.csv").write_text("".join(format_lines(rows)))
+    (path := tmp_path / "scenario.toml").write_text(f"telemetry.directory = '.'\n{setting}")
+    assert FleetTelemetry(load_scenario(path)).refits is expected
+
+
+@pytest.mark.xfail(strict=True, reason="a replay of a large fleet takes hours")
+def test_default_scenario_scores_the_forecasts_of_agents():
+    assert FleetTelemetry(Scenario()).refits
