@@ -22,11 +22,6 @@ def try_upload(device):
         return False
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a segment that node3 writes is stored only on node3, node4 and node0",
-)
 def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
     with run_fleet(
         tmp_path, DEVICE_COUNT, DEVICE_COUNT, node_count=5, real_round_seconds=3600, voter_count=3

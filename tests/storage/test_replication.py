@@ -296,3 +296,37 @@ async def test_voters_keep_a_blob_whose_replica_was_removed(start_servers, leavi
         assert await server.repair([pointer]) == 0
 
     assert [server.directory.read(key) for server in voters] == [DATA] * 3
+
+
+@pytest.mark.parametrize(("count", "loss_count"), [(4, 1), (9, 1), (9, 2)])
+async def test_every_majority_of_the_voters_has_a_written_blob(start_servers, count, loss_count):
+    servers = await start_servers(count, loss_count)
+    voters = servers[: 2 * loss_count + 1]
+
+    for version, writer in enumerate(servers):
+        pointer = await writer.store.write("segment", version, DATA)
+
+        assert sum(pointer.key in voter.directory.list_keys() for voter in voters) > loss_count
+        assert get_replica_names(pointer) <= {voter.name for voter in voters}
+
+
+@pytest.mark.parametrize("slow_index", range(3))
+async def test_slow_voter_is_replaced_by_another_voter(start_servers, slow_index):
+    servers = await start_servers(6)
+    servers[slow_index].is_responding.clear()
+
+    pointer = await servers[3].store.write("segment", 0, DATA)
+
+    assert get_replica_names(pointer) == {"node0", "node1", "node2"} - {f"node{slow_index}"}
+
+
+async def test_voters_fetch_a_blob_that_only_non_voters_could_store(start_servers):
+    servers = await start_servers(6)
+    for voter in servers[:3]:
+        await voter.stop()
+
+    pointer = await servers[3].store.write("segment", 0, DATA)
+
+    for voter in servers[:3]:
+        assert await voter.repair([pointer]) == 0
+        assert voter.directory.read(pointer.key) == DATA

@@ -1,4 +1,7 @@
-"""The blob store of a cluster: 2f + 1 copies, and a write quorum of f + 1, to tolerate f losses."""
+"""The blob store of a cluster: 2f + 1 copies, and a write quorum of f + 1, to tolerate f losses.
+
+The write quorum consists of voters, so that every majority of the voters can read every blob.
+"""
 
 import asyncio
 import time
@@ -15,7 +18,7 @@ from sparsefed.storage.blobs import (
     Replica,
     create_blob_key,
 )
-from sparsefed.storage.hedging import collect_results
+from sparsefed.storage.hedging import collect_results, discard_outcome
 
 HEDGE_SECONDS = 0.25
 HEDGE_BYTES_PER_SECOND = 100_000_000
@@ -45,15 +48,21 @@ class Placement:
         """Return the nodes that keep the blobs of `writer_name`."""
         return self.list_ring(writer_name)[: 2 * self.tolerated_loss_count + 1]
 
+    def list_voters(self, writer_name: str) -> list[str]:
+        """Return the voters on the ring, in an order that spreads the writers over them."""
+        names = sorted(self.voter_names - self.leaving_names)
+        first_index = sum(name < writer_name for name in self.nodes) % max(len(names), 1)
+        return names[first_index:] + names[:first_index]
+
     def select_blob_holders(self, pointer: BlobPointer) -> set[str]:
         """Return the nodes that must have the blob of `pointer` before they are ready.
 
         Any number of non-voters may be stopped, so the writer's holders may never get a copy.
-        The f + 1 replicas had one. If the membership leaves fewer, the voters replace them.
+        The f + 1 replicas had one. Unless that many are voters, all voters keep a copy too.
         """
         ring_names = self.nodes.keys() - self.leaving_names
         names = {replica.node_name for replica in pointer.replicas} & ring_names
-        if len(names) <= self.tolerated_loss_count:
+        if len(names & self.voter_names) <= self.tolerated_loss_count:
             names |= self.voter_names & ring_names
         return names.union(self.list_holders(pointer.writer_name))
 
@@ -78,16 +87,35 @@ class ReplicatedBlobStore:
             key = await asyncio.to_thread(create_blob_key, kind, version, data)
         placement = self._get_placement()
         quorum = placement.tolerated_loss_count + 1
-        names = sorted(placement.list_ring(self._node_name), key=self._is_lagging)
         holders = placement.list_holders(self._node_name)
-        replicas = await collect_results(
-            (self._start_write(name, placement.nodes[name], key, data) for name in names),
-            BlobUnavailableError,
-            _get_hedge_seconds(size),
-            required_count=quorum,
-            initial_count=max(quorum, sum(not self._is_lagging(name) for name in holders)),
-            cancel_remaining=False,
-        )
+        writes: dict[str, asyncio.Task[Replica]] = {}
+
+        def start_write(name: str) -> asyncio.Task[Replica]:
+            if name not in writes:
+                writes[name] = self._start_write(name, placement.nodes[name], key, data)
+            return writes[name]
+
+        async def collect_replicas(names: list[str]) -> list[Replica]:
+            names.sort(key=lambda name: (name not in writes, self._is_lagging(name)))
+            return await collect_results(
+                map(start_write, names),
+                BlobUnavailableError,
+                _get_hedge_seconds(size),
+                required_count=quorum,
+                initial_count=max(quorum, len(writes.keys() & names)),
+                cancel_remaining=False,
+            )
+
+        for name in holders:
+            if not self._is_lagging(name):
+                start_write(name)
+        try:
+            replicas = await collect_replicas(placement.list_voters(self._node_name))
+        except BlobUnavailableError:
+            # Copies on non-voters are as durable. The voters fetch theirs in their next repair.
+            replicas = await collect_replicas(placement.list_ring(self._node_name))
+        finally:
+            writes.clear()  # A failed task's traceback would form a cycle that retains `data`.
         # Each further replica would be one more node whose restart fails the transaction.
         return BlobPointer(key, size, tuple(replicas[:quorum]), self._node_name)
 
@@ -135,6 +163,7 @@ class ReplicatedBlobStore:
         task = asyncio.create_task(write_replica())
         self._writes[name][task] = (time.monotonic(), memoryview(data).nbytes)
         task.add_done_callback(self._writes[name].pop)
+        task.add_done_callback(discard_outcome)
         return task
 
     def _is_lagging(self, name: str) -> bool:
