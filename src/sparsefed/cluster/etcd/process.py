@@ -20,6 +20,7 @@ from sparsefed.cluster.config.cluster_config import (
 from sparsefed.cluster.etcd.versions import find_etcd
 from sparsefed.cluster.node.peers import get_origin
 from sparsefed.process.parent_death import wrap_with_parent_death_signal
+from sparsefed.process.watchdog import watch_cpu_time
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT
 
 DEFAULT_QUOTA_BYTES = 8 * 2**30
@@ -104,9 +105,11 @@ async def run_etcd(
         stderr=subprocess.PIPE,
     )
     threading.Thread(target=_forward_log, args=(process.stderr,), daemon=True).start()
+    watchdog = asyncio.create_task(watch_cpu_time("etcd", process.pid))
     try:
         yield process
     finally:
+        watchdog.cancel()
         process.terminate()
         try:
             with suppress(subprocess.TimeoutExpired):

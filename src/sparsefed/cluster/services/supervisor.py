@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.process import BaseProcess
-from typing import Any
+from typing import Any, cast
 
 import structlog
 import uvloop
@@ -37,6 +37,7 @@ from sparsefed.process.allocator import configure_allocator
 from sparsefed.process.logs import configure_logging
 from sparsefed.process.parent_death import exit_with_parent
 from sparsefed.process.processes import set_process_name
+from sparsefed.process.watchdog import Heartbeat, Watchdog
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 POLL_SECONDS = 0.1
@@ -59,6 +60,7 @@ class Service:
     role: str
     run: Callable[[Node], Coroutine[Any, Any, None]]
     process: BaseProcess | None = None
+    watchdog: Watchdog | None = None
     start_time: float = 0.0
     crash_count: int = 0
 
@@ -132,11 +134,17 @@ def _ensure_running(service: Service, node: Node) -> None:
         node.life_cycle.wake_waiters()
         service.process = None
     if service.process is None and time.monotonic() >= service.start_time:
+        heartbeat = Heartbeat()
         service.process = multiprocessing.get_context("fork").Process(
-            target=_run_service, args=(service, node, os.getpid())
+            target=_run_service, args=(service, node, heartbeat, os.getpid())
         )
         service.start_time = time.monotonic()
         service.process.start()
+        service.watchdog = Watchdog(
+            service.role, cast(int, service.process.pid), heartbeat.get_count
+        )
+    elif service.process is not None and service.watchdog is not None:
+        service.watchdog.kill_if_hung()
 
 
 def _find_crashing_role(stages: list[list[Service]]) -> str:
@@ -165,7 +173,7 @@ def _stop_processes(processes: list[BaseProcess]) -> None:
         process.join()
 
 
-def _run_service(service: Service, node: Node, supervisor_id: int) -> None:
+def _run_service(service: Service, node: Node, heartbeat: Heartbeat, supervisor_id: int) -> None:
     exit_with_parent(supervisor_id)
     set_process_name(service.role)
     gc.set_threshold(GARBAGE_COLLECTION_THRESHOLD)
@@ -173,7 +181,7 @@ def _run_service(service: Service, node: Node, supervisor_id: int) -> None:
     # A terminal sends SIGINT to the whole group, but the supervisor chooses the order.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     try:
-        uvloop.run(_run_until_terminated(service, node))
+        uvloop.run(_run_until_terminated(service, node, heartbeat))
     except FatalNodeError as error:
         node.stop_with_error(str(error))
     except Exception:
@@ -181,8 +189,10 @@ def _run_service(service: Service, node: Node, supervisor_id: int) -> None:
         sys.exit(1)
 
 
-async def _run_until_terminated(service: Service, node: Node) -> None:
+async def _run_until_terminated(service: Service, node: Node, heartbeat: Heartbeat) -> None:
+    heartbeat_task = asyncio.create_task(heartbeat.increment_periodically())
     task = asyncio.create_task(service.run(node))
+    task.add_done_callback(lambda _: heartbeat_task.cancel())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
     with suppress(asyncio.CancelledError):
