@@ -227,11 +227,14 @@ def test_removed_node_loses_all_access(cluster, tmp_path, monkeypatch):
     assert send_check_in(old_credential) == 401
 
 
-def test_node_that_was_down_during_its_removal_exits(cluster):
+@pytest.mark.parametrize("has_later_rotation", [False, True])
+def test_node_that_was_down_during_its_removal_exits(cluster, has_later_rotation):
     address = f"node3=127.0.0.1:{reserve_port_block()}"
     cluster.run_cli("cluster", "add-node", address, "--non-voting")
     node = deploy_node(load_config(cluster.config.directory), "node3")
     cluster.run_cli("cluster", "remove-node", "node3")
+    if has_later_rotation:
+        cluster.run_cli("rotate", "certificates")
 
     node.start()
     try:

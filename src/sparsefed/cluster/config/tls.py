@@ -8,7 +8,7 @@ from OpenSSL import SSL
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
 from sparsefed.network.tls_stream import create_tls_context
-from sparsefed.protocol.credentials import get_server_name
+from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 
 
 def create_server_context(config: ClusterConfig, node_name: str, kind: Listener) -> ssl.SSLContext:
@@ -18,7 +18,42 @@ def create_server_context(config: ClusterConfig, node_name: str, kind: Listener)
     if kind == "peer":
         context.load_verify_locations(config.get_authority_path("peer"))
         context.verify_mode = ssl.CERT_REQUIRED
+    elif kind == "operator":
+        _add_gateway_identities(config, context)
     return context
+
+
+def create_member_check_context(config: ClusterConfig) -> tuple[ssl.SSLContext, str]:
+    """Return a context and a server name that verify an operator listener after any rotation.
+
+    Nodes keep the gateway certificate of every device authority, which signs nothing else.
+    """
+    authority = config.load_authority("device")
+    context = _create_context(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.load_verify_locations(cadata=authority)
+    return context, _get_member_check_name(get_authority_generation(authority))
+
+
+def _get_member_check_name(generation: int) -> str:
+    return f"g{generation}.sparsefed.invalid"  # No node's host can have this reserved domain.
+
+
+def _add_gateway_identities(config: ClusterConfig, context: ssl.SSLContext) -> None:
+    """Make `context` answer the server names of `create_member_check_context`."""
+    contexts: dict[str | None, ssl.SSLContext] = {}
+    for generation in config.list_device_generations():
+        name = _get_member_check_name(generation)
+        contexts[name] = _create_context(ssl.PROTOCOL_TLS_SERVER)
+        contexts[name].load_cert_chain(config.get_gateway_identity_path(generation))
+
+    def select_context(
+        connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _context: object
+    ) -> None:
+        if name in contexts:
+            connection.context = contexts[name]
+
+    context.sni_callback = select_context
 
 
 def create_peer_client_context(config: ClusterConfig, node_name: str) -> ssl.SSLContext:

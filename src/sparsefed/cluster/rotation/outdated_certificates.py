@@ -1,8 +1,8 @@
 """Explains a missing quorum that is due to certificates from before a rotation.
 
 Both sides of a failed handshake see only an unknown authority, so they compare its generation.
-That certificate is not authenticated, and decides nothing but the text of /readyz. `remove-node`
-keeps the operator authority, so a node that has missed its removal can verify that listener.
+That certificate is not authenticated, and decides nothing but the text of /readyz. A node that has
+missed its removal learns of it from an operator listener, which it can still verify.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import aiohttp
 from cryptography import x509
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
+from sparsefed.cluster.config.tls import create_member_check_context
 from sparsefed.cluster.etcd.report_exchange import REPORT_PATH
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.node.registration import stop_removed_node
@@ -58,7 +59,7 @@ async def _fetch_generation(node: Node, voter: NodeConfig, own_generation: int) 
 
 async def _is_removed(node: Node, voter: NodeConfig) -> bool:
     """Return False unless `voter` proves its identity and does not list `node` as a member."""
-    context = ssl.create_default_context(cadata=node.cluster_config.load_authority("operator"))
+    context, server_name = create_member_check_context(node.cluster_config)
     try:
         async with (
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(_CHECK_SECONDS)) as session,
@@ -66,6 +67,7 @@ async def _is_removed(node: Node, voter: NodeConfig) -> bool:
                 f"https://{voter.operator_address}{MEMBER_CHECK_PATH}",
                 params={"name": node.name},
                 ssl=context,
+                server_hostname=server_name,
                 raise_for_status=True,
             ) as response,
         ):
