@@ -284,6 +284,24 @@ async def test_unfinished_uploads_do_not_block_check_ins(server, monkeypatch):
     await finish_upload(*upload)
 
 
+async def test_slow_uploads_that_fill_the_buffer_do_not_block_other_uploads(server, monkeypatch):
+    monkeypatch.setattr(handler, "MAXIMUM_BUFFERED_UPLOAD_BYTES", 3 * len(PAYLOAD))
+    *oldest_uploads, evicted = [await start_upload(server) for _ in range(3)]
+
+    async def send_upload():
+        reader, _ = await server.connect(server.upload_start + PAYLOAD)
+        return (await read_response(reader))[0]
+
+    async with asyncio.timeout(http_connection.REQUEST_TIMEOUT_SECONDS / 2):
+        while (status := await send_upload()) == 503:
+            await asyncio.sleep(0.5)
+
+    assert status == 200
+    assert (await read_response(evicted[0]))[0] == 503
+    for upload in oldest_uploads:
+        await finish_upload(*upload)
+
+
 async def test_request_below_the_minimum_rate_times_out(server, monkeypatch):
     reader, writer = await server.connect(server.request)
     await read_action(reader)

@@ -22,6 +22,7 @@ from sparsefed.coordinator.gateway.credentials import (
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
 from sparsefed.coordinator.gateway.request_metrics import RequestMetrics
+from sparsefed.coordinator.gateway.upload_buffer import BufferFullError, UploadBuffer
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, encode_record
@@ -66,7 +67,7 @@ class Gateway:
         self._metrics = RequestMetrics(context.cache_directory)
         self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
         self._request_count = 0
-        self._upload_bytes = 0
+        self._uploads = UploadBuffer()
         self.smallest_daily_bytes = MAXIMUM_DAILY_BYTES
         """Of the replies so far. It stands for the budget of a device that is not yet known."""
         self._is_isolated = False
@@ -97,6 +98,8 @@ class Gateway:
                     response = await self._create_response(connection, head, signed)
         except _RejectionError as error:
             status = error.status
+        except BufferFullError:
+            status = HTTPStatus.SERVICE_UNAVAILABLE
         except RenewalRequiredError:
             status = framing.RENEWAL_REQUIRED_STATUS
         except framing.UnsupportedVersionError:
@@ -158,7 +161,7 @@ class Gateway:
             return await self._issue_credential(signed, message, has_retired_authority)
         if signed.is_retired or has_retired_authority:
             self._check_capacity(0)
-            with self._reserve_capacity(request_count=1):
+            with self._count_request():
                 await self._credentials.refuse_retired(signed)
         reply, parts = await self._admit_request(connection, head, signed, message)
         connection.limit_retransmissions(reply.daily_bytes, head)
@@ -173,7 +176,7 @@ class Gateway:
         has_retired_authority: bool,
     ) -> _Response:
         self._check_capacity(0)
-        with self._reserve_capacity(request_count=1):
+        with self._count_request():
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message.nonce)
             else:
@@ -197,31 +200,30 @@ class Gateway:
         _check_content_length(head, prefix, payload_size)
         clock = RequestClock(head.headers)
         self._check_capacity(payload_size)
-        connection.request_payload(head)
-        # A request counts only once it has arrived, so that slow uploads delay no other request.
-        with self._reserve_capacity(upload_bytes=payload_size):
-            payload = await connection.read_body(payload_size)
-            with self._reserve_capacity(request_count=1):
-                if isinstance(message, CheckIn):
-                    return await self._admission.handle_check_in(sender, message, clock)
+        if isinstance(message, CheckIn):
+            connection.request_payload(head)
+            with self._count_request():
+                return await self._admission.handle_check_in(sender, message, clock)
+        async with self._uploads.receive_payload(
+            connection, head, payload_size, MAXIMUM_BUFFERED_UPLOAD_BYTES
+        ) as payload:
+            # A request counts only once it has arrived, so that slow uploads delay no other one.
+            with self._count_request():
                 return await self._admission.handle_upload(sender, message, payload, clock), []
 
     def _check_capacity(self, payload_size: int) -> None:
         # Uploads finish work that is already paid for, so check-ins are shed first.
         limit = MAXIMUM_REQUEST_COUNT if payload_size else MAXIMUM_REQUEST_COUNT // 2
-        is_buffer_full = payload_size and self._upload_bytes >= MAXIMUM_BUFFERED_UPLOAD_BYTES
-        if self._request_count >= limit or is_buffer_full:
+        if self._request_count >= limit:
             raise _RejectionError(HTTPStatus.SERVICE_UNAVAILABLE)
 
     @contextlib.contextmanager
-    def _reserve_capacity(self, request_count: int = 0, upload_bytes: int = 0) -> Iterator[None]:
-        self._request_count += request_count
-        self._upload_bytes += upload_bytes
+    def _count_request(self) -> Iterator[None]:
+        self._request_count += 1
         try:
             yield
         finally:
-            self._request_count -= request_count
-            self._upload_bytes -= upload_bytes
+            self._request_count -= 1
 
 
 def _check_content_length(
