@@ -241,3 +241,30 @@ def test_certificates_rotate_beside_a_distant_node(cluster):
     rotate_certificates(cluster.config, lines.append, is_preparation=True)
 
     assert lines[-1] == "node2 trusts the old and the new authorities."
+
+
+def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
+    node = cluster.nodes["node2"]
+    node.drain()
+    cluster.set_delays({("node2", other): 0.2 for other in ("node0", "node1")})
+    log_offset = len(node.log_path.read_text())
+    node.start()
+    wait_until(lambda: '"serving"' in node.log_path.read_text()[log_offset:])
+
+    with cluster.create_operator_client() as client:
+        version = client.get_status().version
+        wait_until(lambda: client.get_status().version > version + 4)
+
+    assert "a round trip to the other nodes" not in node.log_path.read_text()[log_offset:]
+    cluster.wait_until_ready()
+
+
+def test_distant_node_gives_up_only_the_etcd_leadership_until_it_has_a_fault():
+    distant = DELAYED._replace(baseline_seconds=0.3)
+    reports = [create_window([FAST] * 8).create_report(True)] * 2
+
+    assert find_anomaly([distant] * 8, FAST, FAST) is None
+    assert not create_window([distant] * 8).find_distance_anomaly(reports, 2).affects_devices
+    assert create_window([FAR] * 8).find_distance_anomaly(reports, 2) is None
+    for fault in ({"round_trip_seconds": 1.0}, {"sync_seconds": 0.4}):
+        assert find_anomaly([distant._replace(**fault)] * 8, FAST, FAST).affects_devices

@@ -16,6 +16,8 @@ from sparsefed.cluster.health.link_load import LinkLoad, LinkRates
 SLOW_SECONDS = 0.15
 
 _LATENCY_FACTOR = 3
+# A longer round trip is a fault, because no two sites are that far apart.
+_MAXIMUM_BASELINE_SECONDS = 0.4
 _SAMPLE_COUNT = 8
 _SUSTAINED_SAMPLE_COUNT = 3
 # A write quorum needs no particular disk, so devices gain little from an early decision.
@@ -44,6 +46,8 @@ class Sample(NamedTuple):
     link_rates: LinkRates = LinkRates()
     is_replicating: bool = False
     """Whether a blob, such as a checkpoint, may still fill the link."""
+    baseline_seconds: float = 0.0
+    """Like `round_trip_seconds`, of each voter's shortest round trip since the process started."""
 
 
 class HealthReport(msgspec.Struct, frozen=True):
@@ -113,9 +117,20 @@ class SampleWindow:
             return Anomaly(f"a write to its disk takes {sync_seconds:.2f} s", affects_devices)
         return None
 
+    def find_distance_anomaly(
+        self, reports: Collection[HealthReport], quorum: int
+    ) -> Anomaly | None:
+        """A distant node serves its devices, but as etcd's leader it would delay every write."""
+        seconds = self._samples[-1].baseline_seconds
+        limits = [_LATENCY_FACTOR * report.round_trip_seconds for report in reports]
+        if _exceeds_limits(seconds, SLOW_SECONDS, limits, quorum):
+            return Anomaly(f"the other nodes are {seconds:.2f} s away", affects_devices=False)
+        return None
+
     def _find_link_anomaly(self, reports: Collection[HealthReport], quorum: int) -> Anomaly | None:
         round_trip_seconds, _ = self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)
-        limits = [_LATENCY_FACTOR * report.round_trip_seconds for report in reports]
+        baseline_seconds = min(self._samples[-1].baseline_seconds, _MAXIMUM_BASELINE_SECONDS)
+        limits = [_LATENCY_FACTOR * max(r.round_trip_seconds, baseline_seconds) for r in reports]
         if _exceeds_limits(round_trip_seconds, SLOW_SECONDS, limits, quorum):
             return Anomaly(f"a round trip to the other nodes takes {round_trip_seconds:.2f} s")
         # A peer retransmits too, when this node loses its acknowledgements.

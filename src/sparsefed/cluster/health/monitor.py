@@ -86,10 +86,12 @@ class HealthMonitor:
     async def run(self) -> None:
         self._node.set_blob_quorum_missing(False)  # An earlier process may have set it.
         async with asyncio.TaskGroup() as tasks:
+            await self._measure_baseline(tasks)
             while True:
                 await self._wait_for_activity()
-                quorum = len(self._node.membership.load().voters) // 2 + 1
-                self._start_probes(tasks, quorum)
+                quorum = self._get_quorum()
+                self._start_peer_probes(tasks, quorum)
+                self._start_disk_probe(tasks)
                 sample = await self._measure_sample(quorum)
                 self._window.add_sample(sample)
                 self._detect_isolation(tasks, sample)
@@ -98,9 +100,19 @@ class HealthMonitor:
                 reports = self._collect_reports(_RECENT_REPORT_SECONDS)
                 anomaly = self._window.find_anomaly(reports.values(), quorum)
                 self._update_state(anomaly, quorum)
+                anomaly = anomaly or self._window.find_distance_anomaly(reports.values(), quorum)
                 if anomaly and self._node.runs_etcd and self._can_start_transfer():
                     target = min(reports, key=lambda voter: reports[voter].round_trip_seconds)
                     self._transfer = tasks.create_task(self._transfer_leadership(target, anomaly))
+
+    def _get_quorum(self) -> int:
+        return len(self._node.membership.load().voters) // 2 + 1
+
+    async def _measure_baseline(self, tasks: asyncio.TaskGroup) -> None:
+        """Probe until the node serves, so that a later delay is not taken for its distance."""
+        while self._node.life_cycle.phase not in (Phase.SERVING, Phase.SLOW):
+            self._start_peer_probes(tasks, self._get_quorum())
+            await asyncio.sleep(SAMPLE_SECONDS)
 
     def _can_start_transfer(self) -> bool:
         is_due = self._node.is_slow() or time.monotonic() >= self._next_transfer_time
@@ -124,7 +136,7 @@ class HealthMonitor:
             or time.monotonic() - self._peer_activity_time < _OLDEST_REPORT_SECONDS
         )
 
-    def _start_probes(self, tasks: asyncio.TaskGroup, quorum: int) -> None:
+    def _start_peer_probes(self, tasks: asyncio.TaskGroup, quorum: int) -> None:
         self._peer_probes = {
             voter: self._peer_probes.get(voter)
             or PeerProbe(self._stores.blob_client, voter.blob_address)
@@ -138,6 +150,8 @@ class HealthMonitor:
             probe.has_devices = self._node.has_active_devices()
             probe.is_repeating = is_loss_suspected
             probe.start_operation(tasks)
+
+    def _start_disk_probe(self, tasks: asyncio.TaskGroup) -> None:
         if time.monotonic() >= self._disk_probe_time:
             self._disk_probe.start_operation(tasks)
             if self._node.is_quorum_slow():
@@ -149,6 +163,7 @@ class HealthMonitor:
         await asyncio.sleep(SAMPLE_SECONDS)
         now, counts, probes = time.monotonic(), read_segment_counts(), self._peer_probes.values()
         seconds = sorted(probe.get_seconds() for probe in probes)
+        shortest_seconds = sorted(probe.shortest_seconds for probe in probes)
         stall_counts = sorted(probe.count_stalls() for probe in probes)
         byte_counts = zip(start_bytes, read_byte_counts(), strict=True)
         return Sample(
@@ -160,6 +175,7 @@ class HealthMonitor:
             is_busy=now > end_time + SLOW_SECONDS or now < self._node.state.bulk_write_end_time,
             link_rates=LinkRates(*((new - old) / (now - start_time) for old, new in byte_counts)),
             is_replicating=now < self._node.state.replication_end_time,
+            baseline_seconds=max(shortest_seconds[: quorum - 1], default=0.0),
         )
 
     def _detect_isolation(self, tasks: asyncio.TaskGroup, sample: Sample) -> None:

@@ -80,6 +80,7 @@ class PeerProbe(Probe):
         super().__init__()
         self.has_devices = False
         """Tells the peer to measure too, even if no device contacts it."""
+        self.shortest_seconds = math.inf
         self._client = client
         self._address = address
         self._report: HealthReport | None = None
@@ -107,7 +108,9 @@ class PeerProbe(Probe):
             raise
         self._report = msgspec.json.decode(response, type=HealthReport)
         self._report_time = time.monotonic()
-        self._round_trips.append((self._report_time, self._report_time - self._start_time))
+        seconds = self._report_time - self._start_time
+        self._round_trips.append((self._report_time, seconds))
+        self.shortest_seconds = min(self.shortest_seconds, seconds)
 
 
 def read_byte_counts() -> tuple[int, int]:
