@@ -11,6 +11,7 @@ from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations import authentication
 from sparsefed.operations.access.tokens import add_token, compute_token_digest, revoke_token
+from sparsefed.operations.metrics import MetricsExporter
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.coordinator_harness import CoordinatorHarness
 
@@ -72,3 +73,19 @@ async def test_revocation_before_the_loss_of_the_quorum_holds(node, monkeypatch)
 
     assert await request_dashboard(node, "vera") == 503
     assert await request_dashboard(node, "operator") == 200
+
+
+async def test_undetected_loss_of_the_quorum_gives_only_the_own_metrics(
+    node, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(node.metadata, "read", fail_read)
+    context, leader = SimpleNamespace(cache_directory=tmp_path), SimpleNamespace(is_leading=False)
+    exporter = MetricsExporter(context, leader, node, fleet=None)
+
+    def request_metrics(token):
+        request = make_mocked_request("GET", "/metrics", {"Authorization": f"Bearer {token}"})
+        return node.authenticator.check_request(request, exporter.get_metrics)
+
+    assert b"sparsefed_metadata_up 0.0" in (await request_metrics("vera")).body
+    with pytest.raises(web.HTTPServiceUnavailable):
+        await request_metrics("unknown")

@@ -27,6 +27,8 @@ PUBLIC_PATHS = frozenset({"/healthz", "/readyz", MEMBER_CHECK_PATH})
 """Load balancers and removed nodes probe these. They reveal no model or device data."""
 DASHBOARD_PATH = "/"
 METRICS_PATH = "/metrics"
+TOKEN_READ_FAILED = web.RequestKey("token_read_failed", bool)
+"""Set if the request's token was accepted from the cache, so that it may have been revoked."""
 
 _API_PREFIX = "/v1/"
 _READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
@@ -102,7 +104,8 @@ class Authenticator:
     async def _refresh_callers(self, request: web.Request, digest: bytes) -> None:
         """Monitoring must work without a quorum, so it may then use the tokens that were read last.
 
-        A slow read is no sign of that: a busy node waits for it.
+        A slow read is no sign of that: a busy node waits for it. A failed read is enough for
+        `/metrics`, which then has no data of the cluster.
         """
         is_monitoring = not request.path.startswith(_API_PREFIX) and digest in self._callers
         has_timeout = is_monitoring and self._node.lacks_quorum()
@@ -110,7 +113,9 @@ class Authenticator:
             async with asyncio.timeout(_MONITORING_TIMEOUT_SECONDS if has_timeout else None):
                 await self._stored_callers.read()
         except (MetadataUnavailableError, TimeoutError) as error:
-            if not has_timeout and not (is_monitoring and self._node.lacks_quorum()):
+            request[TOKEN_READ_FAILED] = True
+            may_use_cache = request.path == METRICS_PATH or self._node.lacks_quorum()
+            if not has_timeout and not (is_monitoring and may_use_cache):
                 text = f"no metadata quorum: {self._node.get_unready_reason() or error}"
                 raise web.HTTPServiceUnavailable(text=text, headers={"Refresh": "5"}) from error
 

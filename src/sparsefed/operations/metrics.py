@@ -19,6 +19,7 @@ from sparsefed.coordinator.gateway.rejection_counts import (
 from sparsefed.coordinator.gateway.request_metrics import collect_request_metrics
 from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.operations.authentication import TOKEN_READ_FAILED
 from sparsefed.operations.cluster_status import ClusterStatus, read_cluster_status
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.health.activities import Severity
@@ -68,7 +69,7 @@ class MetricsExporter:
         self._fleet = fleet
 
     async def get_metrics(self, request: web.Request) -> web.Response:
-        metrics = await self._read_cluster_metrics()
+        metrics = [] if request.get(TOKEN_READ_FAILED) else await self._read_cluster_metrics()
         is_ready = self._node.get_unready_reason() is None
         metrics += [
             _create_gauge("metadata_up", "Whether this node can read metadata.", bool(metrics)),
