@@ -9,6 +9,7 @@ from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
+from sparsefed.operations.backup.messages import BackupContents
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from tests.support.backups import call_after_request, lose_all_disks, restart_nodes, train_rounds
 from tests.support.operated_cluster import run_operated_cluster
@@ -161,14 +162,18 @@ def test_replacement_of_a_revoked_device_keeps_its_credential(cluster, tmp_path)
 
 
 def test_hold_of_an_abandoned_backup_expires(cluster):
-    cluster.client.request_binary("PUT", f"/v1/backups/{0:032}", None, object)
+    route, send_request = f"/v1/backups/{0:032}", cluster.client.request_binary
+    send_request("PUT", route, None, object)
+    pointers = send_request("GET", f"{route}/contents/3", None, BackupContents).pointers
 
     train_rounds(cluster, HOLD_VERSION_COUNT + 1)
 
     wait_until(lambda: not any(cluster.config.directory.glob("data/*/blobs/segment.0.*")))
     train_rounds(cluster, 16)
     with pytest.raises(InputError, match="the backup stalled"):
-        cluster.client.request_binary("GET", f"/v1/backups/{0:032}/contents/3", None, object)
+        send_request("GET", f"{route}/contents/3", None, object)
+    with pytest.raises(InputError, match="the backup stalled"):
+        send_request("POST", f"{route}/blobs", pointers, object)
 
 
 @pytest.mark.parametrize("cluster", [3], indirect=True)

@@ -26,7 +26,12 @@ async def renew_hold(metadata: MetadataStore, name: str, head_version: int) -> N
     (entry,) = await metadata.read([BLOB_HOLD_PREFIX + name])
     if entry is None:
         raise InputError("the backup stalled, or the cluster was restored meanwhile; repeat it")
-    if (hold := decode_value(BlobHold, entry.value)).version < head_version:
+    if _is_expired(hold := decode_value(BlobHold, entry.value), head_version):
+        raise InputError(
+            f"the backup stalled for over {HOLD_VERSION_COUNT} versions, so the cluster no longer "
+            "keeps its data; repeat it, on a slow link after 'sparsefed pause'"
+        )
+    if hold.version < head_version:
         value = encode_value(replace(hold, version=head_version))
         await metadata.transact({entry.key: entry.revision}, {entry.key: value})
 
