@@ -10,6 +10,6 @@ without a timeout.
 itself.
 
 **Cost.** Two gateways both compute a difference that takes over 2 s. While one is paused with a lock, the first request
-for that difference waits 2 s. The supervisor still does not restart a hung process.
+for that difference waits 2 s.
 
 **Tests.** `tests/coordinator/test_file_cache.py`.

@@ -7,10 +7,13 @@ current secrets.
 
 **Cause.** A node learned of its removal only from etcd, which its retired certificate no longer opens.
 
-**Fix.** `remove-node` keeps the operator authority, so a node with outdated certificates asks a voter's operator
-listener at `/is-member`, and exits if it is not listed. gRPC's own logging is off.
+**Fix.** A node with outdated certificates asks a voter's operator listener at `/is-member`, and exits if it is not listed.
+Its TLS server name selects the gateway certificate of its own device authority, which nodes keep for ever. gRPC's own logging is off.
 
-**Cost.** Anyone who reaches the operator port can test whether a name is a node's. If `rotate certificates` has also
-replaced the operator authority, the node can verify nobody and keeps waiting.
+**Failed attempt.** The first fix verified the listener with the operator authority. `remove-node` keeps that one, but
+`rotate certificates` does not.
+
+**Cost.** Anyone who reaches the operator port can test whether a name is a node's. Whoever has the gateway key of a node's
+generation and intercepts its traffic can make it exit while it has no quorum.
 
 **Test.** `test_node_that_was_down_during_its_removal_exits`.

@@ -36,5 +36,4 @@ version records its recipe. Only the preset and the downlink depend on the manif
 
 ## Not covered
 
-etcd's two ports have etcd's own limits. Uploads that hold 128 MiB in total, which takes many
-faulty devices, still get other uploads refused until they time out.
+etcd's two ports have etcd's own limits. Slow uploads that fill the buffer are [evicted](bug-slow-uploads-block-others.md).

@@ -268,3 +268,19 @@ def test_distant_node_gives_up_only_the_etcd_leadership_until_it_has_a_fault():
     assert create_window([FAR] * 8).find_distance_anomaly(reports, 2) is None
     for fault in ({"round_trip_seconds": 1.0}, {"sync_seconds": 0.4}):
         assert find_anomaly([distant._replace(**fault)] * 8, FAST, FAST).affects_devices
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="isolation ignores the link's load")
+def test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated(tmp_path, monkeypatch):
+    node = Mock(data_directory=tmp_path, state=NodeState())
+    monitor, clock = HealthMonitor(node, Mock()), Mock()
+    monkeypatch.setattr("sparsefed.cluster.health.monitor.time", clock)
+    tasks = Mock(create_task=lambda coroutine: coroutine.close())  # etcd's answer is late too.
+
+    for seconds in (0.25, 0.5, 0.75, 1.0):
+        clock.monotonic.return_value = seconds
+        [sample] = add_traffic(FAST._replace(round_trip_seconds=seconds), 1, 625_000, 625_000)
+        monitor._window.add_sample(sample)
+        monitor._detect_isolation(tasks, sample)
+
+    node.set_isolated.assert_called_with(False)
