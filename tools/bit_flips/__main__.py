@@ -22,24 +22,30 @@ from tools.bit_flips.observation import VIOLATION
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--node-count", type=int, choices=(1, 3), required=True)
+    parser.add_argument("--node-count", type=int, choices=(1, 3, 5), required=True)
     parser.add_argument("--flip-count", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument(
         "--with-failures",
         action="store_true",
-        help="with 3 nodes, combine each flip with a power loss, a lagging voter or a rejoin",
+        help="on voters, combine each flip with a power loss, a lagging voter or a rejoin",
     )
+    parser.add_argument("--python", help="run the voters with this installation's Python")
     arguments = parser.parse_args()
-    if arguments.with_failures and arguments.node_count == 1:
-        parser.error("--with-failures needs --node-count 3")
+    if (arguments.with_failures or arguments.python) and arguments.node_count == 1:
+        parser.error("--with-failures and --python need --node-count 3 or 5")
     mode_shares = (
         replicated.FAILURE_MODE_SHARES if arguments.with_failures else replicated.MODE_SHARES
     )
     run_trials = (
         single_node.run_trials
         if arguments.node_count == 1
-        else partial(replicated.run_trials, mode_shares=mode_shares)
+        else partial(
+            replicated.run_trials,
+            mode_shares=mode_shares,
+            node_count=arguments.node_count,
+            python=arguments.python or sys.executable,
+        )
     )
     generator = np.random.default_rng(arguments.seed)
     directory = Path(tempfile.mkdtemp(prefix="bit-flips-"))

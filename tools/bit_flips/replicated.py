@@ -1,4 +1,4 @@
-"""Three nodes train through the flips. They must repair each one, and pass the audit."""
+"""The voters train through the flips. They must repair each one, and pass the audit."""
 
 import asyncio
 import time
@@ -60,6 +60,8 @@ FAILURE_MODE_SHARES = {
 # Such a flip hides records, which no checksum shows. Few of the random ones hit a count.
 ELEMENT_COUNT_SHARE = 0.4
 ELEMENT_COUNT_OFFSET = 10
+# A running voter must repair this file before a later cold start needs it.
+HISTORY_FILE_SHARE = 0.1
 
 
 def run_trials(
@@ -67,10 +69,21 @@ def run_trials(
     flip_count: int,
     generator: np.random.Generator,
     mode_shares: Mapping[str, float],
+    node_count: int,
+    python: str,
 ) -> Iterator[Trial]:
     """After a violation, the remaining trials get a new cluster."""
     while flip_count:
-        with run_fleet(directory / str(flip_count), DEVICE_COUNT, QUORUM, node_count=3) as fleet:
+        with (
+            mock.patch("sys.executable", python),  # The default of `LocalNode.python`.
+            run_fleet(
+                directory / str(flip_count),
+                DEVICE_COUNT,
+                QUORUM,
+                node_count,
+                voter_count=node_count,
+            ) as fleet,
+        ):
             asyncio.run(truncate_etcd_log(fleet.cluster))
             while flip_count:
                 flip_count -= 1
@@ -88,14 +101,16 @@ def _run_trial(
 ) -> Trial:
     cluster = fleet.cluster
     nodes = list(cluster.nodes.values())
-    node, other_node, _ = (nodes[index] for index in generator.permutation(len(nodes)))
+    # If these get the damaged database, it and its copies are a majority.
+    indices = generator.permutation(len(nodes))[: len(nodes) // 2 + 1]
+    node, *other_nodes = (nodes[index] for index in indices)
     mode = str(generator.choice(list(mode_shares), p=list(mode_shares.values())))
     for device in fleet.devices[:QUORUM]:
         _contribute_update(device)
     expected = dict(read_values(cluster, node.name))
     log_size = node.log_path.stat().st_size
     inject_flip = _inject_flip if mode in MODE_SHARES else _inject_flip_with_failure
-    flip = inject_flip(cluster, node, other_node, mode, generator)
+    flip = inject_flip(cluster, node, other_nodes, mode, generator)
     try:
         check_values(read_values(cluster, node.name), expected)
         cluster.wait_until_ready()
@@ -113,7 +128,7 @@ def _run_trial(
 def _inject_flip(
     cluster: LocalCluster,
     node: LocalNode,
-    other_node: LocalNode,
+    other_nodes: list[LocalNode],
     mode: str,
     generator: np.random.Generator,
 ) -> BitFlip:
@@ -126,7 +141,7 @@ def _inject_flip(
     flip = flip_random_bit(node.data_directory, generator)
     node.resume()
     if mode == "another node rejoins empty":
-        other_node.kill()  # Without a stop record, it discards its data once the others have it.
+        other_nodes[0].kill()  # Without a stop record, it replaces its data with a copy.
     cluster.start()
     return flip
 
@@ -134,15 +149,16 @@ def _inject_flip(
 def _inject_flip_with_failure(
     cluster: LocalCluster,
     node: LocalNode,
-    other_node: LocalNode,
+    other_nodes: list[LocalNode],
     mode: str,
     generator: np.random.Generator,
 ) -> BitFlip:
     if mode == "a paused voter gets a copy":
-        other_node.pause()
+        for other_node in other_nodes:
+            other_node.pause()
         asyncio.run(truncate_etcd_log(cluster))
     elif mode != "power loss":
-        other_node.kill()
+        kill_nodes(cluster, *(other_node.name for other_node in other_nodes))
     if mode == "power loss with a lagging voter":  # The others' logs then begin after its end.
         asyncio.run(write_log_entries(cluster, FIXED_OPTIONS["snapshot-count"]))
     if mode.startswith("power loss"):
@@ -151,12 +167,23 @@ def _inject_flip_with_failure(
         node.drain()
     node.pause()
     node.wait_until_paused()
-    flip_bit = _flip_element_count if generator.random() < ELEMENT_COUNT_SHARE else flip_random_bit
-    flip = flip_bit(node.data_directory, generator)
-    node.resume()
-    other_node.resume()
+    flip = _flip_targeted_bit(node.data_directory, generator)
+    for paused_node in (node, *other_nodes):
+        paused_node.resume()
     cluster.start()
     return flip
+
+
+def _flip_targeted_bit(data_directory: Path, generator: np.random.Generator) -> BitFlip:
+    sample = generator.random()
+    if sample < ELEMENT_COUNT_SHARE:
+        return _flip_element_count(data_directory, generator)
+    if sample < ELEMENT_COUNT_SHARE + HISTORY_FILE_SHARE:
+        path = data_directory / "etcd" / "history.json"
+        offset, bit_index = divmod(int(generator.integers(8 * path.stat().st_size)), 8)
+        flip_bits(path, offset, 1 << bit_index)
+        return BitFlip(path.name, path, offset, bit_index)
+    return flip_random_bit(data_directory, generator)
 
 
 def _flip_element_count(data_directory: Path, generator: np.random.Generator) -> BitFlip:
