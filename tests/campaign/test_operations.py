@@ -1,9 +1,14 @@
 import json
-from itertools import combinations
+from itertools import combinations, product
 
 from sparsefed.campaign.operations.actions import ACTION_TYPES
 from sparsefed.campaign.operations.old_machines import MachineFaultInjector
-from sparsefed.campaign.operations.schedule import FAULT_WEIGHTS, draw_schedule
+from sparsefed.campaign.operations.schedule import (
+    FAULT_WEIGHTS,
+    FULL_DISK_FAULTS,
+    NON_VOTER_FAULT,
+    draw_schedule,
+)
 from tests.support.simulations import run_sparsefed
 
 
@@ -14,8 +19,16 @@ def test_schedules_overlap_every_pair_of_actions_and_interrupt_each():
 
     assert pairs >= set(combinations(sorted(ACTION_TYPES.keys() - {"restore"}), 2))
     assert killed == ACTION_TYPES.keys()
-    assert {step.fault for step in steps} == FAULT_WEIGHTS.keys()
-    assert all(hasattr(MachineFaultInjector, f"_{name}") for name in FAULT_WEIGHTS)
+    faults = {*FAULT_WEIGHTS, *FULL_DISK_FAULTS, NON_VOTER_FAULT}
+    assert {step.fault for step in steps} == faults
+    assert all(hasattr(MachineFaultInjector, f"_{name}") for name in faults)
+
+
+def test_schedules_combine_every_count_of_voters_non_voters_and_gateways():
+    schedules = map(draw_schedule, range(1, 201))
+    counts = {(item.node_count, item.non_voter_count, item.gateway_count) for item in schedules}
+
+    assert counts == set(product([3, 5], [0, 1, 2], [1, 2, 3]))
 
 
 def test_campaign_draws_operator_actions_by_default(tmp_path):

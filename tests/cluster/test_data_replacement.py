@@ -11,7 +11,6 @@ from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.database_file import get_database_path, read_applied_index
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
-from tests.cluster.test_disk_faults import limit_file_size
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (
@@ -116,7 +115,7 @@ async def test_full_disks_keep_their_logs_and_are_named(cluster, client, node_co
     nodes = list(cluster.nodes.values())
     member_ids = [wait_for_result(lambda n=node: list_logged_member_ids(n)) for node in nodes]
     for node in nodes:
-        limit_file_size(node, 0)
+        node.limit_file_size(0)
         wait_for_reason(cluster, node.name, "An operator must free space")
 
     for node in nodes:
@@ -126,12 +125,12 @@ async def test_full_disks_keep_their_logs_and_are_named(cluster, client, node_co
     nodes[-1].start()
     wait_for_reason(cluster, nodes[-1].name, "cannot write to the disk of node0, node1")
     for node in nodes:
-        limit_file_size(node, resource.RLIM_INFINITY)
+        node.limit_file_size(resource.RLIM_INFINITY)
     await check_recovery(cluster, client)
 
 
 async def test_cold_start_does_not_wait_for_a_full_disk(cluster, client):
-    limit_file_size(cluster.nodes["node0"], 0)
+    cluster.nodes["node0"].limit_file_size(0)
     kill_nodes(cluster, "node1", "node2")
 
     cluster.start()

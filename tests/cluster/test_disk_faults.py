@@ -1,9 +1,7 @@
 """Acknowledged updates survive faults of the disks that hold them. Each test ends in the audit."""
 
 import resource
-from contextlib import contextmanager, suppress
-
-import psutil
+from contextlib import contextmanager
 
 from sparsefed.storage.blob_directory import BlobDirectory
 from tests.support.polling import wait_until
@@ -41,13 +39,6 @@ def restart_all(cluster):
     cluster.wait_until_ready()
 
 
-def limit_file_size(node, byte_count):
-    for process_id in node.get_process_ids():
-        with suppress(psutil.NoSuchProcess):
-            limits = (byte_count, resource.RLIM_INFINITY)
-            psutil.Process(process_id).rlimit(resource.RLIMIT_FSIZE, limits)
-
-
 def test_every_disk_is_replaced_in_turn_between_acknowledgement_and_merge(tmp_path):
     with run_audited_fleet(tmp_path, node_count=4) as fleet:
         stage_updates(fleet, "node3")  # It has no vote.
@@ -81,13 +72,13 @@ def test_leader_with_a_full_disk_does_not_stop_training_and_recovers(tmp_path):
         full_node = nodes[fleet.client.get_status().leader]
         healthy_node = next(node for node in nodes.values() if node is not full_node)
         stage_updates(fleet)
-        limit_file_size(full_node, 0)
+        full_node.limit_file_size(0)
         wait_until(lambda: full_node.get_process_id("etcd") is None)
         fleet.finish_round()
         stage_updates(fleet)
         fleet.finish_round()
 
-        limit_file_size(full_node, resource.RLIM_INFINITY)
+        full_node.limit_file_size(resource.RLIM_INFINITY)
 
         wait_until(lambda: list_segments(full_node) == list_segments(healthy_node))
         fleet.cluster.wait_until_ready()

@@ -23,7 +23,7 @@ from sparsefed.storage import blob_directory
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.sqlite_store import SqliteStore
-from tests.cluster.test_disk_faults import limit_file_size, run_audited_fleet, stage_updates
+from tests.cluster.test_disk_faults import run_audited_fleet, stage_updates
 from tests.support.injection import inject_patch
 from tests.support.patches.unreachable_blob_ports import block_blob_requests
 from tests.support.polling import wait_until
@@ -70,9 +70,9 @@ async def test_blob_quorum_does_not_wait_for_silent_nodes(monkeypatch, answering
 def test_single_node_is_unready_while_it_cannot_write_or_its_gateways_crash(tmp_path):
     with run_audited_fleet(tmp_path, node_count=1) as fleet:
         cluster, node = fleet.cluster, fleet.cluster.nodes["node0"]
-        limit_file_size(node, 0)
+        node.limit_file_size(0)
         wait_until(lambda: has_reason(cluster, "node0", "node0 cannot write to its disk"))
-        limit_file_size(node, resource.RLIM_INFINITY)
+        node.limit_file_size(resource.RLIM_INFINITY)
         cluster.wait_until_ready()
 
         def kill_gateway_and_check():

@@ -2,10 +2,13 @@
 
 import os
 import random
+import resource
 import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -23,6 +26,7 @@ _CORRUPTED_PATTERNS = (
 # etcd preallocates its log, and only the start of it holds records.
 _MAXIMUM_CORRUPTED_BYTES = 1 << 23
 _MAXIMUM_HOLD_SECONDS = 7.0
+_REJOIN_TIMEOUT_SECONDS = 30.0
 
 Nodes = list[LocalNode]
 
@@ -105,6 +109,32 @@ class FaultInjector:
         for node in victims:
             node.wipe_disk()
 
+    def _wipe_voters_with_stopped_non_voters(self, _victims: Nodes) -> None:
+        """Replace each voter's disk in turn, each once all voters are ready."""
+        voters = self._voters
+        self._kill([node for node in self._nodes if node not in voters])
+        # An unready voter ends the fault. It may need a remedy that only the caller can apply.
+        with suppress(TimeoutError):
+            for node in self._generator.sample(voters, len(voters)):
+                self._cluster.wait_until_ready(
+                    _REJOIN_TIMEOUT_SECONDS, [voter.name for voter in voters]
+                )
+                node.wipe_disk()
+                node.start()
+
+    def _fill_disk(self, victims: Nodes) -> None:
+        with _fail_writes(victims):
+            self._hold()
+
+    def _fill_all_disks(self, _victims: Nodes) -> None:
+        self._fill_disk(self._nodes)
+
+    def _fill_disk_and_kill_others(self, victims: Nodes) -> None:
+        with _fail_writes(victims):
+            self._kill(self._list_others(victims))
+            self._cluster.start()
+            time.sleep(_MAXIMUM_HOLD_SECONDS)
+
     def _restore_old_disk(self, victims: Nodes) -> None:
         for node in victims:
             node.restore_disk(str(self._generator.randrange(self._snapshot_counts[node])))
@@ -163,3 +193,15 @@ class FaultInjector:
 
     def _list_others(self, victims: Nodes) -> Nodes:
         return [node for node in self._voters if node not in victims]
+
+
+@contextmanager
+def _fail_writes(nodes: Nodes) -> Iterator[None]:
+    """Stands for a full disk, because mounting a small file system needs privileges."""
+    for node in nodes:
+        node.limit_file_size(0)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            node.limit_file_size(resource.RLIM_INFINITY)

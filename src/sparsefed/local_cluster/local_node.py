@@ -1,6 +1,7 @@
 """One node as a process tree on this machine, with the faults that can be injected into it."""
 
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -80,6 +81,14 @@ class LocalNode:
         self.kill()
         with suppress(FileNotFoundError):
             shutil.rmtree(self.data_directory)
+
+    def limit_file_size(self, byte_count: int) -> None:
+        """Make the running node's writes beyond the offset `byte_count` fail, with EFBIG."""
+        limits = (byte_count, resource.RLIM_INFINITY)
+        for _ in range(2):  # A child that starts during the first pass may inherit the old limit.
+            for process in self._list_processes():
+                with suppress(psutil.NoSuchProcess):
+                    process.rlimit(resource.RLIMIT_FSIZE, limits)
 
     def snapshot_disk(self, label: str = "disk") -> None:
         """Copy the node's data for `restore_disk`. A running node is paused meanwhile."""

@@ -34,8 +34,9 @@ class ScheduleRun:
         self._deployment = deployment
         self._steps = schedule.steps
         has_partition = any("partition" in (step.fault or "") for step in schedule.steps)
+        options = [*SMALL_CLUSTER_OPTIONS, f"--gateway-count={schedule.gateway_count}"]
         self._nodes = deployment.start_nodes(
-            schedule.node_count, SMALL_CLUSTER_OPTIONS, has_partition
+            schedule.node_count, options, has_partition, schedule.non_voter_count
         )
         self._injector = MachineFaultInjector(self._nodes, schedule.seed)
         deployment.start_agents(_AGENT_COUNT)

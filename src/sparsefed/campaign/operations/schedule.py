@@ -48,6 +48,10 @@ FAULT_WEIGHTS = {
     "restore_old_machine": 1,
     "restore_old_machine_and_kill_all": 3,
 }
+# Each gets a further step, so that a seed's first steps are the same in every release.
+FULL_DISK_FAULTS = ("fill_disk", "fill_disk_and_kill_others", "fill_all_disks")
+NON_VOTER_FAULT = "wipe_voters_with_stopped_non_voters"
+_FULL_DISK_SHARE = 0.5
 
 
 class ActionPlan(msgspec.Struct, frozen=True):
@@ -79,6 +83,9 @@ class Schedule(msgspec.Struct, frozen=True):
     seed: int
     node_count: int
     steps: list[Step]
+    non_voter_count: int = 0
+    """In addition to the `node_count` voters."""
+    gateway_count: int = 1
 
 
 def is_voter(node_name: str) -> bool:
@@ -118,7 +125,19 @@ def draw_schedule(seed: int) -> Schedule:
         is_late = kinds & _LONG_KINDS and generator.random() < 0.5
         limit = _MAXIMUM_LONG_DELAY_SECONDS if is_late else 2 * _MAXIMUM_DELAY_SECONDS
         steps.append(Step(actions, fault, generator.uniform(0.5, limit), generator.random() < 0.75))
-    return Schedule(seed, node_count, [_draw_trigger(generator, step) for step in steps])
+    steps = [_draw_trigger(generator, step) for step in steps]
+    non_voter_count, gateway_count = generator.choice([0, 0, 1, 2]), generator.randint(1, 3)
+    if non_voter_count:
+        steps.append(_draw_disk_step(generator, NON_VOTER_FAULT))
+    if generator.random() < _FULL_DISK_SHARE:
+        steps.append(_draw_disk_step(generator, generator.choice(FULL_DISK_FAULTS)))
+    return Schedule(seed, node_count, steps, non_voter_count, gateway_count)
+
+
+def _draw_disk_step(generator: random.Random, fault: str) -> Step:
+    kinds = _draw_kinds(generator, set()) - {"add_node", "remove_node"}
+    actions = [_draw_action(generator, kind, "") for kind in sorted(kinds)]
+    return Step(actions, fault, generator.uniform(0.5, 2 * _MAXIMUM_DELAY_SECONDS))
 
 
 def _draw_trigger(generator: random.Random, step: Step) -> Step:

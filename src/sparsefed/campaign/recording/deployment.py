@@ -58,9 +58,17 @@ class Deployment(ExitStack):
         self.recorder = VersionRecorder(self.config_directory)
 
     def start_nodes(
-        self, node_count: int, init_options: Sequence[str], is_partitionable: bool = True
+        self,
+        node_count: int,
+        init_options: Sequence[str],
+        is_partitionable: bool = True,
+        non_voter_count: int = 0,
     ) -> SeparateNodes:
-        options = [f"--node=node{i}=127.0.0.1:{reserve_port_block()}" for i in range(node_count)]
+        names = [f"node{index}" for index in range(node_count)]
+        names += [f"nonvoter{index}" for index in range(non_voter_count)]
+        options = [f"--node={name}=127.0.0.1:{reserve_port_block()}" for name in names]
+        if non_voter_count:
+            options.append(f"--voter-count={node_count}")
         self.run_command("init", self.config_directory, *options, *init_options)
         path = self.config_directory / "cluster.toml"
         fields = msgspec.toml.decode(path.read_bytes()) | {"drain_seconds": 0}
