@@ -106,12 +106,23 @@ def test_training_goes_on_through_jumps_that_renew_no_budget(tmp_path, monkeypat
 
 
 def test_day_ends_at_midnight(tmp_path, monkeypatch):
-    shifted = ShiftedCluster(tmp_path, monkeypatch, 1, start_seconds=SECONDS_PER_DAY - 20)
-    day = round(shifted.get_time() / SECONDS_PER_DAY) - 1
-    midnight = (day + 1) * SECONDS_PER_DAY
-    with shifted.run_training():
-        wait_until(lambda: shifted.client.get_status().day > day)
-        status = shifted.client.get_status()
-        assert status.day == day + 1
-        assert status.time >= midnight
-        shifted.wait_for_versions(2)
+    for lead_seconds in (20, 60, 180):
+        directory = tmp_path / str(lead_seconds)
+        directory.mkdir()
+        with monkeypatch.context() as patch:
+            shifted = ShiftedCluster(directory, patch, 1, SECONDS_PER_DAY - lead_seconds)
+            day = round(shifted.get_time() / SECONDS_PER_DAY) - 1
+            midnight = (day + 1) * SECONDS_PER_DAY
+            with shifted.run_training():
+                status = shifted.client.get_status()
+                if shifted.get_time() >= midnight:
+                    continue  # The startup took longer than `lead_seconds`.
+                assert status.day == day
+                time.sleep(max(midnight - 20 - shifted.get_time(), 0))
+                wait_until(lambda client=shifted.client, day=day: client.get_status().day > day)
+                status = shifted.client.get_status()
+                assert status.day == day + 1
+                assert status.time >= midnight
+                shifted.wait_for_versions(2)
+                return
+    pytest.fail("no cluster started before its midnight")

@@ -165,7 +165,59 @@ def test_downtime_that_the_clocks_learn_later_belongs_to_the_day(error_seconds):
     assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
 
 
-@pytest.mark.xfail(strict=True, reason="the step is taken for downtime that the clocks had missed")
+@pytest.mark.parametrize("names", ["a", "abc"])
+@pytest.mark.parametrize(
+    ("downtime_seconds", "error_seconds", "uptime"),
+    [
+        (60, 0, 0),
+        (2 * HOUR, 0, 600),
+        (5, 0, HOUR),
+        (2 * HOUR, -2 * HOUR, HOUR),
+        (2 * HOUR, -FIRST_DAY * DAY, HOUR),
+        pytest.param(
+            5, 0, 600, marks=pytest.mark.xfail(strict=True, reason="equals a missed downtime")
+        ),
+    ],
+)
+def test_jump_after_the_downtime_is_known_renews_no_budget(
+    names, downtime_seconds, error_seconds, uptime
+):
+    machines = Machines(names, hour=2)
+    machines.reboot_all(downtime_seconds, error_seconds)
+    machines.set_error(names, 0)
+    machines.run_for(uptime)
+    machines.set_error(names, 18 * HOUR)
+    machines.run_for(DAY)
+    assert machines.renewal_times[0] >= (FIRST_DAY + 1) * DAY - downtime_seconds
+
+
+@pytest.mark.parametrize(
+    ("error_seconds", "unreachable", "uptime"),
+    [(-2 * HOUR, "", HOUR - 600), (-FIRST_DAY * DAY, "", 5 * HOUR), (0, "bc", 5 * HOUR)],
+)
+def test_downtime_that_a_majority_confirms_late_belongs_to_the_day(
+    error_seconds, unreachable, uptime
+):
+    machines = Machines()
+    machines.unreachable = unreachable
+    machines.reboot_all(2 * HOUR, error_seconds)
+    machines.run_for(uptime)
+    machines.unreachable = ""
+    machines.set_error("abc", 0)
+    machines.run_for(2 * HOUR)
+    assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
+
+
+@pytest.mark.parametrize("seconds", [-5, 5])
+def test_small_step_after_a_late_downtime_keeps_the_day_at_midnight(seconds):
+    machines = Machines()
+    machines.reboot_all(2 * HOUR, -2 * HOUR)
+    machines.set_error("abc", 0)
+    machines.run_for(2 * HOUR)
+    machines.set_error("abc", seconds)
+    assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
+
+
 def test_jump_hours_after_a_reboot_with_correct_clocks_renews_no_budget():
     machines = Machines(hour=2)
     machines.reboot_all(60, 0)

@@ -51,7 +51,8 @@ def _start_day(clock: Clock, now: float, last_midnight: float) -> Clock:
     # The renewal at a reboot precedes the correction of the clocks.
     if max(day_start - last_midnight, now - day_start) < _DAY_TOLERANCE_SECONDS:
         clock = replace(clock, reboot_utc_offset=None)
-    return replace(clock, day=day, day_offset=day_start - day * SECONDS_PER_DAY)
+    day_offset = day_start - day * SECONDS_PER_DAY
+    return replace(clock, day=day, day_offset=day_offset, day_seconds=SECONDS_PER_DAY)
 
 
 def _compute_day_seconds(clock: Clock, next_midnight: float) -> float:
@@ -61,7 +62,9 @@ def _compute_day_seconds(clock: Clock, next_midnight: float) -> float:
         # The step is taken for downtime, which belongs to the day.
         return seconds if seconds >= _DAY_TOLERANCE_SECONDS else seconds + SECONDS_PER_DAY
     if seconds < SECONDS_PER_DAY - _MAXIMUM_SPREAD_SECONDS:
-        return seconds + SECONDS_PER_DAY
+        # A day that downtime has shortened still follows a small step.
+        is_small_step = abs(seconds - clock.day_seconds) <= _DAY_TOLERANCE_SECONDS
+        return seconds if is_small_step else seconds + SECONDS_PER_DAY
     return max(seconds, SECONDS_PER_DAY - _DAY_TOLERANCE_SECONDS)
 
 

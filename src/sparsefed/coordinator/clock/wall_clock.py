@@ -26,6 +26,8 @@ _POLL_SECONDS = 1.0
 _REGISTRATION_POLL_SECONDS = 0.2
 _REACHED_TIME_INTERVAL_SECONDS = 10.0
 _MINIMUM_OUTAGE_SECONDS = 30.0
+# The uptime within which NTP is expected to correct a clock that has missed the downtime.
+_CORRECTION_UPTIME_SECONDS = 3_600.0
 # A large cohort is rarely complete, and an early seal that is this much later delays no device.
 _ROUND_POLL_SECONDS_PER_DEVICE = 1e-3
 _ROUND_POLL_SHARE = 0.01
@@ -101,7 +103,8 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
         now = statistics.median_low(current_times)
     elif clock.boots:
         now = _find_time_after_reboot(clock, wall_times, len(readings) // 2 + 1)
-        clock = replace(clock, reboot_utc_offset=clock.utc_offset)
+        if not _has_measured_downtime(clock, readings):
+            clock = replace(clock, reboot_utc_offset=clock.utc_offset)
     else:  # A new cluster has no budget that could be renewed, and must start near UTC.
         now = _find_time_after_reboot(clock, wall_times, len(wall_times) // 2 + 1)
     boots = {name: boot for name, boot in clock.boots.items() if name in readings}
@@ -116,7 +119,32 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
         clock = replace(clock, outage=(start, now))
     if now >= clock.reached_time + _REACHED_TIME_INTERVAL_SECONDS:
         clock = replace(clock, reached_time=now)
-    return advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
+    clock = advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
+    if _has_correction_ended(clock, now, readings):
+        return replace(clock, reboot_utc_offset=None)
+    return clock
+
+
+def _has_measured_downtime(clock: Clock, readings: ClockReadings) -> bool:
+    """Return whether a majority of the wall clocks advanced while their machines were off.
+
+    A clock without a battery resumes at the time of its shutdown, or earlier.
+    """
+    boot_times = [reading.wall_time - reading.uptime for reading in readings.values() if reading]
+    boot_time = _find_time_after_reboot(clock, boot_times, len(readings) // 2 + 1)
+    return boot_time >= get_earliest_time(clock) + _MINIMUM_OUTAGE_SECONDS
+
+
+def _has_correction_ended(clock: Clock, now: float, readings: ClockReadings) -> bool:
+    """Return whether a majority agrees on a possible time, long after a reboot of all machines."""
+    if clock.reboot_utc_offset is None or clock.utc_offset < clock.reboot_utc_offset:
+        return False
+    agreeing_count = sum(
+        abs(reading.wall_time - now - clock.utc_offset) <= TOLERANCE_SECONDS
+        for reading in readings.values()
+        if reading and reading.uptime >= _CORRECTION_UPTIME_SECONDS
+    )
+    return agreeing_count > len(readings) // 2
 
 
 def _find_time_after_reboot(clock: Clock, wall_times: list[float], required_count: int) -> float:
