@@ -73,13 +73,15 @@ def wait_for_stray_packets(relay):
         time.sleep(QUIET_SECONDS)
 
 
-def measure_day(directory, faults=(), loss=0.0, scenario="download", daily_bytes=DAILY_BYTES):
+def measure_day(
+    directory, faults=(), loss=0.0, scenario="download", daily_bytes=DAILY_BYTES, mtu=1_500
+):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
     if scenario == "offer":
         table = [generator.random() for _ in range(2_700)]
         manifest = dataclasses.replace(MANIFEST, attributes={"table": table})
-    gateway_end = device_link.create_interface(GATEWAY_ADDRESS)
+    gateway_end = device_link.create_interface(GATEWAY_ADDRESS, mtu)
     with contextlib.ExitStack() as stack:
         coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, GATEWAY_ADDRESS)
         stack.enter_context(coordinator)
@@ -101,7 +103,7 @@ def measure_day(directory, faults=(), loss=0.0, scenario="download", daily_bytes
         if scenario == "portal":
             portal = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
             replace_credential(device, addresses=(portal.address,))
-        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS)]
+        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS, mtu)]
         relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
         spend_budget(device, generator, 0.1 if scenario == "training" else 0)
         wait_for_stray_packets(relay)
@@ -122,6 +124,10 @@ SCENARIOS = {
     "downlink_stalls": {"faults": [LinkFault(n, True, False, 2.0) for n in (20_000, 50_000)]},
     "stall_before_a_response": {"faults": [LinkFault(1_500, True, False, 3.5)]},
     "uplink_cut_at_the_end": {"faults": [LinkFault(88_000, False, True, 3.5)]},
+    "downlink_cut": {"faults": [LinkFault(40_000, True, True, 2.0)]},
+    "uplink_stall": {"faults": [LinkFault(40_000, False, False, 2.0)]},
+    "mtu_1280": {"mtu": 1_280},
+    "uplink_cut_with_mtu_1280": {"faults": [LinkFault(70_000, False, True, 3.5)], "mtu": 1_280},
     "offers": {"scenario": "offer"},
     "proxy_error_pages": {"scenario": "proxy"},
     "proxy_error_pages_above_the_budget": {"scenario": "proxy", "daily_bytes": 9_230},
@@ -145,8 +151,14 @@ def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
     assert interface_bytes > meter.daily_bytes / 5
 
 
-@pytest.mark.xfail(strict=True, reason="the budget cannot spare three retransmitted segments")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the budget cannot spare three retransmissions"
+)
 def test_smallest_budget_holds_if_the_uplink_fails_in_a_download(tmp_path):
-    faults = [LinkFault(2_800, False, True, 3.5)]
-    interface_bytes, _ = run_in_thread(lambda: measure_day(tmp_path, faults, daily_bytes=9_230))
-    assert interface_bytes <= 9_230
+    # One acknowledgement can decide a single run, so the budget must hold in each of several.
+    for start_bytes in (2_800, *range(1_700, 2_800, 100)):
+        directory = tmp_path / str(start_bytes)
+        directory.mkdir()
+        faults = [LinkFault(start_bytes, False, True, 3.5)]
+        interface_bytes, _ = run_in_thread(measure_day, directory, faults, 0.0, "download", 9_230)
+        assert interface_bytes <= 9_230

@@ -91,6 +91,7 @@ def test_changes_of_the_trainer_reconcile_across_power_losses(size, density):
         (Verdict.REFUSED, 1, True),
         (Verdict.ACKNOWLEDGED, 0, True),
         (Verdict.ACKNOWLEDGED, 1, False),
+        (Verdict.ACKNOWLEDGED, 0, False),
         (Verdict.ACKNOWLEDGED, None, False),
         (Verdict.REFUSED, None, False),
     ]
@@ -102,6 +103,8 @@ def test_changes_of_the_trainer_reconcile_across_power_losses(size, density):
             deliver_verdict(agent, agent.observer.verdicts.get(agent.updates.sequence, verdict))
         except PowerLoss:
             agent = reboot(agent)
+        else:
+            assert crash_countdown != 0
         assert not compute_lost_mass(agent, trainer).any()
     assert agent.updates.sequence >= 4
     assert agent.observer.lost_names == []

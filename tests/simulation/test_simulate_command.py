@@ -80,6 +80,14 @@ def test_simulation_trains_within_the_budget_and_can_be_reported_again(tmp_path)
     write_result(shard_directory, result)
     assert main(["report", str(shard_directory)]) == 0
 
+    for wire_bytes, payload_bytes, expected_share in [(400, 300, 0.25), (0, 0, None)]:
+        totals = {"wire_bytes": wire_bytes, "payload_bytes": payload_bytes}
+        devices = [msgspec.structs.replace(device, **totals) for device in result.devices]
+        write_result(shard_directory, msgspec.structs.replace(result, devices=devices))
+        assert main(["report", str(shard_directory)]) == 0
+        report = json.loads((shard_directory / "report.json").read_text())
+        assert report["budget"]["overhead_share"] == expected_share
+
 
 @pytest.mark.parametrize(
     ("arguments", "message"),

@@ -47,14 +47,14 @@ def require_namespaces():
         pytest.skip("network namespaces need CAP_SYS_ADMIN")
 
 
-def create_interface(address):
+def create_interface(address, mtu=1_500):
     """Enter a new namespace whose only traffic is IPv4 on `link0`. Return its descriptor."""
     enter_new_namespace()
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", b"link0", _IFF_TAP | _IFF_NO_PI))
     [peer] = _MAC_ADDRESSES.keys() - {address}
     commands = f"""
-        link set link0 address {_MAC_ADDRESSES[address]} mtu 1500 addrgenmode none
+        link set link0 address {_MAC_ADDRESSES[address]} mtu {mtu} addrgenmode none
         address add {address}/24 dev link0
         link set link0 multicast off up
         link set lo up
