@@ -10,13 +10,20 @@ median of the reachable clocks, which a minority of all nodes can decide.
 a reboot, only the downtime that a majority of all nodes confirms is counted. Because that can be too little, the first
 step forward after such a reboot may still shorten a day.
 
-**What cannot be fixed.** After a reboot of all machines, no clock but the wall clocks knows the downtime. A majority that
-is ahead then looks exactly like a longer outage.
+**Second fix.** A model that tested the first rebooted a single node with a correct clock, and then stepped the clock to
+just before midnight: the budget was renewed. Now no step counts as downtime if a majority's boot times (wall time less
+uptime) are 30 s or more after the last recorded time, because those clocks ran while the machines were off. Otherwise steps
+count only until a majority has an hour of uptime and agrees on a time that is not behind the cluster time. Clocks in 1970
+and a missing majority may still report the downtime at any time. A day that downtime has shortened keeps following steps of
+up to a minute, or a step of 5 s would cost a budget. The cost: a clock that showed a possible but early time, and is
+corrected outside these conditions, gives one long day. Tests: `test_jump_after_the_downtime_is_known_renews_no_budget`,
+`test_jump_hours_after_a_reboot_with_correct_clocks_renews_no_budget`.
 
-**Still open.** A model that tested this fix rebooted a single node with a correct clock, and then stepped the clock to
-just before midnight: the budget was renewed. That looks like the correction of a clock that had missed the downtime.
-Accepting such steps only soon after the boot would narrow the case, but a later correction would then cost a day's
-budget. That was not tried. `test_jump_hours_after_a_reboot_with_correct_clocks_renews_no_budget` is expected to fail.
+**What cannot be fixed.** After a reboot of all machines, the nodes have only their disks, uptimes and wall clocks. An outage
+of a minute with clocks a day ahead gives the same three as an outage of a day and a minute with correct clocks, after which
+the budget must be renewed. Likewise, a reboot of 5 s and a wrong step ten minutes later equal a long outage of machines
+without clock batteries, and NTP's correction. That case of the first test is expected to fail. Counting no downtime at all
+would avoid both, but a cluster that is off at night would then renew its budgets only every second or third day.
 
 **Cost.** A lasting jump of over 15 minutes, or a suspension of most machines, gives one day of up to 48 hours on one
 budget, and so does its correction. The clock's record has a new field.
