@@ -125,4 +125,4 @@ def test_day_ends_at_midnight(tmp_path, monkeypatch):
                 assert status.time >= midnight
                 shifted.wait_for_versions(2)
                 return
-    pytest.fail("no cluster started before its midnight")
+    raise AssertionError("no cluster started before its midnight")
