@@ -6,6 +6,7 @@ import contextlib
 import socket
 import ssl
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
+from sparsefed.protocol.addresses import parse_address
 from sparsefed.protocol.messages import UpdateHeader
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
@@ -180,6 +182,24 @@ def test_restarts_reach_every_ip_address_of_every_name(device, monkeypatch):
         router.resume_failover(failure_count)
         addresses.add(router.resolve_endpoint(router.select_endpoint(0), device.runner.meter, 0))
     assert len(addresses) == 4
+
+
+@pytest.mark.parametrize("gateway_count", [2, 3, 4])
+@pytest.mark.parametrize("proxy_address_count", [2, 3, 4])
+def test_each_gateway_is_tried_through_each_ip_address_of_a_proxy(
+    monkeypatch, gateway_count, proxy_address_count
+):
+    results = [(socket.AF_INET, 0, 0, "", (f"127.0.0.{i}", 1)) for i in range(proxy_address_count)]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: results)
+    router = Router([f"gateway.test:{index + 1}" for index in range(gateway_count)])
+    pairs = []
+    for _ in range(2 * gateway_count * proxy_address_count):
+        endpoint = router.select_endpoint(0)
+        pairs.append((endpoint, router.resolve_endpoint(parse_address("proxy.test:1"), Mock(), 0)))
+        router.record_failure(0)
+    assert list(Counter(pairs).values()) == [2] * gateway_count * proxy_address_count
+    # The first retry avoids both, because either may have failed.
+    assert set(pairs[0]).isdisjoint(pairs[1])
 
 
 def test_devices_of_a_failed_node_spread_evenly_over_the_others():

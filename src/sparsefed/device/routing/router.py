@@ -37,6 +37,8 @@ class Router:
         self._resolved: dict[Endpoint, list[SocketAddress]] = {}
         self._socket_addresses: Failover[SocketAddress] = Failover()
         self._socket_address: SocketAddress | None = None
+        self._tried_addresses: dict[Endpoint | None, set[SocketAddress]] = {}
+        """For each gateway, in its current cycle through the IP addresses."""
 
     def set_addresses(self, preferred: Sequence[str], fallback: Sequence[str]) -> None:
         """The enrolled addresses come last, or first if `preferred` is empty."""
@@ -86,7 +88,15 @@ class Router:
                 cycle_count = self.failure_count // len(set(self._list_endpoints()))
                 self._socket_addresses.skip_items(addresses, cycle_count, uptime)
             self._resolved[endpoint] = addresses
-        self._socket_address = self._socket_addresses.select_item(self._resolved[endpoint], uptime)
+        # All gateways share a proxy's IP addresses. If both lists rotated at every failure, some
+        # pairs would never be tried.
+        addresses = self._resolved[endpoint]
+        tried = self._tried_addresses.setdefault(self.endpoint, set())
+        if tried.issuperset(addresses):
+            tried.clear()
+        untried = [item for item in addresses if item not in tried]
+        self._socket_address = self._socket_addresses.select_item(untried, uptime)
+        tried.add(self._socket_address)
         return self._socket_address
 
     def record_success(self) -> None:
@@ -95,6 +105,7 @@ class Router:
         self._answered_endpoint, self.failure_count = self.endpoint, 0
         self._endpoints.record_success(self.endpoint)
         self._socket_addresses.record_success(self._socket_address)
+        self._tried_addresses.clear()
 
     def record_failure(self, uptime: float) -> None:
         self.failure_count += 1
