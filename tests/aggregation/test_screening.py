@@ -16,9 +16,11 @@ def create_payload(generator, candidates=COMMON_INDICES, positive_share=0.5):
     return encode_sparse(indices, np.where(generator.random(VALUE_COUNT) < positive_share, 9, -9))
 
 
-def list_anomalies(create_faulty, create_healthy, sampling_interval=1, first_round=3):
+def list_anomalies(
+    create_faulty, create_healthy, sampling_interval=1, first_round=3, slice_size=SLICE_SIZE
+):
     """Return the anomalies of the faulty and of the healthy devices, from `first_round` on."""
-    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    screen, generator = UpdateScreen(slice_size), np.random.default_rng(1)
     sketches, faulty, healthy = [b""] * DEVICE_COUNT, set(), set()
     for round_index in range(30):
         for device in generator.permutation(DEVICE_COUNT):
@@ -132,12 +134,11 @@ def test_update_with_few_values_in_the_narrowest_slice_is_no_anomaly(indices):
     assert UpdateScreen(SLICE_SIZE).assess_update(payload, 1.0, b"") == (None, b"")
 
 
-@pytest.mark.xfail(strict=True, reason="updates with fewer than 8 values are not assessed")
 def test_stuck_update_of_a_small_model_is_repeated():
     def create_healthy(generator):
         indices = np.sort(generator.choice(600, 6, replace=False))
         return encode_sparse(indices, generator.choice([9, -9], 6)), 0.1
 
     stuck_update = encode_sparse(np.arange(6), np.full(6, 9)), 1.0
-    faulty, healthy = list_anomalies(lambda _: stuck_update, create_healthy)
+    faulty, healthy = list_anomalies(lambda _: stuck_update, create_healthy, slice_size=600)
     assert (None in faulty, healthy) == (False, {None})

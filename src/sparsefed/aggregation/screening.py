@@ -17,6 +17,8 @@ from sparsefed.compression.blocks import parse_blocks
 # Only this prefix of the narrowest slice is decoded, which bounds the cost for any model.
 _MAXIMUM_INDEX_COUNT = 1 << 17
 _MINIMUM_VALUE_COUNT = 8
+# Half of the default density, for slices so small that no update has that many values.
+_MINIMUM_DENSITY = 0.005
 # Sketches are stored in device records, so these two are part of the metadata format.
 _SKETCH_INDEX_BITS = 7
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -70,6 +72,7 @@ class UpdateScreen:
 
     def __init__(self, narrowest_slice_size: int) -> None:
         size = min(narrowest_slice_size, _MAXIMUM_INDEX_COUNT)
+        self._minimum_value_count = min(_MINIMUM_VALUE_COUNT, math.ceil(_MINIMUM_DENSITY * size))
         self._direction = np.zeros(size, np.float32)
         self._index_weights = np.zeros(size, np.float32)
         self._mean_weight = 0.0
@@ -94,7 +97,7 @@ class UpdateScreen:
         if not (is_sampled or is_large):
             return Assessment(None, b"")
         indices, values = _decode_prefix(payload, len(self._direction))
-        if len(indices) < _MINIMUM_VALUE_COUNT:
+        if len(indices) < self._minimum_value_count:
             return Assessment(None, b"")
         values /= np.linalg.norm(values)
         sketch = _create_sketch(indices, values) if is_large else b""
