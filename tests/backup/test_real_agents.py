@@ -8,13 +8,14 @@ import pytest
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.local_cluster.ports import reserve_port_block
-from sparsefed.protocol.messages import Verdict
+from sparsefed.protocol.messages import Reason, Verdict
 from tests.support.devices.device_processes import SPARSEFED, enroll_device, run_command
 from tests.support.devices.recording_agent import RecordingAgent
 from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.polling import wait_until
 
 NAMES = ("behind", "ahead", "applied", "staged", "unsent", "lost")
+OTHER_NAMES = set(NAMES) - {"staged"}
 
 
 def run_agents(agents, **stop_events):
@@ -35,8 +36,46 @@ def create_three_nodes(config, directory):
     return load_config(directory)
 
 
-@pytest.mark.parametrize("restored_node_count", [1, 3])
-def test_every_device_trains_again_and_no_update_is_applied_twice(tmp_path, restored_node_count):
+def start_staged_device_last(client, agents, backup_version):
+    with ThreadPoolExecutor(1) as executor:
+        others = executor.submit(run_agents, agents, **dict.fromkeys(OTHER_NAMES, "saved"))
+        wait_until(
+            lambda: (
+                len(client.list_staged_updates()) > 1
+                or client.get_status().version > backup_version
+            )
+        )
+        run_agents(agents, staged="saved")
+        others.result()
+
+
+def start_staged_device_first(client, agents, backup_version):
+    """Until the restored version has a second update, rounds abort and "staged" must not train."""
+    agent = agents["staged"]
+    agent.wait_replies = []
+
+    def count_expected_waits():
+        replies = [(reply.reason, reply.head_version) for reply in agent.wait_replies]
+        return replies.count((Reason.ALREADY_CONTRIBUTED, backup_version))
+
+    with ThreadPoolExecutor(1) as executor:
+        staged = executor.submit(agent.run_until, "saved")
+        try:
+            wait_until(lambda: count_expected_waits() >= 2)
+            assert len(client.list_staged_updates()) == 1
+        finally:
+            run_agents(agents, **dict.fromkeys(OTHER_NAMES, "saved"))
+        staged.result()
+    agent.contacts_without_training -= count_expected_waits()
+
+
+@pytest.mark.parametrize(
+    ("restored_node_count", "start_agents"),
+    [(1, start_staged_device_last), (3, start_staged_device_last), (1, start_staged_device_first)],
+)
+def test_every_device_trains_again_and_no_update_is_applied_twice(
+    tmp_path, restored_node_count, start_agents
+):
     settings = msgspec.structs.replace(SETTINGS, daily_bytes=10**10, round_seconds=2, quorum=1)
     cluster = LocalCluster.create(tmp_path / "cluster", 1, MANIFEST, settings)
     config, path = cluster.config, tmp_path / "backup"
@@ -60,20 +99,7 @@ def test_every_device_trains_again_and_no_update_is_applied_twice(tmp_path, rest
 
     with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
         run_command(*SPARSEFED, "restore", path, "--config", config.directory)
-        with ThreadPoolExecutor(1) as executor:
-            others = executor.submit(
-                run_agents, agents, **dict.fromkeys(set(NAMES) - {"staged"}, "saved")
-            )
-            # Until the restored version has a second update, its rounds must abort, and "staged"
-            # must not train. When that update arrives depends on the round's phase at the start.
-            wait_until(
-                lambda: (
-                    len(client.list_staged_updates()) > 1
-                    or client.get_status().version > backup_version
-                )
-            )
-            run_agents(agents, staged="saved")
-            others.result()
+        start_agents(client, agents, backup_version)
         client.update_settings(quorum=1)  # The last update can be alone in its version.
         applied_count = count_applied_updates(client)
 

@@ -147,6 +147,8 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     # A busy machine sheds some contacts of such short rounds.
     shed_count = result["contact_count"] - result["update_count"]
     assert sum(result["unacknowledged_counts"].values()) == shed_count
+    late_reasons = {"round_closing", "version_closed", "not_selected", "already_contributed"}
+    assert result["unacknowledged_counts"].keys() <= late_reasons
     assert (exit_status == 0) == result["verified"] == (result["shed_share"] <= 0.02)
     assert result["version_count"] >= 1
     assert result["includes_checkpoint"] is False

@@ -1,7 +1,7 @@
 """The behavior that the SQLite store and the etcd store must share."""
 
 import asyncio
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from unittest.mock import AsyncMock
 
 import pytest
@@ -14,6 +14,7 @@ from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     Entry,
+    FailoverError,
     MetadataUnavailableError,
     get_key_range,
     get_prefix_end,
@@ -110,8 +111,16 @@ async def test_scan_yields_each_key_of_the_prefix_once(store, monkeypatch, key_c
 async def test_operation_limit_is_the_same_for_reads_and_writes(store):
     keys = [f"test/{index}" for index in range(MAXIMUM_OPERATION_COUNT)]
 
-    assert await store.transact(dict.fromkeys(keys, 0), dict.fromkeys(keys, bytes(1000)))
-    assert all(await store.read(keys))
+    revision = None
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while revision is None:
+            revisions = [entry.revision if entry else 0 for entry in await store.read(keys)]
+            # An election, which a busy machine can cause, leaves a write's outcome unknown.
+            with suppress(FailoverError):
+                comparisons = dict(zip(keys, revisions, strict=True))
+                revision = await store.transact(comparisons, dict.fromkeys(keys, bytes(1000)))
+    entries = await store.read(keys)
+    assert {(entry.revision, entry.value) for entry in entries} == {(revision, bytes(1000))}
     with pytest.raises(ValueError, match="exceed the limit"):
         await store.transact({}, dict.fromkeys([*keys, "test/extra"], b""))
     with pytest.raises(ValueError, match="exceed the limit"):

@@ -82,7 +82,7 @@ class SoakBenchmark:
         fleet, options = self._fleet, self._options
         fleet.enroll_devices(options.device_count)
         fleet.client.update_settings(
-            cohort_size=options.cohort_size, round_seconds=options.round_seconds, quorum=1
+            cohort_size=options.cohort_size, round_seconds=options.round_seconds
         )
         fleet.finish_window()
         schedule = fleet.read_schedule()

@@ -28,7 +28,7 @@ class RecordingAgent(sparsefed.Observer):
         `check_ins` and `verdicts` then have the events of this run.
         """
         self._stop_event, self._new_sequence = stop_event, None
-        self.check_ins, self.verdicts = [], []
+        self.check_ins, self.verdicts, self.wait_replies = [], [], []
         self.contacts_without_training, self._is_assigned = 0, False
         with sparsefed.open_agent(self.directory, self) as agent, contextlib.suppress(PowerLoss):
             self._agent = agent
@@ -70,7 +70,9 @@ class RecordingAgent(sparsefed.Observer):
 
     def record_reply(self, message, reply):
         self._is_assigned |= reply.action in (Action.TRAIN, Action.UPLOAD)
-        self.contacts_without_training += reply.action is Action.WAIT and not self._is_assigned
+        if reply.action is Action.WAIT and not self._is_assigned:
+            self.contacts_without_training += 1
+            self.wait_replies.append(reply)
         if reply.verdict is not None:
             self.verdicts.append(reply.verdict)
         if reply.verdict is Verdict.ACKNOWLEDGED:

@@ -1,0 +1,22 @@
+# Tests that had become looser or failed now and then
+
+Independent readers listed these in 0.3.0.
+
+| Test | Then | Now |
+|---|---|---|
+| Spreading over gateways | No test had real sockets | `test_burst_of_connections_is_shared`. It fails if the second gateway never accepts |
+| `bench soak` | A quorum of 1, so no round aborted | The planner's quorum again |
+| `test_every_device_trains_again_and_no_update_is_applied_twice` | The staged device no longer met aborting rounds | A third case forces two such rounds. Only its `already_contributed` replies for the restored version are exempt from the bound |
+| The count of batches | At most 289 and 406 | At most the seeded 281 and 315. The second was 289 before batches were limited to 64 requests, which is a choice of latency |
+| `bench fleet` | Any shed contact passed | Each must have been refused for its timing. `verified` also needs a fast machine, so no test can demand it |
+| `test_operation_limit_is_the_same_for_reads_and_writes` | Failed once with `FailoverError` | It repeats a write whose outcome is unknown, as the store's contract demands, and compares each revision and value |
+| The privacy test | Random bytes matched a marker in about 1 of 2,000 runs (estimated) | A match must recur in a second cluster, which has the same seed and other keys |
+| The checker's mass rule | A tolerance of 2% | Exact |
+
+These stay, because the stricter assertion would contradict another promise:
+
+- `wrapped_difference` is not named, and the spike in the test of the newest rows is 2^32. A download on a nearly idle
+  link can have the same ratio, and the earlier limit [deleted real surges](fault-evidence.md).
+- The surge count after a fault covers a week. Over 40 hours, 27 to 29 of 100 devices miss the bound
+  ([measurements](surge-flag.md)). No release had the shorter test.
+- One wrong report among 10 or 30 devices may raise the threshold by 35%. Before, it withdrew the threshold from all.
