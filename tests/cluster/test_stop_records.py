@@ -9,9 +9,11 @@ import pytest
 
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.log import LogSummary
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.run_marker import create_run_marker, is_log_of_last_run
 from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.services.member_service import MemberService
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.etcd import (
@@ -83,6 +85,42 @@ async def test_restarts_and_crashes_need_no_operator_while_a_voter_is_dead(clust
             cluster.wait_until_ready(names=["node0", "node1"])
 
     assert await retry_until_available(lambda: etcd_members.list_members(client)) == members
+
+
+async def test_log_of_a_killed_etcd_is_durable_before_its_stop_record_exists(cluster, monkeypatch):
+    kill_nodes(cluster, "node0")
+    node = Node(cluster.config, "node0", cluster.nodes["node0"].data_directory)
+    create_run_marker(node)
+    exchange, synced_inodes = ReportExchange(node, None), set()
+
+    def record_fsync(descriptor):
+        if not exchange.stop_records.node_names:
+            synced_inodes.add(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+
+    await MemberService(node, None, None, exchange, None)._publish_log()
+
+    [path] = node.etcd_directory.glob("member/wal/*.wal")
+    assert exchange.stop_records.node_names == {"node0"}
+    assert synced_inodes >= {path.stat().st_ino, path.parent.stat().st_ino}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=MetadataUnavailableError,
+    reason="without a stop record or the third log, a current disk looks like an old copy",
+)
+async def test_killed_voter_needs_no_operator_while_another_is_missing(cluster, client):
+    kill_nodes(cluster, "node2")
+    await write_value(client, "key", b"acknowledged")
+    kill_nodes(cluster, "node1")
+
+    cluster.nodes["node1"].start()
+
+    wait_until(lambda: (text := cluster.get_unready_reason("node1")) is None or "proved" in text)
+    [entry] = await EtcdStore(client).read(["key"])
+    assert entry.value == b"acknowledged"
 
 
 async def test_old_disk_does_not_match_the_stop_record(cluster, client):

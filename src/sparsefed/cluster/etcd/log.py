@@ -19,6 +19,8 @@ from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 from google.protobuf.wrappers_pb2 import UInt64Value
 
+from sparsefed.files import sync_directory
+
 METADATA_RECORD, ENTRY_RECORD, STATE_RECORD, CHECKSUM_RECORD, SNAPSHOT_RECORD = range(1, 6)
 CONFIGURATION_ENTRY = 1
 ADD_VOTER, REMOVE_MEMBER, ADD_LEARNER = 0, 1, 3
@@ -79,6 +81,14 @@ def summarize_log(data_directory: Path) -> LogSummary | None:
         return _summarize_files(data_directory, paths)
     except (KeyError, TypeError) as error:  # The checksums do not cover a record's type.
         raise CorruptLogError(f"{data_directory}: invalid record: {error!r}") from error
+
+
+def sync_log(data_directory: Path) -> None:
+    """Make the log durable. A killed etcd can leave its last write in the page cache."""
+    for path in data_directory.glob("member/wal/*.wal"):
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+        sync_directory(path.parent)
 
 
 def read_cluster_id(log_path: Path) -> int:

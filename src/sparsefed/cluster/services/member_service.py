@@ -38,6 +38,7 @@ from sparsefed.cluster.etcd.log import (
     LogSummary,
     commit_membership_changes,
     summarize_log,
+    sync_log,
 )
 from sparsefed.cluster.etcd.log_scrub import find_damage
 from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
@@ -204,6 +205,8 @@ class MemberService:
             logger.error("etcd_data_unusable", failed_start_count=self._failed_start_count)
             return None, None
         directory = self._node.etcd_directory
+        with suppress(OSError):  # A disk that cannot be written may still have a readable log.
+            sync_log(directory)
         try:
             log = None if is_replacement_pending(directory) else summarize_log(directory)
             return log, read_history(directory) if log and log.has_had_leader else None
