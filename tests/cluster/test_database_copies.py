@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import signal
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from aetcd.rpc import kv_pb2, rpc_pb2
@@ -25,6 +25,7 @@ from tests.support.etcd import (
     connect_etcd,
     create_local_cluster,
     kill_nodes,
+    read_value,
     retry_until_available,
     write_value,
 )
@@ -193,11 +194,23 @@ async def test_member_does_not_start_from_a_page_with_a_flipped_element_count(tm
         assert b"voting" not in log.partition(b"etcd_rejoin")[0]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a deletion has no checksum, so only a third independent copy shows this flip",
-)
+async def test_flipped_deletion_is_repaired_while_the_third_voter_rejoins(tmp_path):
+    other_key = KEY[:-1] + chr(ord(KEY[-1]) ^ 1)
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client:
+            await write_value(client, other_key, b"acknowledged")
+            await write_and_delete_key(cluster, client)
+            kill_nodes(cluster, "node2")
+            cluster.nodes["node0"].drain()
+            hide_deletion(cluster.nodes["node0"])
+
+            cluster.start()
+
+            assert await read_value(client, other_key) == b"acknowledged"
+            await wait_for_records(cluster, client, None)
+        assert list_corrupt_names(cluster) == {"node0"}
+
+
 async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_path):
     with create_local_cluster(tmp_path) as cluster:
         async with connect_etcd(cluster) as client:
@@ -207,6 +220,38 @@ async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_p
 
     with pytest.raises(CorruptDatabaseError):
         check_database_file(node.data_directory / "etcd")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a read accepts any two members, even if one has an unverified copy of the other's file",
+)
+@pytest.mark.usefixtures("without_record_checks")
+async def test_source_and_its_unverified_copy_do_not_confirm_a_read(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        source, intact_node, lagging_node = cluster.nodes.values()
+        async with connect_etcd(cluster) as client:
+            lagging_node.pause()
+            await truncate_etcd_log(cluster)
+            await write_and_delete_key(cluster, client)
+            source.drain()
+            hide_deletion(source)
+            source.start()
+            wait_until(lambda: "etcd_restart" in source.log_path.read_text())
+            intact_node.pause()  # The source cannot compare its database before it is paused.
+            wait_until(lambda: source.get_process_id("etcd"))
+            with pause_process(source, "member"):
+                intact_node.resume()
+                await make_leader(cluster, client, source.name)
+                resume_and_wait_for_copy(lagging_node)
+                await Member(cluster, client, lagging_node.name).read_record(KEY)
+                intact_node.kill()
+
+                for _ in range(10):
+                    with suppress(MetadataUnavailableError):
+                        if await EtcdStore(client).read([KEY]) != [None]:
+                            pytest.fail("the deleted key was read")
 
 
 def check_each_flip_is_found(data, spans, directory):

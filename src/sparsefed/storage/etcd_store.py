@@ -12,8 +12,10 @@ from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.checksummed_store import ChecksummedStore
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, Answer, EtcdClient
+from sparsefed.storage.etcd_deletions import DELETED_RANGES_KEY, encode_deleted_ranges
 from sparsefed.storage.etcd_watch import report_etcd_changes
 from sparsefed.storage.metadata import (
+    MAXIMUM_OPERATION_COUNT,
     ChangeHandler,
     Entry,
     FailoverError,
@@ -59,6 +61,8 @@ class EtcdBackend:
         delete_ranges: Sequence[KeyRange] = (),
     ) -> int | None:
         check_transaction(comparisons, puts, delete_ranges)
+        if delete_ranges and len(puts) + len(delete_ranges) < MAXIMUM_OPERATION_COUNT:
+            puts = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges), **puts}
         request = _create_write_request(comparisons, puts, delete_ranges)
         answer = await self._client.write_member("Txn", request)
         revision: int = answer.response.header.revision
