@@ -13,6 +13,7 @@ from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import Action
@@ -209,3 +210,27 @@ async def test_round_with_quorum_is_published_before_the_scan(fleet, monkeypatch
     monkeypatch.setattr(ParticipationMonitor, "_count_participants", record_scan)
     await fleet.run_rounds(DEVICE_COUNT, 1)
     assert scanned_versions == [1]
+
+
+async def test_remnant_waits_although_all_rounds_of_the_fleet_sealed_early(tmp_path):
+    settings = replace(FIXED_PACE, daily_bytes=10**9, cohort_size=7, round_seconds=600)
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * 7, settings)
+    fleet = ScheduledFleet(harness)
+    for version in range(1, 4):
+        for device in harness.devices:
+            await device.contribute()
+        view = await harness.read_view()
+        await fleet.end_round(view.time)
+        assert (await harness.read_view()).head.version == version
+        await fleet.end_round(view.head.deadline)
+
+    plan, _ = await fleet.run_rounds(2, 20)
+    await harness.context.metadata.close()
+
+    assert plan.quorum == 4
+
+
+async def test_norm_bound_that_admits_no_update_is_refused(fleet):
+    settings = replace(FIXED_PACE, recipe=replace(FIXED_PACE.recipe, norm_bound=1e-300))
+    with pytest.raises(InputError, match="norm_bound 1e-300 rounds to 0"):
+        await change_settings(fleet.harness.context, lambda _: settings)

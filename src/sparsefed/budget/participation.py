@@ -28,6 +28,15 @@ class ParticipationPeak(msgspec.Struct, frozen=True):
     """While too few of them take part: the minimum of the automatic quorum. Otherwise 0."""
 
 
+def can_peak_grow(peak: ParticipationPeak, enrolled_count: int, now: float) -> bool:
+    maximum_count = min(enrolled_count, _MAXIMUM_PEAK_COUNT)
+    return _TOLERATED_GROWTH_FACTOR * _compute_decayed_count(peak, now) < maximum_count
+
+
+def _compute_decayed_count(peak: ParticipationPeak, now: float) -> float:
+    return peak.device_count * math.pow(0.5, max(now - peak.time, 0) / _HALF_LIFE_SECONDS)
+
+
 def update_peak(
     peak: ParticipationPeak, contributor_count: int, present_count: int, now: float
 ) -> ParticipationPeak:
@@ -36,7 +45,7 @@ def update_peak(
     `contributor_count` devices have trained the model and are neither revoked nor quarantined.
     `present_count` of them take part at the time `now`.
     """
-    decayed_count = peak.device_count * 0.5 ** (max(now - peak.time, 0) / _HALF_LIFE_SECONDS)
+    decayed_count = _compute_decayed_count(peak, now)
     count = min(max(decayed_count, present_count), contributor_count, _MAXIMUM_PEAK_COUNT)
     required_count = math.ceil(_REQUIRED_SHARE * count)
     if present_count >= required_count:

@@ -143,10 +143,14 @@ def check_cohort_size(plan: Plan, settings: Settings) -> None:
 
 
 def check_upload_budget(plan: Plan) -> None:
-    """Raise InputError if no device could ever get an assignment.
+    """Raise InputError if no device could ever get an assignment, or send a nonzero update.
 
     `create_plan` counts the expected size of an upload, but a gateway needs room for its bound.
     """
+    if not plan.shells[0].norm_bound:
+        raise InputError(
+            f"norm_bound {plan.recipe.norm_bound} rounds to 0 in an update's unit of {1 / SCALE:.1e}"
+        )
     contact_bytes = math.ceil(compute_contact_bytes(plan.shells[0].upload_bytes))
     margin_bytes = compute_margin_bytes(plan.daily_bytes)
     if contact_bytes + margin_bytes > plan.daily_bytes:

@@ -21,6 +21,8 @@ from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.ports import create_node_config
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.addresses import parse_address
+from sparsefed.telemetry.tables import normalize_name
 
 NODE_METAVAR = "[NAME=]HOST[:PORT]"
 NODE_HELP = f"it uses PORT (default {DEFAULT_PORT}) for devices and the next 5 ports for the rest"
@@ -35,6 +37,7 @@ _FORECASTER_OPTIONS = (
 _CONFIG_OPTIONS = ("gateway_count", "device_addresses", "simulated_start_time")
 _CREATION_SETTINGS = (*SETTING_OPTIONS, "preset")
 _MODEL_FILE_OPTIONS = ("scenario", "manifest")
+_MAXIMUM_HORIZON_STEPS = 100_000  # Over a day even with one row per second.
 
 
 class _Model(NamedTuple):
@@ -160,6 +163,8 @@ def derive_cluster_from_arguments(
     if given := _select_options(arguments, *inherited, "seed", "initial_weights"):
         option = format_option(min(given))
         raise InputError(f"--from defines the model and the settings, so it excludes {option}")
+    for address in arguments.device_addresses or ():
+        _check_device_address(address)
     weights_path = source.find_initial_weights()
     return create_cluster(
         directory,
@@ -233,7 +238,11 @@ def _select_forecaster_options(arguments: argparse.Namespace, *file_options: str
     if files and len(given := [*files, *options]) > 1:
         first, second = map(format_option, given[:2])
         raise InputError(f"{first} defines the model, so it cannot be combined with {second}")
+    if options.get("horizon_steps", 0) > _MAXIMUM_HORIZON_STEPS:
+        raise InputError(f"--horizon-steps must be at most {_MAXIMUM_HORIZON_STEPS:,}")
     if arguments.target_column is not None:
+        if not normalize_name(arguments.target_column):
+            raise InputError(f"--target-column {arguments.target_column!r} names no column")
         options.setdefault("feature_columns", (arguments.target_column,))
         options.setdefault("target_scale", None)  # Another column can have another unit.
     return options
@@ -241,8 +250,8 @@ def _select_forecaster_options(arguments: argparse.Namespace, *file_options: str
 
 def _check_device_address(text: str) -> None:
     try:
-        msgspec.convert(text, Address)
-    except msgspec.ValidationError as error:
+        parse_address(msgspec.convert(text, Address))
+    except (msgspec.ValidationError, InputError) as error:
         raise InputError(f"--device-address {text!r} is not a valid HOST:PORT") from error
 
 

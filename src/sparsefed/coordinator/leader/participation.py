@@ -7,7 +7,7 @@ from itertools import pairwise
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.budget.participation import update_peak
+from sparsefed.budget.participation import can_peak_grow, update_peak
 from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.publisher import Publisher
@@ -49,6 +49,7 @@ class ParticipationMonitor:
         self._fleet = fleet
         self._context = context
         self._scan_time = -math.inf
+        self._next_peak_scan_time = -math.inf
         self._scanned_deadline: float | None = None
         self._opening_head: Head | None = None
         self._is_scan_deferred = False
@@ -59,7 +60,7 @@ class ParticipationMonitor:
             self._opening_head = view.head
         was_deferred = self._is_scan_deferred
         if view.head.sealed or not (was_deferred or await self._is_scan_due(view, publisher, now)):
-            return False
+            return await self._record_peak(view, now)
         # A scan can take seconds, so a round that has its quorum is published first.
         self._is_scan_deferred = await _is_seal_due(view, publisher, now)
         if self._is_scan_deferred:
@@ -76,6 +77,27 @@ class ParticipationMonitor:
             self._scan_time = now
             self._scanned_deadline = None if was_deferred else view.head.deadline
         return is_changed
+
+    async def _record_peak(self, view: ClusterView, now: float) -> bool:
+        """Raise the peak after an early seal: such a round has no scan at its deadline."""
+        control, schedule, peak = view.control, view.schedule, view.control.participation_peak
+        slot, enrolled_count = schedule.get_slot(now), sum(control.device_counts.values())
+        if (
+            view.head.sealed
+            or view.head.deadline != schedule.get_slot_start(slot + 2)
+            or now < self._next_peak_scan_time
+            or not can_peak_grow(peak, enrolled_count, now)
+            or (scan := await self._fleet.poll_scan(dataclasses.replace(view, time=now))) is None
+        ):
+            return False
+        self._next_peak_scan_time = max(
+            schedule.get_slot_start(slot + 1), now + _INTERVAL_SECONDS_PER_DEVICE * enrolled_count
+        )
+        raised = update_peak(peak, *scan.count_contributors(requires_update=False), now)
+        if raised == peak or raised.required_count != peak.required_count:
+            return False
+        await self._write_plan(view, replace(control, participation_peak=raised), now)
+        return True
 
     async def _is_scan_due(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
         head, control, elapsed_seconds = view.head, view.control, now - self._scan_time

@@ -113,7 +113,7 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     control = replan_control(manifest, view, settings, view.control.device_counts)
     # A budget that an earlier release has accepted must not block other changes.
     new_sizes, old_sizes = (
-        (plan.daily_bytes, plan.shells[0].upload_bytes)
+        (plan.daily_bytes, plan.shells[0].upload_bytes, plan.shells[0].norm_bound)
         for plan in (control.plan, view.control.plan)
     )
     if new_sizes != old_sizes:
