@@ -53,7 +53,6 @@ def test_overlap_that_ended_before_the_next_rotation_reopens_only_on_request(clu
     assert exchange_secret(device) == 200
 
 
-@pytest.mark.xfail(strict=True, reason="only a factory key tells a device from the removed node")
 def test_exposed_secret_cannot_take_over_a_device_without_a_factory_key(cluster):
     (device,) = cluster.enroll([("ap", "Oslo", 128)])
     rotation = SecretRotation(secrets.token_bytes(32), 3600, is_exposed=True)
@@ -75,7 +74,6 @@ def test_first_contact_with_the_secret_of_a_repeated_enrollment_retires_the_old_
     wait_until(lambda: cluster.client.get_fleet().retired_secret_count == 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a check-in does not show which holder has sent it")
 def test_delayed_request_of_the_device_itself_is_no_reuse(cluster):
     (device,) = cluster.enroll([("ap", "Oslo", 128)])
     rotate_secret(cluster)

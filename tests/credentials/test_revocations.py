@@ -192,3 +192,36 @@ def test_refused_row_of_a_later_batch_changes_nothing(cluster, tmp_path):
     assert "is enrolled in tier 128" in cluster.read_error("enroll", *options)
 
     assert list(cluster.client.list_devices(site="Lima")) == []
+
+
+def test_revocation_by_a_restore_reaches_the_nodes_directories(cluster, tmp_path):
+    cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    own = shutil.copytree(
+        cluster.config.directory, tmp_path / "own", ignore=shutil.ignore_patterns("data")
+    )
+    lose_all_disks(cluster)
+    assert main(["restore", str(path), "--revoke=a", f"--config={own}"]) == 0
+    assert len(decode_pages(cluster.client.list_revocation_pages())) == 1
+    wait_until(lambda: load_pages(cluster.config))
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster).keys() == {"b"}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_first_key_of_a_device_that_is_already_revoked_is_revoked(cluster, tmp_path, is_restored):
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.read_output("revoke", "--device=a")
+    assert "skipped: 1" in provision_unit(cluster, "a", KEY)
+    if is_restored:
+        restore_backup(cluster, path)
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+
+    provision_unit(cluster, "a", KEY)
+
+    assert list_valid_devices(cluster) == {"a": None}
+    assert "was revoked, and is now valid" in replace_unit(cluster, "a", KEY)
+    assert list_valid_devices(cluster) == {"a": KEY}

@@ -89,3 +89,12 @@ async def test_undetected_loss_of_the_quorum_gives_only_the_own_metrics(
     assert b"sparsefed_metadata_up 0.0" in (await request_metrics("vera")).body
     with pytest.raises(web.HTTPServiceUnavailable):
         await request_metrics("unknown")
+
+
+@pytest.mark.xfail(strict=True, reason="a node without a quorum cannot learn of the revocation")
+async def test_revocation_after_the_loss_of_the_quorum_holds(node, monkeypatch):
+    node.lacks_quorum = lambda: True
+    await revoke_token(node.metadata, "vera")
+    monkeypatch.setattr(node.metadata, "read", fail_read)
+
+    assert await request_dashboard(node, "vera") != 200

@@ -22,7 +22,7 @@ from sparsefed.cli.cluster_options import (
 )
 from sparsefed.cli.error_messages import describe_error
 from sparsefed.cli.operations.rotate import (
-    add_overlap_argument,
+    parse_days,
     print_progress,
     rotate_node_credentials,
 )
@@ -90,7 +90,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("name", help="the node to remove; it may be running or dead")
     add("--timeout-seconds", type=_parse_seconds, default=600, help="default: %(default)s")
     add("--keep-credentials", action="store_true", help="do not rotate what the node's files hold")
-    add_overlap_argument(actions["remove-node"])
+    add(
+        "--overlap-days",
+        type=parse_days,
+        help="for how long a device can exchange its old secret, even one without a key, which "
+        "the node's files can then take over (default: 30 days, only with a key)",
+    )
 
     add = actions["recover"].add_argument
     add("--missing-node", action="append", required=True, metavar="NAME", help="may be repeated")

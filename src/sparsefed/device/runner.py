@@ -176,6 +176,8 @@ class Runner:
         message = self._agent.create_check_in(self.meter.day, spent_bytes, carried_bytes)
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
         message = self._reporter.add_reports(message)
+        if self._renewal is not None:
+            message = self._renewal.add_key_digest(message)
         start = self._host.get_uptime()
         reply, response = self._exchange_message(message, b"")
         try:
@@ -224,6 +226,8 @@ class Runner:
         self._host.record_coordinator_time(reply.time)
         agent.receive_verdict(reply)
         self._addresses.receive_reply(reply)
+        if self._renewal is not None:
+            self._renewal.receive_reply(reply)
         if is_check_in := isinstance(message, CheckIn):
             self._reporter.receive_threshold(reply)
             if reply.reason is Reason.REVOKED and self._renewal is not None:

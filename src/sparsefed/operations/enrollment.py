@@ -201,7 +201,7 @@ class Registrar:
             batch.add_row(row, known.get(row.device_id), request)
         if request.is_dry_run:
             return _EnrollmentResult({}, [])
-        batch.puts |= create_revocation_puts(batch.replaced_records)
+        batch.puts |= create_revocation_puts(batch.replaced_records | batch.skipped_records)
         if batch.indexed_numbers:
             device_count = sum(view.control.device_counts.values())
             comparisons, puts = await lookup.create_writes(batch.indexed_numbers, device_count)
@@ -251,6 +251,8 @@ class _EnrollmentBatch:
         self._cluster_secrets = cluster_secrets
         self._revoked_digests = revoked_digests
         self.replaced_records: dict[int, DeviceRecord] = {}
+        self.skipped_records: dict[int, DeviceRecord] = {}
+        """Devices that were revoked without a factory key, each with the key of its row."""
         self.reused_key_ids: list[str] = []
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
@@ -278,6 +280,10 @@ class _EnrollmentBatch:
         if device is None or device.record.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest)
+            elif key_digest and device.record.factory_key_digest is None:
+                # A repeat of the row would otherwise give the unit's key to its replacement.
+                skipped = replace(device.record, factory_key_digest=key_digest)
+                self.skipped_records[device.number] = skipped
         elif request.replace_units and key_digest != device.record.factory_key_digest:
             self._change_record(device, replace(device.record, revoked=True))
             self._add_new_device(row, key_digest)

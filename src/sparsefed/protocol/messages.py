@@ -147,6 +147,8 @@ class CheckIn:
     """Sent after each change, until a reply arrives."""
     interval_seconds: int = 0
     """Between two telemetry rows. 0: unknown."""
+    renewal_key_digest: bytes | None = None
+    """Of `SecretExchange.renewal_key`. Sent until a reply has `has_renewal_key`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -240,6 +242,8 @@ class Reply:
     """In the reply to a check-in: the fleet's, in units of `THRESHOLD_RESOLUTION`. 0: none."""
     is_sequence_acknowledged: bool = False
     """Accompanies `identity`: whether that history holds the update `sequence`."""
+    has_renewal_key: bool = False
+    """The check-in's `renewal_key_digest` is stored."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -247,6 +251,8 @@ class SecretExchange:
     """Asks for the successors of the secret that signs it, and of the gateway authority."""
 
     nonce: bytes
+    renewal_key: bytes = field(default=b"", repr=False)
+    """Drawn by the device. No node stores it, and no cluster secret derives it."""
 
 
 @dataclass(frozen=True, slots=True)

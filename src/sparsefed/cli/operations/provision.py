@@ -4,6 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
+from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
@@ -42,6 +43,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 notice = f"{device_id} has the factory key of a revoked unit, which is valid again."
                 print(notice, file=sys.stderr)
             if revoked_count := len(rows) - device_count:
+                save_revocations(arguments, client.list_revocation_pages())
                 notice = f"Revoked devices skipped: {revoked_count:,}. See replace-device."
                 print(notice, file=sys.stderr)
             print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")

@@ -18,6 +18,13 @@ from sparsefed.operations.access.messages import MAXIMUM_OVERLAP_DAYS, SecretRot
 from sparsefed.units import SECONDS_PER_DAY
 
 _DEFAULT_OVERLAP_DAYS = 30
+_KEYLESS_REFUSAL = """\
+A device from 'enroll' that has never checked in with an agent of 0.3.1 or later has neither key,
+and is refused. Give it the files of a repeated 'enroll', or erase the removed node's disks and run
+'sparsefed rotate cluster-secret --overlap-only'."""
+_KEYLESS_ADMISSION = """\
+Until then, the old secret alone opens a device with neither key, also for a removed node's files.
+To end that, run 'sparsefed rotate cluster-secret --overlap-only --overlap-days 0'."""
 
 print_progress = partial(print, flush=True)
 
@@ -34,7 +41,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         actions[name] = subparsers.add_parser(name, help=summary, description=summary)
         actions[name].set_defaults(run_action=run_action)
         add_config_argument(actions[name])
-    add_overlap_argument(actions["cluster-secret"])
+    actions["cluster-secret"].add_argument(
+        "--overlap-days",
+        type=parse_days,
+        default=_DEFAULT_OVERLAP_DAYS,
+        help="for how long a device can exchange its old secret (default: %(default)s)",
+    )
     actions["cluster-secret"].add_argument(
         "--overlap-only", action="store_true", help="keep the secret, and set the last overlap anew"
     )
@@ -51,15 +63,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_overlap_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--overlap-days",
-        type=_parse_days,
-        default=_DEFAULT_OVERLAP_DAYS,
-        help="for how long a device can exchange its old secret (default: %(default)s)",
-    )
-
-
 def run_command(arguments: argparse.Namespace) -> int:
     # Without the lock, a command whose response is late would save a replaced credential.
     lock = lock_current_config if arguments.run_action is _rotate_certificates else lock_config
@@ -68,20 +71,21 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def rotate_node_credentials(config: ClusterConfig, overlap_days: float) -> None:
+def rotate_node_credentials(config: ClusterConfig, overlap_days: float | None) -> None:
     """Invalidate the files of a removed node. Its operator certificate opens nothing."""
     # First, because a peer certificate can read the new secrets from etcd.
     rotate_certificates(config, print_progress, ["peer"])
     token = _rotate_operator_token(config)
-    overlap_seconds = overlap_days * SECONDS_PER_DAY
-    rotation = SecretRotation(secrets.token_bytes(32), overlap_seconds, is_exposed=True)
+    rotation = SecretRotation(
+        secrets.token_bytes(32),
+        (_DEFAULT_OVERLAP_DAYS if overlap_days is None else overlap_days) * SECONDS_PER_DAY,
+        is_exposed=True,
+        admits_keyless_devices=bool(overlap_days),
+    )
     _apply_secret_rotation(config, rotation, [token])
-    if overlap_days:
-        print("Until then, the removed node's files can make that exchange too.")
-        print("To end it, run 'sparsefed rotate cluster-secret --overlap-only --overlap-days 0'.")
 
 
-def _parse_days(text: str) -> float:
+def parse_days(text: str) -> float:
     with suppress(ValueError):
         if 0 <= float(text) <= MAXIMUM_OVERLAP_DAYS:
             return float(text)
@@ -116,11 +120,14 @@ def _apply_secret_rotation(
     *earlier, last = rotate_cluster_secret(config, rotation, fallback_tokens).retired
     end_text = f"{datetime.fromtimestamp(last.expiry_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
     if last.is_exposed:
-        print("Each device that has a factory key now uses it to get its new secret.")
-        print(f"Each other device can exchange its old secret once, until {end_text}.")
+        print(f"Each device gets its new secret with its renewal key, until {end_text},")
+        print("or with its factory key.")
+        print(_KEYLESS_REFUSAL if last.requires_key else _KEYLESS_ADMISSION)
     else:
         print(f"Each device can exchange its old secret once, until {end_text}.")
         print("Afterwards it needs its factory key.")
+        if rotation.is_exposed:
+            print("A node is not upgraded, so the removed node's files can make that exchange too.")
     if any(item.expiry_time < last.expiry_time or item.is_exposed for item in earlier):
         print("A device that has missed an earlier rotation is still bound by that one's overlap.")
 

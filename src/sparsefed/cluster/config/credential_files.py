@@ -12,7 +12,7 @@ from sparsefed.errors import InputError
 MAXIMUM_FILE_BYTES = 2**16
 # Above the largest metadata value, so that every stored history of secrets can be read.
 _MAXIMUM_SECRETS_BYTES = 2**24
-_SECRET_FLAGS = ("is_exposed", "is_chained")
+_SECRET_FLAGS = ("is_exposed", "is_chained", "requires_key")
 
 
 @contextmanager

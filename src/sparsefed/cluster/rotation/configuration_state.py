@@ -74,8 +74,8 @@ async def _save_changes(node: Node, metadata: MetadataStore) -> None:
     token_entry, secrets_entry, membership_entry = await metadata.read(_KEYS)
     if (token := decode_operator_token(token_entry)) != saved_token:
         await asyncio.to_thread(write_output, config.operator_token_path, [token.encode()], 0o600)
-    if (secrets := decode_secrets(secrets_entry)) != saved_secrets:
-        await asyncio.to_thread(write_output, config.secret_path, [encode_secrets(secrets)], 0o600)
+    if (content := encode_secrets(decode_secrets(secrets_entry))) != encode_secrets(saved_secrets):
+        await asyncio.to_thread(write_output, config.secret_path, [content], 0o600)
     members = Membership.from_entry(membership_entry).nodes if membership_entry else ()
     if any(member.name == node.name for member in members):
         await asyncio.to_thread(save_nodes, config, members)

@@ -21,6 +21,7 @@ from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
 from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compress_manifest
 from sparsefed.protocol.messages import (
+    DIGEST_BYTES,
     MAXIMUM_ERROR_PERCENT,
     Action,
     CheckIn,
@@ -59,8 +60,19 @@ async def decide_check_in(
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
     if decision.record is None and (has_lost_meter or report != record.surge_report):
-        return decision._replace(record=metered)
-    return decision
+        decision = decision._replace(record=metered)
+    return _register_renewal_key(decision, record, check_in.renewal_key_digest)
+
+
+def _register_renewal_key(
+    decision: Decision, record: DeviceRecord, digest: bytes | None
+) -> Decision:
+    if digest is None or len(digest) != DIGEST_BYTES:
+        return decision
+    if digest != record.renewal_key_digest:
+        record = replace(decision.record or record, renewal_key_digest=digest)
+        decision = decision._replace(record=record)
+    return decision._replace(reply=dataclasses.replace(decision.reply, has_renewal_key=True))
 
 
 def _add_announcements(

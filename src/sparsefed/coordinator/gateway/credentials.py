@@ -23,6 +23,7 @@ from sparsefed.coordinator.state.records import (
     SECRETS_KEY,
     ClusterSecrets,
     DeviceRecord,
+    RetiredSecret,
     decode_value,
     encode_value,
     get_device_key,
@@ -37,7 +38,13 @@ from sparsefed.protocol.credentials import (
     generate_enrollment_id,
 )
 from sparsefed.protocol.framing import AuthenticationError, Rejection, RequestPrefix
-from sparsefed.protocol.messages import FactoryEnrollment, IssuedCredential, compute_digest
+from sparsefed.protocol.messages import (
+    CheckIn,
+    FactoryEnrollment,
+    IssuedCredential,
+    SecretExchange,
+    compute_digest,
+)
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 _logger = structlog.get_logger()
@@ -82,8 +89,10 @@ class DeviceCredentials:
         raise AuthenticationError(f"the signature is not that of device {prefix.device_number}")
 
     async def refuse_retired(self, signed: SignedMessage) -> NoReturn:
-        """Raise RenewalRequiredError if an exchange can succeed, or else AuthenticationError."""
-        _check_exchange(await self._read_signer(signed.prefix), signed.generation)
+        """Raise RenewalRequiredError if an exchange may succeed, or else AuthenticationError."""
+        read = await self._read_signer(signed.prefix)
+        if not _may_precede_exchange(read.record, signed):
+            _check_exchange(read, signed)
         raise RenewalRequiredError
 
     async def exchange_secret(self, signed: SignedMessage, nonce: bytes) -> IssuedCredential:
@@ -91,7 +100,7 @@ class DeviceCredentials:
             read = await self._read_signer(signed.prefix)
             if read.record.nonce_digest == compute_digest(nonce):
                 return _create_credential(read, read.record)
-            _check_exchange(read, signed.generation)
+            _check_exchange(read, signed)
             if not read.view.has_exact_time:  # After a restore, the time is first the backup's.
                 raise MetadataUnavailableError(
                     "this node cannot tell whether the overlap has ended"
@@ -162,14 +171,43 @@ def _decode_signed_message(
     return None
 
 
-def _check_exchange(read: _Read, generation: int) -> None:
-    """Raise AuthenticationError unless the device's secret of `generation` can be exchanged."""
+def _may_precede_exchange(record: DeviceRecord, signed: SignedMessage) -> bool:
+    """Return whether the agent that has made the last exchange may have sent `signed` before it.
+
+    Nobody reads the response to such a request. A second holder of the secret does, and then sends
+    an exchange with its own nonce, which proves the reuse.
+    """
+    message = signed.message
+    is_other_agent = isinstance(message, CheckIn) and message.agent_version < record.agent_version
+    is_exchanged = record.nonce_digest is not None and signed.generation < record.secret_generation
+    return is_exchanged and not is_other_agent
+
+
+def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
+    """Return whether the exchange needs a key that the device or its request does not have."""
+    record, message, retired = (
+        read.record,
+        signed.message,
+        read.secrets.retired[signed.generation :],
+    )
+    is_restored = signed.generation < read.secrets.restored_generation
+    if not is_restored and not any(item.is_exposed for item in retired):
+        return False
+    if record.renewal_key_digest is None:
+        return any(item.requires_key for item in retired) or record.factory_key_digest is not None
+    return (
+        isinstance(message, SecretExchange)
+        and compute_digest(message.renewal_key) != record.renewal_key_digest
+    )
+
+
+def _check_exchange(read: _Read, signed: SignedMessage) -> None:
+    """Raise AuthenticationError unless the secret of `signed` can be exchanged."""
     unix_time = read.view.convert_to_utc(read.view.time)
-    if generation < read.record.secret_generation:
+    if signed.generation < read.record.secret_generation:
         rejection = Rejection.REUSED_SECRET
-    elif any(
-        item.expiry_time <= unix_time or (item.is_exposed and read.record.factory_key_digest)
-        for item in read.secrets.retired[generation:]
+    elif _lacks_key(read, signed) or any(
+        item.expiry_time <= unix_time for item in read.secrets.retired[signed.generation :]
     ):
         rejection = Rejection.EXPIRED_SECRET
     else:

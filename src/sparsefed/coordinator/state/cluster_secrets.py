@@ -53,12 +53,15 @@ def merge_secrets(first: ClusterSecrets, second: ClusterSecrets) -> ClusterSecre
     """Return secrets that accept nothing which either of the two, of the same history, refuses."""
     older, newer = sorted([first, second], key=operator.attrgetter("generation"))
     merged = limit_overlaps(newer, older.list_expiry_times())
-    exposed_secrets = {item.secret for item in older.retired if item.is_exposed}
-    retired = (
-        replace(item, is_exposed=True) if item.secret in exposed_secrets else item
-        for item in merged.retired
-    )
-    return replace(merged, retired=tuple(retired))
+    retired = [
+        replace(
+            item,
+            is_exposed=item.is_exposed or other.is_exposed,
+            requires_key=item.requires_key or other.requires_key,
+        )
+        for item, other in zip(merged.retired, older.retired, strict=False)
+    ]
+    return replace(merged, retired=(*retired, *merged.retired[len(retired) :]))
 
 
 async def rotate_secret(
@@ -67,6 +70,7 @@ async def rotate_secret(
     overlap_seconds: float,
     is_exposed: bool = False,
     includes_all_secrets: bool = False,
+    admits_keyless_devices: bool = False,
 ) -> ClusterSecrets:
     """Make `secret` the current one, and end its predecessor's overlap after `overlap_seconds`.
 
@@ -84,13 +88,16 @@ async def rotate_secret(
         retired = list(limit_overlaps(stored, [expiry_time] * stored.generation).retired)
         if secret == stored.current:
             _reset_overlaps(retired, expiry_time, includes_all_secrets)
+            if includes_all_secrets:
+                stored = replace(stored, restored_generation=0)
         elif stored.generation >= MAXIMUM_ROTATION_COUNT:
             raise InputError(
                 f"the cluster secret has had the maximum of {MAXIMUM_ROTATION_COUNT:,} rotations"
             )
         else:
             is_chained = any(item.expiry_time > unix_time for item in stored.retired[-1:])
-            flags = (is_exposed, is_chained) if has_flags else ()
+            requires_key = is_exposed and not admits_keyless_devices
+            flags = (is_exposed, is_chained, requires_key) if has_flags else ()
             retired.append(RetiredSecret(stored.current, expiry_time, *flags))
         return replace(stored, current=secret, retired=tuple(retired))
 
@@ -107,6 +114,8 @@ def _reset_overlaps(
         raise InputError("the cluster secret has never been rotated, so it has no overlap")
     for index, item in reversed(list(enumerate(retired))):
         is_exposed = item.is_exposed and not includes_all_secrets
-        retired[index] = replace(item, expiry_time=expiry_time, is_exposed=is_exposed)
+        retired[index] = replace(
+            item, expiry_time=expiry_time, is_exposed=is_exposed, requires_key=False
+        )
         if not (item.is_chained or includes_all_secrets):
             return

@@ -114,15 +114,19 @@ class RetiredSecret(Record, frozen=True):
     expiry_time: float
     """The Unix time until which a device can exchange a secret that derives from this one."""
     is_exposed: bool = False
-    """A removed node has this secret, so a device with a factory key must use that instead."""
+    """A removed node has this secret, so a device that has a key must show it."""
     is_chained: bool = False
     """The previous overlap was open when this one began, so a reset of this one includes it."""
+    requires_key: bool = False
+    """With `is_exposed`: a device with neither a renewal key nor a factory key is refused."""
 
 
 class ClusterSecrets(Record, frozen=True):
     current: bytes
     retired: tuple[RetiredSecret, ...] = ()
     """From the oldest on."""
+    restored_generation: int = 0
+    """A restore may have lost exchanges of earlier secrets, so these count as `is_exposed`."""
 
     @property
     def generation(self) -> int:
@@ -447,6 +451,8 @@ class DeviceRecord(Record, frozen=True):
     surge_report: SurgeReport | None = None
     interval_seconds: int = 0
     """`CheckIn.interval_seconds` of the last check-in."""
+    renewal_key_digest: bytes | None = None
+    """The last `CheckIn.renewal_key_digest`."""
 
 
 class DeviceNumber(Record, frozen=True):

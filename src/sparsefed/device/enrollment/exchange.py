@@ -19,6 +19,7 @@ from sparsefed.protocol.credentials import (
     CREDENTIAL_FILE_NAME,
     LOCATION_FILE_NAME,
     Credential,
+    get_enrollment_id,
 )
 from sparsefed.protocol.messages import (
     FactoryEnrollment,
@@ -32,6 +33,7 @@ CREDENTIAL_WIRE_BYTES = 2_600
 """A new connection, a request for a credential, a response with a certificate, and the close."""
 
 _FILE_NAME = "renewal"
+_KEY_FILE_NAME = "renewal-key"
 _NONCE_BYTES = 16
 
 
@@ -46,13 +48,36 @@ class RenewalRecord:
     uses_factory_key: bool = False
 
 
+@dataclass(frozen=True, slots=True)
+class _KeyRecord:
+    enrollment_id: int
+    """Of credential.json, so that the clones of a unit draw their own keys."""
+    key: bytes = dataclasses.field(repr=False)
+
+
 class RenewalFile:
     def __init__(self, storage: StateStorage, enrolled_secret: bytes, observer: Observer) -> None:
         self._storage = storage
+        self._observer = observer
+        self._enrollment_id = get_enrollment_id(enrolled_secret)
         self.record = RenewalRecord(compute_digest(enrolled_secret))
         stored = load_record(self._storage, _FILE_NAME, RenewalRecord, observer)
         if stored and stored.owner_digest == self.record.owner_digest:
             self.record = stored
+
+    def load_renewal_key(self) -> bytes:
+        """Return `SecretExchange.renewal_key`, which is created at its first use.
+
+        It is empty while the storage fails: a key that a restart loses must not be registered.
+        """
+        try:
+            record = load_record(self._storage, _KEY_FILE_NAME, _KeyRecord, self._observer)
+            if record is None or record.enrollment_id != self._enrollment_id:
+                record = _KeyRecord(self._enrollment_id, generate_nonce())
+                write_state(self._storage, _KEY_FILE_NAME, record)
+        except OSError:
+            return b""
+        return record.key
 
     def begin_request(self, uses_factory_key: bool) -> bytes:
         """Return the nonce, which stays the same until `save_credential`."""

@@ -18,13 +18,14 @@ from sparsefed.protocol.messages import compute_digest
 _OWNER_FILE_NAME = "owner"
 _UNIT_FILE_NAME = "unit"
 _TELEMETRY_FILE_NAMES = {"history", "surges"}
-# Bytes count across enrollments. The last three are here only if the enrollment is read-only.
+# Bytes count across enrollments. The last four are here only if the enrollment is read-only.
 _KEPT_FILE_NAMES = {
     METER_FILE_NAME,
     *ANCHOR_FILE_NAMES,
     ORIGIN_FILE_NAME,
     _OWNER_FILE_NAME,
     "renewal",
+    "renewal-key",
     "addresses",
     BUDGET_FILE_NAME,
 }

@@ -26,7 +26,13 @@ from sparsefed.protocol.credentials import (
     read_factory_key,
 )
 from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
-from sparsefed.protocol.messages import FactoryEnrollment, SecretExchange
+from sparsefed.protocol.messages import (
+    CheckIn,
+    FactoryEnrollment,
+    Reply,
+    SecretExchange,
+    compute_digest,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -41,11 +47,22 @@ class CredentialRenewal:
         self._agent = agent
         self._transport = transport
         self._file = file
+        self._is_key_registered = False
         self._apply_record()
 
     @property
     def is_due(self) -> bool:
         return self._file.record.nonce is not None
+
+    def add_key_digest(self, check_in: CheckIn) -> CheckIn:
+        if self._is_key_registered or not (key := self._file.load_renewal_key()):
+            return check_in
+        return dataclasses.replace(check_in, renewal_key_digest=compute_digest(key))
+
+    def receive_reply(self, reply: Reply) -> None:
+        self._is_key_registered |= reply.has_renewal_key
+        if reply.identity is not None:  # A restored record may lack the digest.
+            self._is_key_registered = False
 
     def handle_status(self, status: int) -> bool:
         """Return whether the next `renew_credential` may remove the cause of this HTTP status."""
@@ -63,9 +80,11 @@ class CredentialRenewal:
         record, credential = self._file.record, self._agent.credential
         if record.nonce is None:
             return
-        message: SecretExchange | FactoryEnrollment = SecretExchange(record.nonce)
+        message: SecretExchange | FactoryEnrollment
         if record.uses_factory_key and (factory_key := self._read_factory_key()):
             message = FactoryEnrollment(record.nonce, factory_key)
+        else:
+            message = SecretExchange(record.nonce, self._file.load_renewal_key())
         renewed, is_first_contact = request_credential(
             credential, message, self._transport, meter, host
         )
@@ -76,6 +95,7 @@ class CredentialRenewal:
         )
         if self._directory and not has_same_record:
             _install_enrollment(self._directory, renewed)
+        self._is_key_registered = False  # A copy of the old secret may have registered its own.
         self._file.save_credential(renewed)
         self._apply_record()
         _logger.info("renewed the credential")

@@ -32,3 +32,5 @@ class SecretRotation(msgspec.Struct, frozen=True):
     """For `RetiredSecret.is_exposed` of the secret that the rotation retires."""
     includes_all_secrets: bool = False
     """With the current `secret`: every retired one gets the overlap, for every device."""
+    admits_keyless_devices: bool = False
+    """With `is_exposed`: the negation of `RetiredSecret.requires_key`."""

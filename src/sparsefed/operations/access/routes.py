@@ -46,6 +46,7 @@ class AccessRoutes:
                 body.overlap_seconds,
                 body.is_exposed,
                 body.includes_all_secrets,
+                body.admits_keyless_devices,
             )
         _logger.info(
             "cluster_secret_rotated",

@@ -67,6 +67,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     directory: DirectoryState | None = None
     sites: bytes | None = None
     """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
+    revocation_pages: tuple[bytes, ...] = ()
+    """In the last request: of the devices that were restored as revoked."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

@@ -8,6 +8,8 @@ import asyncio
 import dataclasses
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.state.cluster_secrets import (
     have_same_history,
@@ -47,6 +49,7 @@ from sparsefed.operations.backup.messages import (
     compute_credential_digest,
 )
 from sparsefed.operations.node import NodeInterface
+from sparsefed.operations.revocations import create_page_puts
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import get_blob_version, is_intact
@@ -137,6 +140,8 @@ class Restorer:
         if control and _is_restore(entry, request.restore_id):
             return  # The response to an earlier attempt was lost.
         comparisons = await self._read_comparisons(request.restore_id)
+        for page in request.revocation_pages:  # After a conflict, the last transaction fails too.
+            await self._metadata.transact(comparisons, create_page_puts(page))
         comparisons[SECRETS_KEY] = secrets.revision if secrets else 0
         if not await self._metadata.transact(comparisons, await self._create_final_values(request)):
             await self.finish_restore(request)
@@ -201,6 +206,7 @@ class Restorer:
                 "would be locked out: the configuration directory is another cluster's, or is "
                 f"from before a rotation. {_COPY_REMEDY}"
             )
+        secrets = replace(secrets, restored_generation=secrets.generation)
         return limit_overlaps(
             secrets, header.configuration.expiry_times if header.configuration else ()
         )

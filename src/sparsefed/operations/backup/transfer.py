@@ -39,7 +39,7 @@ from sparsefed.operations.connection import (
     UnknownRouteError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
-from sparsefed.operations.revocations import Revocation
+from sparsefed.operations.revocations import Revocation, encode_pages
 from sparsefed.process.output_files import STANDARD_STREAM
 
 ItemT = TypeVar("ItemT")
@@ -119,6 +119,7 @@ def restore_backup(
                 client.request_binary("POST", f"{route}/entries", body, object)
         elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:
             raise InputError(f"{path} was replaced during the restore")
+    request = replace(request, revocation_pages=tuple(encode_pages(index.revocations)))
     client.request_binary("POST", "/v1/restore/finish", request, object)
     return RestoreResult(decode_view(header), False, index.revocations, index.later_revoked_ids)
 

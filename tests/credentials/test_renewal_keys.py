@@ -1,0 +1,122 @@
+"""Only the device itself can exchange a secret that a removed node or a copy may have."""
+
+import secrets
+
+import pytest
+
+from sparsefed.device.enrollment.exchange import RenewalFile
+from sparsefed.device.observer import Observer
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
+from sparsefed.protocol.messages import SecretExchange
+from tests.support.devices.credential_agents import (
+    RenewingAgent,
+    exchange_secret,
+    send_check_in,
+    send_message,
+)
+from tests.support.devices.device_processes import enroll_device
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def agent(cluster, tmp_path):
+    return RenewingAgent(enroll_device(cluster, tmp_path / "ap", 512))
+
+
+def expose_secret(cluster, **options):
+    """Rotate the cluster secret as `remove-node` does."""
+    rotation = SecretRotation(secrets.token_bytes(32), 3600, is_exposed=True, **options)
+    cluster.client.request("PUT", CLUSTER_SECRET_PATH, rotation, object)
+    cluster.config.secret_path.write_text(rotation.secret.hex())
+
+
+def test_exposed_secret_needs_the_renewal_key(cluster, agent):
+    agent.train_once()
+    (agent.directory / "renewal-key").unlink(missing_ok=True)  # The agent registers another.
+    agent.train_once()
+
+    for _ in range(2):
+        expose_secret(cluster)
+        assert exchange_secret(agent) == 401
+        assert send_message(agent.credential, SecretExchange(b"nonce", bytes(16))) == 401
+        agent.lose_next_credential()
+        agent.train_once()
+
+    assert len(cluster.list_events("device_secret_rejected")) == 4
+
+
+def test_only_the_operator_admits_a_device_without_a_key(cluster, agent):
+    agent.train_once()
+    first, second = cluster.enroll([("first", "Oslo", 512), ("second", "Oslo", 512)])
+    expose_secret(cluster, admits_keyless_devices=True)
+    assert [exchange_secret(first), exchange_secret(agent)] == [200, 401]
+
+    expose_secret(cluster)
+    assert exchange_secret(second) == 401
+    cluster.run_cli("rotate", "cluster-secret", "--overlap-only")
+    assert [exchange_secret(second), exchange_secret(agent)] == [200, 401]
+
+    (agent.directory / "renewal-key").unlink()
+    cluster.run_cli("rotate", "cluster-secret", "--overlap-only", "--all-secrets")
+    agent.train_once()
+
+
+def restore_after_rotation(cluster, path, renew_secret):
+    cluster.run_cli("backup", "--output", path)
+    cluster.run_cli("rotate", "cluster-secret")
+    renew_secret()
+    cluster.restore_to_empty_disks(path)
+
+
+def test_restore_lets_no_copy_exchange_a_secret(cluster, agent, tmp_path):
+    agent.train_once()
+    (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+
+    restore_after_rotation(cluster, tmp_path / "backup", agent.train_once)
+
+    assert exchange_secret(copy) == 401
+    agent.train_once()
+
+
+@pytest.mark.xfail(strict=True, reason="the backup has neither a key nor the exchange")
+def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(cluster, tmp_path):
+    (device,) = cluster.enroll([("ap", "Oslo", 512)])
+    exchange = SecretExchange(b"the device's nonce")
+
+    restore_after_rotation(
+        cluster, tmp_path / "backup", lambda: send_message(device.credential, exchange)
+    )
+
+    assert exchange_secret(device) == 401
+
+
+def test_device_that_comes_second_to_a_copy_proves_the_reuse(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 512)])
+    cluster.run_cli("rotate", "cluster-secret")
+    assert exchange_secret(device) == 200
+
+    assert send_check_in(device.credential) == 409
+    assert send_message(device.credential, SecretExchange(b"another nonce")) == 401
+
+    (event,) = cluster.list_events("device_secret_rejected")
+    assert event["reason"] == "reused_secret"
+
+
+def test_key_that_cannot_be_saved_is_not_used(monkeypatch):
+    def fail_write(*_arguments):
+        raise OSError("no space left on device")
+
+    file = RenewalFile(storage := MemoryStorage(), b"secret", Observer())
+    with monkeypatch.context() as patch:
+        patch.setattr(storage, "replace", fail_write)
+        assert file.load_renewal_key() == b""
+
+    key = file.load_renewal_key()
+    assert key == RenewalFile(storage, b"secret", Observer()).load_renewal_key() != b""
