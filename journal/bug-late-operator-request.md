@@ -19,4 +19,8 @@ different devices are now independent.
 about 18 bytes per device that they name. Of two overlapping commands that contradict each other, one now fails. A node
 of 0.3.0 neither checks nor extends the log, and a request without the header is ordered only from its arrival.
 
+**Open.** A delayed request without the header changed nothing when its client's close arrived with it. On a connection
+that is still open, it undid a later `pause`. Its bytes equal those of a new request, so the only fix is to refuse every
+request of the documented form of 0.3.0. `test_abandoned_requests.py` has both cases, the second as an expected failure.
+
 **Test.** `tests/operations/test_request_order.py`, which takes the routes from a running node.
