@@ -149,7 +149,7 @@ def check_upload_budget(plan: Plan) -> None:
     """
     if not plan.shells[0].norm_bound:
         raise InputError(
-            f"norm_bound {plan.recipe.norm_bound} rounds to 0 in an update's unit of {1 / SCALE:.1e}"
+            f"norm_bound {plan.recipe.norm_bound} rounds to 0 in units of {1 / SCALE:.1e}"
         )
     contact_bytes = math.ceil(compute_contact_bytes(plan.shells[0].upload_bytes))
     margin_bytes = compute_margin_bytes(plan.daily_bytes)

@@ -23,7 +23,6 @@ from sparsefed.coordinator.state.records import (
     SECRETS_KEY,
     ClusterSecrets,
     DeviceRecord,
-    RetiredSecret,
     decode_value,
     encode_value,
     get_device_key,
