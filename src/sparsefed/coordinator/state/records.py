@@ -302,7 +302,7 @@ class Clock(Record, frozen=True):
     reached_time: float = 0.0
     """A recent cluster time, and so a lower bound after all machines have rebooted."""
     reboot_utc_offset: float | None = None
-    """`utc_offset` when all machines last rebooted, until a day has started at midnight."""
+    """`utc_offset` when all machines last rebooted, while their downtime may be unknown."""
     outage: tuple[float, float] | None = None
     """The start and the end of the last long period without a leader."""
 
