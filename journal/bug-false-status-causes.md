@@ -16,7 +16,6 @@ replaced records.
 only after the backoff.
 
 **Not fixed.** One restored meter and a reordered check-in send the same message, and a device that failed transfers
-have stopped sends none, so the diagnosis names them only as possibilities. The quality chart keeps the largest sample
-of each version, and so omits some late reports.
+have stopped sends none, so the diagnosis names them only as possibilities.
 
 **Tests.** `tests/operations/test_device_causes.py`, `tests/operations/test_cluster_outage.py`.

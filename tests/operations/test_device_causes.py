@@ -124,7 +124,6 @@ def test_replaced_devices_and_revoked_sites_are_not_counted(cluster, devices, tm
         assert page.locator("#devices td:first-child").all_inner_texts() == ["b", "c", "a"]
 
 
-@pytest.mark.xfail(strict=True, reason="the history keeps the largest sample of one scan")
 def test_quality_history_counts_a_late_report(cluster):
     early, late = cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
     cluster.start_next_round()
@@ -136,3 +135,8 @@ def test_quality_history_counts_a_late_report(cluster):
     cluster.client.get_fleet()
     history = cluster.client.list_quality(1)
     assert {item.version: item.tiers[128].report_count for item in history} == {0: 2, 1: 1}
+    with open_dashboard(cluster, 1280) as page:
+        points = page.locator("#quality polyline").get_attribute("points").split()
+    first_y, last_y = (float(points[index].split(",")[1]) for index in (0, -1))
+    assert first_y < last_y  # The ratios are 0.85 and 0.8, and y grows downward.
+    assert cluster.client.list_quality(1) == history

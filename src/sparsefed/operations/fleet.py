@@ -90,6 +90,6 @@ class FleetMonitor:
         ]
         # Earlier reports would make the first ones after a rollback look like another failure.
         later = [item for item in comparisons if item.version >= scan.rollback_version]
-        await store_quality(self._context.metadata, scan.reports)
+        await store_quality(self._context.metadata, scan.reports, scan.device_percents)
         comparisons = later or comparisons
         await update_model_health(self._context.metadata, comparisons, scan.untrained_version)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.coordinator.fleet.summary import MAXIMUM_IDENTIFIED_REPORT_COUNT
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
     MODEL_HEALTH_KEY,
@@ -124,30 +125,61 @@ def get_last_good_version(health: ModelHealth, head: Head) -> int:
     return health.last_good_version if is_version_retained(head, health.last_good_version) else 0
 
 
-async def store_quality(
-    metadata: MetadataStore, reports: Mapping[int, Mapping[int, ErrorReports]]
-) -> None:
-    """Merge one scan's `reports`, by version and tier, into the history.
+class _StoredQuality(VersionQuality, frozen=True):
+    device_numbers: dict[int, list[int]] = {}
+    """By tier, the devices whose reports are counted, if all are known. The API omits them."""
 
-    A device record holds only the latest report, and successive scans see it repeatedly. Keeping
-    the largest sample of each version and tier never counts a report twice.
+
+async def store_quality(
+    metadata: MetadataStore,
+    reports: Mapping[int, Mapping[int, ErrorReports]],
+    device_percents: Mapping[tuple[int, int], Mapping[int, int]] | None = None,
+) -> None:
+    """Merge one scan's `reports`, by version and tier, into the history."""
+    first_version = max(reports, default=0) - _HISTORY_LENGTH + 1
+    all_versions = sorted(version for version in reports if version >= first_version)
+    for start in range(0, len(all_versions), MAXIMUM_OPERATION_COUNT):
+        versions = all_versions[start : start + MAXIMUM_OPERATION_COUNT]
+        keys = list(map(get_quality_key, versions))
+        comparisons, puts = {}, {}
+        for version, key, entry in zip(versions, keys, await metadata.read(keys), strict=True):
+            record = stored = (
+                decode_value(_StoredQuality, entry.value) if entry else _StoredQuality(version, {})
+            )
+            for tier, sample in reports[version].items():
+                percents = (device_percents or {}).get((version, tier), {})
+                record = _merge_sample(record, tier, sample, percents)
+            if record != stored:
+                comparisons[key], puts[key] = entry.revision if entry else 0, encode_value(record)
+        if puts:
+            # After a conflict, another node has just stored the same scan.
+            await metadata.transact(comparisons, puts)
+
+
+def _merge_sample(
+    record: _StoredQuality, tier: int, sample: ErrorReports, percents: Mapping[int, int]
+) -> _StoredQuality:
+    """Count each device once, although successive scans see its latest report repeatedly.
+
+    Where the devices are unknown or too many to store, the larger sample stays.
     """
-    versions = sorted(reports)[-MAXIMUM_OPERATION_COUNT:]
-    keys = list(map(get_quality_key, versions))
-    comparisons, puts = {}, {}
-    for version, key, entry in zip(versions, keys, await metadata.read(keys), strict=True):
-        stored = decode_value(VersionQuality, entry.value).tiers if entry else {}
-        larger = {
-            tier: sample
-            for tier, sample in reports[version].items()
-            if sample.report_count > stored.get(tier, ErrorReports()).report_count
-        }
-        if larger:
-            comparisons[key] = entry.revision if entry else 0
-            puts[key] = encode_value(VersionQuality(version, stored | larger))
-    if puts:
-        # After a conflict, another node has just stored the same scan.
-        await metadata.transact(comparisons, puts)
+    stored, numbers = record.tiers.get(tier, ErrorReports()), record.device_numbers.get(tier, [])
+    if len(numbers) == stored.report_count and len(percents) == sample.report_count:
+        new_numbers, sample = sorted(percents.keys() - numbers), ErrorReports()
+        sample.merge(stored)
+        for number in new_numbers:
+            sample.add(percents[number])
+        is_small = sample.report_count <= MAXIMUM_IDENTIFIED_REPORT_COUNT
+        numbers = numbers + new_numbers if is_small else []
+    elif sample.report_count > stored.report_count:
+        numbers = []
+    else:
+        return record
+    return replace(
+        record,
+        tiers=record.tiers | {tier: sample},
+        device_numbers=record.device_numbers | {tier: numbers},
+    )
 
 
 async def read_quality(metadata: MetadataStore, last_version: int) -> list[VersionQuality]:
@@ -156,7 +188,8 @@ async def read_quality(metadata: MetadataStore, last_version: int) -> list[Versi
     entries = await metadata.read_range(
         get_quality_key(max(stop - _HISTORY_LENGTH, 0)), get_quality_key(stop)
     )
-    return [decode_value(VersionQuality, entry.value) for entry in entries]
+    records = (decode_value(_StoredQuality, entry.value) for entry in entries)
+    return [VersionQuality(record.version, record.tiers) for record in records]
 
 
 def pool_reports(

@@ -31,6 +31,7 @@ from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.version import format_version_code
 
+MAXIMUM_IDENTIFIED_REPORT_COUNT = 128  # Bounds the size of a record in the quality history.
 LAG_BOUNDS = (0, 1, 3, 7, 15, 31, 63, 127, 255, 511)
 """Inclusive upper bounds of the version lag buckets. One more bucket has no bound."""
 BUDGET_BOUNDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
@@ -183,6 +184,8 @@ class FleetScan:
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
             lambda: defaultdict(ErrorReports)
         )
+        self.device_percents: defaultdict[tuple[int, int], dict[int, int]] = defaultdict(dict)
+        """For each version and tier, the first of its `reports` by device number."""
 
     def add_device(self, record: DeviceRecord) -> None:
         view, classifier, contact = self.view, self._classifier, record.contact
@@ -239,6 +242,9 @@ class FleetScan:
         report = record.error_report
         if report and view.head.model_version <= report.version <= view.head.version:
             self.reports[report.version][record.tier].add(report.percent)
+            percents = self.device_percents[report.version, record.tier]
+            if len(percents) < MAXIMUM_IDENTIFIED_REPORT_COUNT:
+                percents[len(self.index) - 1] = report.percent
             if state is DeviceState.ACTIVE:
                 self._add_active_report(group, report)
 
