@@ -17,7 +17,11 @@ and 90 ms with 28, once with the model and once without. At that rate the 370,00
 
 **What stays.** The replay is therefore the default only for telemetry files with at most 2,000 test rows in all. Other
 runs need `--refit` or `evaluation.refit`, and otherwise say that their fits are frozen. Evaluations before the last, the
-ridge baseline and the days that set the fleet's first threshold always use frozen fits. No published figure changes.
+ridge baseline and the days that set the fleet's first threshold always use frozen fits.
+
+Frozen fits also found a weekly job in rows that an agent has dropped, and forecast 200 instead of 9. Those rows are now
+missing from the view. That can change the published figures of sets with over 28 days or 12,096 rows before the test
+period, which were not measured again.
 
 **Rejected.** A limit of 6,000 rows made a small simulation of the tests take 201 s. Refitting every 12 rows would cost a
 twelfth, but still equal no agent. The fits cannot be updated incrementally: each row changes the scaling and the folds.

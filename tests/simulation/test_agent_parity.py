@@ -119,3 +119,12 @@ def test_due_job_keeps_its_flag_under_a_fleet_threshold():
     predictor = model.create_predictor(MODEL, TRAINING_ROW_COUNT)
     surges = predictor.predict_surges(np.array([job_row - 3]))
     assert surges.select_flags(None).tolist() == surges.select_flags(0.95).tolist() == [True]
+
+
+def test_job_is_not_forecast_from_rows_that_an_agent_has_dropped(tmp_path):
+    telemetry = replace(generate_office(1, 78, 2, 20), interval_seconds=60)
+    row_count, week_row_count = telemetry.row_count - 10, 7 * 1_440
+    for start in row_count + 2 - week_row_count * np.array([1, 2]):
+        telemetry.values[start : start + 30, 0] = 2_000 + np.arange(30)
+    expected = emit_forecast(tmp_path, telemetry, row_count)
+    assert simulate_forecast(telemetry, row_count, row_count) == pytest.approx(expected, rel=1e-4)

@@ -100,12 +100,15 @@ class BuiltInModel:
         fitted_history = self._views.get_history(row_count)
         fitted_forecaster = self._create_forecaster(lambda: fitted_history)
         guard = fitted_forecaster.fit_guard(model)
+        capacity = get_history_capacity(self._telemetry.interval_seconds)
 
         def generate_forecasters(origin_rows: Rows) -> Iterator[tuple[Mask, Forecaster, Telemetry]]:
             for mask, history, view in self._views.generate_views(row_count, origin_rows):
                 forecaster = fitted_forecaster
                 if not np.array_equal(history.values, fitted_history.values, equal_nan=True):
                     forecaster = Forecaster(manifest, partial(dataclasses.replace, history))
+                # The schedule and the bounds must not see rows that an agent has dropped.
+                view.values[: max(min(row_count - capacity, origin_rows.min()), 0)] = np.nan
                 yield mask, forecaster, view
 
         def predict(origin_rows: Rows) -> Floats:
