@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import structlog
+from msgspec import field
 from msgspec.structs import replace
 
 from sparsefed.coordinator.fleet.summary import MAXIMUM_IDENTIFIED_REPORT_COUNT
@@ -126,7 +127,7 @@ def get_last_good_version(health: ModelHealth, head: Head) -> int:
 
 
 class _StoredQuality(VersionQuality, frozen=True):
-    device_numbers: dict[int, list[int]] = {}
+    device_numbers: dict[int, list[int]] = field(default_factory=dict)
     """By tier, the devices whose reports are counted, if all are known. The API omits them."""
 
 
