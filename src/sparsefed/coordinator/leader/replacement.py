@@ -8,6 +8,7 @@ import structlog
 from msgspec.structs import asdict, replace
 
 from sparsefed.budget.pace import Pace
+from sparsefed.budget.planner import check_cohort_size
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings, apply_changes
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
@@ -48,6 +49,7 @@ def plan_new_model(
     control = apply_settings(manifest, view, apply_changes(settings, changes))
     if not resumed:
         check_checkpoint_size(manifest)
+    check_cohort_size(control.plan, control.settings)
     check_sites(view.sites, manifest, control)
     return control
 
