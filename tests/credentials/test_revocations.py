@@ -225,3 +225,34 @@ def test_first_key_of_a_device_that_is_already_revoked_is_revoked(cluster, tmp_p
     assert list_valid_devices(cluster) == {"a": None}
     assert "was revoked, and is now valid" in replace_unit(cluster, "a", KEY)
     assert list_valid_devices(cluster) == {"a": KEY}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restore-matches-revocations-by-number.md")
+def test_revoked_key_stays_revoked_under_another_device_number(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", first_path := tmp_path / "first")
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("backup", "--output", second_path := tmp_path / "second")
+    restore_backup(cluster, first_path)
+    provision_unit(cluster, "b", SPARE_KEY)
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("revoke", "--device=a")
+
+    restore_backup(cluster, second_path)
+
+    assert list_valid_devices(cluster) == {"kept": None}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restore-matches-revocations-by-number.md")
+def test_replacement_with_the_number_of_a_revoked_unit_stays_valid(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("revoke", "--device=a")
+    restore_backup(cluster, path)
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+    cluster.read_output("backup", "--output", path)
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster) == {"kept": None, "a": None}
