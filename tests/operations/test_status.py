@@ -133,3 +133,17 @@ async def test_repeated_scans_count_each_report_once(tmp_path):
     (quality,) = await read_quality(store, last_version=5)
     await store.close()
     assert quality.tiers == {128: ErrorReports(3, 240), 256: ErrorReports(1, 90)}
+
+
+@pytest.mark.parametrize(
+    "early_count",
+    [128, pytest.param(129, marks=pytest.mark.xfail(strict=True, reason="too many to list"))],
+)
+async def test_late_reports_are_added_to_a_large_sample(tmp_path, early_count):
+    store = SqliteStore(tmp_path / "metadata.sqlite")
+    for numbers, percent in ((range(early_count), 80), (range(200, 300), 120)):
+        sample = ErrorReports(len(numbers), percent * len(numbers))
+        await store_quality(store, {5: {128: sample}}, {(5, 128): dict.fromkeys(numbers, percent)})
+    (quality,) = await read_quality(store, last_version=5)
+    await store.close()
+    assert quality.tiers[128].percent_counts == {80: early_count, 120: 100}
