@@ -10,8 +10,12 @@
 consecutive days, or as many and three such rows. One or two rows count as a day only at an end of the file. Otherwise the
 other rows decide, and the date is an invalid row, or the file is ambiguous. Both errors name `date_order`.
 
-**Cost.** A file with one day up to the 12th, a gap, and one or two rows after the 12th needs a third row or the option.
+**Failed attempt.** That rule alone refused 20 of 700 valid files with sparse dates that were read before: 4 July and
+4 August are consecutive days if swapped. Such dates now also decide if only their order sorts the rows, and two rows
+count as three if their order sorts them.
+
+**Cost.** A file with one day up to the 12th, a gap, and one row after the 12th needs a second row or the option.
 A last row that is corrupted from the 12th to the 13th equals a real first row of that day, and still decides.
 
 **Tests.** `test_one_corrupt_date_does_not_swap_day_and_month`, `test_corrupt_date_never_decides_the_order`,
-`test_first_row_of_the_thirteenth_decides_the_order`.
+`test_first_row_of_the_thirteenth_decides_the_order`, `test_sorted_sparse_dates_decide_the_order`.

@@ -469,3 +469,24 @@ def test_corrupt_date_never_decides_the_order(tmp_path, pattern, date, interval_
 def test_first_row_of_the_thirteenth_decides_the_order(read_lines):
     lines = [f"{12 + hour // 24}/3/2026 {hour % 24:02}:00,{LOADS[hour]}" for hour in range(25)]
     assert read_lines("time,load", lines).end_time == datetime(2026, 3, 13, tzinfo=UTC).timestamp()
+
+
+@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y"])
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    "hours",
+    [
+        [24 * day for day in (0, 1, 2, 7, 21, 25, 32, 34, 36, 38)],
+        [24 * day for day in (0, 2, 4, 6, 20, 31, 33, 35, 37)],
+        [*range(24), 400, 401],
+    ],
+)
+def test_sorted_sparse_dates_decide_the_order(read_lines, pattern, step, hours):
+    start_time = datetime(2026, 7, 3, tzinfo=UTC).timestamp()
+    times = [datetime.fromtimestamp(start_time + 3_600 * hour, UTC) for hour in hours[::step]]
+    actual, expected = (
+        read_lines("time,load", [f"{time:{form} %R},{LOADS[i]}" for i, time in enumerate(times)])
+        for form in (pattern, "%F")
+    )
+    np.testing.assert_array_equal(actual.timestamps, expected.timestamps)
+    np.testing.assert_array_equal(actual.values, expected.values)

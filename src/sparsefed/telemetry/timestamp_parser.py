@@ -236,14 +236,23 @@ def _count_consecutive_days(days: Iterable[date]) -> int:
     return sum(ordinal + 1 in ordinals for ordinal in ordinals)
 
 
+def _are_sorted(row_dates: list[tuple[str, ...]], days: dict[tuple[str, ...], date]) -> bool:
+    """Return whether the `row_dates` that are in `days` only ascend or only descend."""
+    row_days = [days[fields] for fields in row_dates if fields in days]
+    return sorted(row_days) in (row_days, row_days[::-1])
+
+
 def _find_doubtful_dates(row_dates: list[tuple[str, ...]]) -> set[tuple[str, ...]]:
     """Return the dates that exclude one order of day and month, but may just as well be corrupt."""
     dates, doubtful_dates = set(row_dates), set()
     readings = _parse_valid_dates(dates, "day_first"), _parse_valid_dates(dates, "month_first")
     for days, other_days in (readings, readings[::-1]):
+        is_sorted = _are_sorted(row_dates, days)
+        if is_sorted and len(days) == len(dates) and not _are_sorted(row_dates, other_days):
+            continue
         exclusive_dates = days.keys() - other_days.keys()
         row_count = sum(fields in exclusive_dates for fields in row_dates)
-        is_confirmed = row_count >= _CONFIRMING_ROW_COUNT
+        is_confirmed = row_count + is_sorted >= _CONFIRMING_ROW_COUNT
         # Only the first or the last day of a file can really have so few rows.
         ignored_dates = set() if is_confirmed else exclusive_dates - {row_dates[0], row_dates[-1]}
         count = _count_consecutive_days(days[fields] for fields in days.keys() - ignored_dates)
