@@ -12,4 +12,7 @@ count none twice. A scan also stored only as many versions as fit one transactio
 **Cost.** Up to 128 device numbers for each version and tier. Above that, and for a record of an earlier release, the
 largest sample still stays: listing a large fleet would take megabytes, and the chart shows only the sample's mean.
 
-**Test.** `test_quality_history_counts_a_late_report`, which reads the chart in Chromium.
+**Open.** 129 reports of 80% and 100 late ones of 120% give 0.80 instead of 0.97.
+
+**Tests.** `test_quality_history_counts_a_late_report`, which reads the chart in Chromium, and
+`test_late_reports_are_added_to_a_large_sample`, which is expected to fail above the limit.
