@@ -21,6 +21,7 @@ class RecordingAgent(sparsefed.Observer):
         self.check_ins = []
         self.verdicts = []
         self._changes = []
+        self.wait_replies = []
 
     def run_until(self, stop_event):
         """Run until a new update is about to be "sent", is "answered", or its verdict is "saved".
