@@ -1,5 +1,6 @@
 """`sparsefed backup` and `sparsefed restore` on real clusters, with scripted devices."""
 
+import itertools
 import os
 from unittest import mock
 
@@ -159,6 +160,25 @@ def test_replacement_of_a_revoked_device_keeps_its_credential(cluster, tmp_path)
 
     assert cluster.client.enroll_devices([("a", "Oslo", 256)]) == [credential]
     assert cluster.client.get_device_records([0])[0].revoked
+
+
+def test_backup_outlasts_its_hold_if_it_needs_only_retained_versions(
+    cluster, tmp_path, monkeypatch
+):
+    def expire_hold():
+        train_rounds(cluster, HOLD_VERSION_COUNT + 1)
+        wait_until(lambda: not any(cluster.config.directory.glob("data/*/blobs/segment.0.*")))
+
+    def post_with_stall(client, path, batches, response_type):
+        *pointers, last_pointer = itertools.chain(*batches)
+        yield client.request_binary("POST", path, pointers, response_type)
+        expire_hold()
+        yield client.request_binary("POST", path, [last_pointer], response_type)
+
+    monkeypatch.setattr("sparsefed.operations.backup.transfer.post_in_parallel", post_with_stall)
+
+    assert create_backup(cluster.client, tmp_path / "file").head.version == 3
+    assert "is intact" in cluster.read_output("restore", tmp_path / "file", "--verify-only")
 
 
 def test_hold_of_an_abandoned_backup_expires(cluster):

@@ -22,18 +22,17 @@ async def create_hold(metadata: MetadataStore, name: str, hold: BlobHold) -> Non
     await metadata.transact({}, {key: encode_value(hold)}, list(map(get_key_range, expired_keys)))
 
 
-async def renew_hold(metadata: MetadataStore, name: str, head_version: int) -> None:
+async def renew_hold(metadata: MetadataStore, name: str, head_version: int) -> bool:
+    """Return False if the hold has expired. It stays so, because its blobs may be deleted."""
     (entry,) = await metadata.read([BLOB_HOLD_PREFIX + name])
     if entry is None:
         raise InputError("the backup stalled, or the cluster was restored meanwhile; repeat it")
     if _is_expired(hold := decode_value(BlobHold, entry.value), head_version):
-        raise InputError(
-            f"the backup stalled for over {HOLD_VERSION_COUNT} versions, so the cluster no longer "
-            "keeps its data; repeat it, on a slow link after 'sparsefed pause'"
-        )
+        return False
     if hold.version < head_version:
         value = encode_value(replace(hold, version=head_version))
         await metadata.transact({entry.key: entry.revision}, {entry.key: value})
+    return True
 
 
 async def delete_hold(metadata: MetadataStore, name: str) -> None:

@@ -9,7 +9,7 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from sparsefed.coordinator.state.blob_holds import delete_hold, renew_hold
+from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT, delete_hold, renew_hold
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import (
@@ -28,7 +28,7 @@ from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
-from sparsefed.storage.blobs import BlobPointer
+from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError
 from sparsefed.version import VERSION_CODE
 
 BodyT = TypeVar("BodyT")
@@ -72,16 +72,25 @@ class BackupRoutes:
         contents = await read_contents(self._context, self._node, backup_id, version)
         return await _send_response(request, contents)
 
-    async def _renew_hold(self, request: web.Request) -> None:
+    async def _renew_hold(self, request: web.Request) -> bool:
         head = (await read_view(self._context)).head
-        await renew_hold(self._context.metadata, request.match_info["id"], head.version)
+        return await renew_hold(self._context.metadata, request.match_info["id"], head.version)
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])
         if not all(KEY_PATTERN.fullmatch(pointer.key) for pointer in pointers):
             raise InputError("the request has an invalid blob key")
-        await self._renew_hold(request)
-        blobs = {item.key: memoryview(await self._context.blobs.read(item)) for item in pointers}
+        # The blobs of the retained versions, which are most of a backup, outlast its hold.
+        is_held, store = await self._renew_hold(request), self._context.blobs
+        try:
+            blobs = {item.key: memoryview(await store.read(item)) for item in pointers}
+        except BlobUnavailableError as error:
+            if is_held:
+                raise
+            raise InputError(
+                f"the backup stalled for over {HOLD_VERSION_COUNT} versions, so the cluster no "
+                "longer keeps its data; repeat it, on a slow link after 'sparsefed pause'"
+            ) from error
         return await _send_response(request, messages.BlobBatch(blobs))
 
     async def _read_page(self, request: web.Request) -> web.StreamResponse:
