@@ -1,5 +1,6 @@
 """Nodes recover from corrupt files in their data directories, without an operator."""
 
+import json
 import random
 
 import pytest
@@ -73,8 +74,11 @@ async def test_cold_start_with_every_file_of_one_node_corrupt(cluster, client, c
 
 
 async def test_json_files_are_restored_on_all_nodes_and_the_data_is_kept(cluster, client):
-    cluster.stop()
     nodes = cluster.nodes.values()
+    # The leader adds the release to the membership shortly after the first start.
+    paths = [node.data_directory / "membership.json" for node in nodes]
+    wait_until(lambda: all(json.loads(path.read_bytes()).get("release") for path in paths))
+    cluster.stop()
     expected = {
         path: path.read_bytes() for node in nodes for path in node.data_directory.glob("*.json")
     }
