@@ -10,7 +10,7 @@ Independent readers listed these in 0.3.0.
 | The count of batches | At most 289 and 406 | At most the seeded 281 and 315. The second was 289 before batches were limited to 64 requests, which is a choice of latency |
 | `bench fleet` | Any shed contact passed | Each must have been refused for its timing. `verified` also needs a fast machine, so no test can demand it |
 | `test_operation_limit_is_the_same_for_reads_and_writes` | Failed once with `FailoverError` | It repeats a write whose outcome is unknown, as the store's contract demands, and compares each revision and value |
-| The privacy test | Random bytes matched a marker in about 1 of 2,000 runs (estimated) | A match must recur in a second cluster, which has the same seed and other keys |
+| The privacy test | Random bytes matched a marker in about 1 of 2,000 runs (estimated) | Unchanged. Requiring a match in a second cluster was undone, because it would pass a sporadic leak |
 | The checker's mass rule | A tolerance of 2% | Exact |
 
 These stay, because the stricter assertion would contradict another promise:

@@ -237,3 +237,13 @@ def test_first_version_is_fitted_by_the_poll_before_its_training(tmp_path):
     firmware.host.poll()  # No time has passed since the last one.
     line = firmware.list_lines()[-1]
     assert (line["model_version"], line["source"]) == (1, "model")
+
+
+@pytest.mark.xfail(strict=True, reason="the guard is refitted only while idle")
+def test_busy_device_refits_its_guard(tmp_path):
+    firmware = Firmware(tmp_path, row_count=10)
+    firmware.host.is_busy = lambda: True
+    for row, noise in enumerate(np.random.default_rng(0).uniform(0.95, 1.05, 90)):
+        firmware.add_rows(1, (30 if row % 6 < 3 else 15) * noise, 20 + row % 5)
+        firmware.host.sleep(0.001)
+    assert firmware.list_lines()[-1]["source"] == "regression"

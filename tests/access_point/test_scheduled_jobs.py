@@ -12,6 +12,7 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.schedule import Schedule
 from sparsefed.protocol.credentials import Credential
+from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions
 from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
 
@@ -123,3 +124,19 @@ def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):
     agent = Agent(Credential("device", 0, 128, b"", (), "", 0, 100_000), manifest, MemoryStorage())
     ForecastHost(agent, path, ReadOptions(), output).write_forecasts()
     assert json.loads(output.getvalue())["forecast"] == pytest.approx(400, rel=0.15)
+
+
+@pytest.mark.parametrize(("run_count", "row_count"), [(2, 6), (4, 6), (2, 24)])
+@pytest.mark.xfail(strict=True, reason="a job's size is only a lower bound")
+def test_running_job_is_not_forecast_above_its_size(run_count, row_count):
+    generator, first_row = np.random.default_rng(0), run_count * ROWS_PER_DAY + 100
+    rows = np.arange(first_row + row_count)
+    noise = np.convolve(generator.normal(0, 0.2, len(rows)), 0.7 ** np.arange(20))[: len(rows)]
+    levels = np.exp(np.sin(2 * np.pi * (rows - 130) / ROWS_PER_DAY) + noise)
+    values = np.column_stack([levels / 2, np.rint(4 * levels)]).astype(np.float32)
+    is_job = (rows - 100) % ROWS_PER_DAY < row_count
+    values[is_job, 0] = generator.uniform(198, 202, is_job.sum())
+    telemetry = Telemetry(1_769_990_400, 300, ("downlink_mbps", "client_count"), values)
+    manifest = create_manifest(ForecasterConfig(15_000))
+    lines = replay_rows(manifest, telemetry, range(first_row - HORIZON_STEPS, first_row + 2))[0]
+    assert [line.forecast for line in lines] == pytest.approx([200] * 5, rel=0.05)

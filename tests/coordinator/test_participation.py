@@ -148,6 +148,14 @@ async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, re
     assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
 
 
+@pytest.mark.xfail(strict=True, reason="a round with a quorum starts no scan")
+async def test_remnant_that_reaches_the_quorum_is_held_before_the_regular_scan(fleet):
+    await fleet.run_rounds(DEVICE_COUNT, 18)
+    remnant_count = int(0.45 * DEVICE_COUNT)
+    await fleet.run_rounds(remnant_count, 6)
+    assert (await fleet.run_rounds(remnant_count, 6))[1] == 0
+
+
 @pytest.mark.parametrize("is_revoked", [False, True])
 async def test_training_resumes_after_a_permanent_shrink(fleet, is_revoked):
     remnant_count = DEVICE_COUNT // 6

@@ -97,6 +97,22 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     assert exchange_secret(device) == 401
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has the earlier key")
+def test_restore_admits_a_renewal_key_from_after_the_backup(cluster, agent, tmp_path):
+    agent.train_once()
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    (agent.directory / "renewal-key").unlink()
+    agent.train_once()
+    storage = MemoryStorage()
+    storage.replace("renewal-key", [(agent.directory / "renewal-key").read_bytes()])
+    key = RenewalFile(storage, agent.credential.secret, Observer()).load_renewal_key()
+    cluster.run_cli("rotate", "cluster-secret")
+
+    cluster.restore_to_empty_disks(tmp_path / "backup")
+
+    assert send_message(agent.credential, SecretExchange(b"nonce", key)) == 200
+
+
 def test_device_that_comes_second_to_a_copy_proves_the_reuse(cluster):
     (device,) = cluster.enroll([("ap", "Oslo", 512)])
     cluster.run_cli("rotate", "cluster-secret")

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -74,16 +75,24 @@ def wait_for_stray_packets(relay):
 
 
 def measure_day(
-    directory, faults=(), loss=0.0, scenario="download", daily_bytes=DAILY_BYTES, mtu=1_500
+    directory,
+    faults=(),
+    loss=0.0,
+    scenario="download",
+    daily_bytes=DAILY_BYTES,
+    mtu=1_500,
+    has_ipv6=False,
+    has_load_balancer=False,
 ):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
     if scenario == "offer":
         table = [generator.random() for _ in range(2_700)]
         manifest = dataclasses.replace(MANIFEST, attributes={"table": table})
-    gateway_end = device_link.create_interface(GATEWAY_ADDRESS, mtu)
+    gateway_end = device_link.create_interface(GATEWAY_ADDRESS, mtu, has_ipv6)
+    host = device_link.IPV6_ADDRESSES[GATEWAY_ADDRESS] if has_ipv6 else GATEWAY_ADDRESS
     with contextlib.ExitStack() as stack:
-        coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, GATEWAY_ADDRESS)
+        coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, host)
         stack.enter_context(coordinator)
         if scenario == "offer":
             coordinator.restore_metadata(coordinator.copy_metadata())
@@ -103,7 +112,13 @@ def measure_day(
         if scenario == "portal":
             portal = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
             replace_credential(device, addresses=(portal.address,))
-        ends = [gateway_end, device_link.create_interface(device_link.DEVICE_ADDRESS, mtu)]
+        if has_load_balancer:
+            load_balancer = stack.enter_context(Relay(credential.addresses[0], GATEWAY_ADDRESS))
+            replace_credential(device, addresses=(load_balancer.address,))
+        ends = [
+            gateway_end,
+            device_link.create_interface(device_link.DEVICE_ADDRESS, mtu, has_ipv6),
+        ]
         relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
         spend_budget(device, generator, 0.1 if scenario == "training" else 0)
         wait_for_stray_packets(relay)
@@ -151,6 +166,19 @@ def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
     assert interface_bytes > meter.daily_bytes / 5
 
 
+def assert_budget_holds(tmp_path, faults, daily_bytes, **options):
+    """Measure a separate day for each of `faults`, because one packet can decide a single run."""
+
+    def measure_fault(index):
+        directory = tmp_path / str(index)
+        directory.mkdir()
+        return measure_day(directory, [faults[index]], daily_bytes=daily_bytes, **options)[0]
+
+    with ThreadPoolExecutor(4) as executor:
+        sizes = executor.map(lambda index: run_in_thread(measure_fault, index), range(len(faults)))
+        assert max(sizes) <= daily_bytes
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the budget cannot spare three retransmissions"
 )
@@ -162,3 +190,15 @@ def test_smallest_budget_holds_if_the_uplink_fails_in_a_download(tmp_path):
         faults = [LinkFault(start_bytes, False, True, 3.5)]
         interface_bytes, _ = run_in_thread(measure_day, directory, faults, 0.0, "download", 9_230)
         assert interface_bytes <= 9_230
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway assumes IPv4 headers")
+def test_small_budget_holds_with_ipv6(tmp_path):
+    faults = [LinkFault(n, False, is_cut, 3.5) for n in (4_150, 5_050) for is_cut in (False, True)]
+    assert_budget_holds(tmp_path, faults, 9_230, has_ipv6=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gateways limit retransmissions")
+def test_small_budget_holds_behind_a_load_balancer(tmp_path):
+    faults = [LinkFault(n, False, True, 15.0) for n in (4_200, 5_000)]
+    assert_budget_holds(tmp_path, faults, 9_230, has_load_balancer=True)

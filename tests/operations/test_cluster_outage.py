@@ -28,11 +28,23 @@ OUTAGE_SECONDS = 300
 async def test_outage_explains_only_the_check_ins_that_it_prevented(
     tmp_path, due_seconds, elapsed_seconds, activity
 ):
+    end = OUTAGE_SECONDS + elapsed_seconds
+    await assert_activity(tmp_path, range(OUTAGE_SECONDS, end, 10), end, due_seconds, activity)
+
+
+@pytest.mark.parametrize(("due_seconds", "end"), [(320, 450), (420, 700)])
+@pytest.mark.xfail(strict=True, reason="successive outages count as one")
+async def test_earlier_outage_explains_no_later_check_in(tmp_path, due_seconds, end):
+    leader_seconds = [*range(OUTAGE_SECONDS, 401, 10), *range(440, end, 10)]
+    await assert_activity(tmp_path, leader_seconds, end, due_seconds, "unreachable")
+
+
+async def assert_activity(tmp_path, leader_seconds, end, due_seconds, activity):
     context = (await CoordinatorHarness.create(tmp_path)).context
     view = await read_view(context)
     await context.metadata.close()
-    clock, end = Clock(view.clock.day), OUTAGE_SECONDS + elapsed_seconds
-    for seconds in (0, *range(OUTAGE_SECONDS, end, 10)):
+    clock = Clock(view.clock.day)
+    for seconds in (0, *leader_seconds):
         reading = ClockReading(boot_id="boot", uptime=seconds, wall_time=view.time + seconds)
         clock = compute_clock(clock, {"node0": reading})
     scan = FleetScan(dataclasses.replace(view, clock=clock, time=view.time + end), 0, 0)

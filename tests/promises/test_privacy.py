@@ -89,8 +89,7 @@ def test_search_finds_a_marker_at_any_offset(encoded):
         assert find_markers(bytes(offset) + encoded) == {PEAK_TARGET}
 
 
-def find_markers_in_new_cluster(tmp_path, monkeypatch):
-    tmp_path.mkdir()
+def test_no_marker_is_in_a_request_or_on_a_nodes_disk(tmp_path, monkeypatch):
     write_telemetry(tmp_path / "telemetry")
     request_directory, cluster_directory = tmp_path / "requests", tmp_path / "cluster"
     request_directory.mkdir()
@@ -101,17 +100,8 @@ def find_markers_in_new_cluster(tmp_path, monkeypatch):
     requests = b"".join(path.read_bytes() for path in request_directory.iterdir())
     assert status == 0
     assert requests.count(b"POST / HTTP/1.1") >= 2 * report["updates"]["applied"] > DEVICE_COUNT
+    assert find_markers(requests) == set()
     paths = [*cluster_directory.rglob("*"), *(tmp_path / "output" / "logs").iterdir()]
     assert any(path.name.startswith("moves.") for path in paths)
-    contents = [requests, *(path.read_bytes() for path in paths if path.is_file())]
-    return set().union(*map(find_markers, contents))
-
-
-def test_no_marker_is_in_a_request_or_on_a_nodes_disk(tmp_path, monkeypatch):
-    markers = find_markers_in_new_cluster(tmp_path / "first", monkeypatch)
-    if markers:
-        # Random keys and digests match a marker in about 1 of 2,000 runs. They differ between
-        # clusters, whereas the seeded simulation would leak the same marker again.
-        monkeypatch.undo()
-        markers &= find_markers_in_new_cluster(tmp_path / "second", monkeypatch)
-    assert markers == set()
+    found = {path: find_markers(path.read_bytes()) for path in paths if path.is_file()}
+    assert {path: markers for path, markers in found.items() if markers} == {}

@@ -21,8 +21,17 @@ SIGNAL_SENDERS = {
     "ctrl-c": lambda process_id: os.killpg(process_id, signal.SIGINT),
     "terminate": lambda process_id: os.kill(process_id, signal.SIGTERM),
     "terminate group": lambda process_id: os.killpg(process_id, signal.SIGTERM),
+    "hang up": lambda process_id: os.killpg(process_id, signal.SIGHUP),
     "kill": lambda process_id: os.kill(process_id, signal.SIGKILL),
 }
+
+
+@pytest.fixture(autouse=True)
+def enable_sighup():
+    """A command would inherit the ignored signal of a test run under nohup."""
+    previous_handler = signal.signal(signal.SIGHUP, lambda *_: None)
+    yield
+    signal.signal(signal.SIGHUP, previous_handler)
 
 
 @contextlib.contextmanager
@@ -69,6 +78,11 @@ def end_command(process, send_signal):
         ("Enrolling", "ctrl-c"),
         ("Training", "ctrl-c"),
         ("Training", "terminate"),
+        pytest.param(
+            "Training",
+            "hang up",
+            marks=pytest.mark.xfail(strict=True, reason="SIGHUP has no handler"),
+        ),
         ("Training", "kill"),
     ],
 )

@@ -263,3 +263,38 @@ async def test_no_flipped_bit_changes_a_result(path):
         shutil.rmtree(path.parent)
 
     assert detected_count > 150
+
+
+@pytest.mark.parametrize("suffix", ["", "-wal"])
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.xfail(strict=True, reason="no commit checks that its files are linked")
+async def test_commit_to_an_unlinked_file_is_not_confirmed(tmp_path, suffix, is_replaced):
+    errors, path = [], tmp_path / f"unlinked.sqlite{suffix}"
+    store = SqliteStore(tmp_path / "unlinked.sqlite", errors.append)
+    await store.transact({}, {"first": b"1"})
+    content = path.read_bytes()
+    path.unlink()
+    if is_replaced:
+        path.write_bytes(content)
+
+    with pytest.raises(CorruptMetadataError, match=f"{path.name} was deleted or replaced"):
+        await store.transact({}, {"second": b"2"})
+    await store.close()
+    assert len(errors) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="no commit checks that its files are linked")
+async def test_commits_in_a_deleted_log_are_saved(tmp_path):
+    (tmp_path / "running").mkdir()
+    store = SqliteStore(tmp_path / "running/unlinked.sqlite")
+    await store.transact({}, {"first": b"1"})
+    (tmp_path / "running/unlinked.sqlite-wal").unlink()
+    with pytest.raises(CorruptMetadataError):
+        await store.transact({}, {"second": b"2"})
+    shutil.copytree(tmp_path / "running", tmp_path / "killed")
+    await store.close()
+
+    store = SqliteStore(tmp_path / "killed/unlinked.sqlite")
+    [entry] = await store.read(["first"])
+    await store.close()
+    assert entry.value == b"1"

@@ -390,3 +390,30 @@ def test_expired_samples_are_freed_without_a_loss_at_a_wrong_date(
     follower.close()
     row_count = 28 * 86_400 // interval_seconds + 1
     assert values.tolist() == [index % 7 for index in range(30_020 - row_count, 30_020)]
+
+
+@pytest.mark.xfail(strict=True, reason="each reread keeps its duplicate rows")
+def test_memory_does_not_grow_with_each_replacement_of_the_file(path, follower):
+    sizes = []
+    tracemalloc.start()
+    try:
+        for start in range(12):
+            path.with_suffix(".new").write_text(HEADER + format_rows(start, start + 3_000))
+            path.with_suffix(".new").replace(path)
+            follower.poll()
+            sizes.append(tracemalloc.get_traced_memory()[0])
+    finally:
+        tracemalloc.stop()
+    assert sizes[-1] - sizes[2] < 50_000
+    assert (follower.new_times.tolist(), follower.faults) == ([START_TIME + 60 * 3_010], {})
+    np.testing.assert_array_equal(poll_loads(follower), range(3_011))
+
+
+@pytest.mark.xfail(strict=True, reason="one row gives no interval")
+def test_last_row_years_ahead_has_the_interval_of_the_earlier_rows(path, follower):
+    path.write_text(HEADER + format_rows(0, 600) + format_rows(4_000_000, 4_000_001))
+    telemetry = follower.start()
+    assert (telemetry.row_count, telemetry.interval_seconds) == (1, 60)
+    assert list(follower.faults) == [FileFault.WRONG_DATES]
+    append_text(path, format_rows(600, 601))
+    np.testing.assert_array_equal(poll_loads(follower), range(601))

@@ -44,7 +44,7 @@ class ThreadedCoordinator:
                 number,
                 tier,
                 self._harness.secrets[number],
-                (f"{host}:{port}",),
+                (f"[{host}]:{port}" if ":" in host else f"{host}:{port}",),
                 config.get_authority_path("device").read_text(),
                 self.view.clock.day,
                 self.view.control.plan.daily_bytes,

@@ -22,6 +22,7 @@ from typing import NamedTuple
 import pytest
 
 GATEWAY_ADDRESS, DEVICE_ADDRESS = "10.0.0.1", "10.0.0.2"
+IPV6_ADDRESSES = {GATEWAY_ADDRESS: "fd00::1", DEVICE_ADDRESS: "fd00::2"}
 
 _CLONE_NEWNET = 0x40000000
 _TUNSETIFF = 0x400454CA
@@ -47,8 +48,8 @@ def require_namespaces():
         pytest.skip("network namespaces need CAP_SYS_ADMIN")
 
 
-def create_interface(address, mtu=1_500):
-    """Enter a new namespace whose only traffic is IPv4 on `link0`. Return its descriptor."""
+def create_interface(address, mtu=1_500, has_ipv6=False):
+    """Enter a new namespace whose only traffic is TCP on `link0`. Return its descriptor."""
     enter_new_namespace()
     descriptor = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH22x", b"link0", _IFF_TAP | _IFF_NO_PI))
@@ -59,8 +60,12 @@ def create_interface(address, mtu=1_500):
         link set link0 multicast off up
         link set lo up
         neighbour add {peer} lladdr {_MAC_ADDRESSES[peer]} dev link0
-    """
-    subprocess.run(["ip", "-batch", "-"], input=commands.strip(), text=True, check=True)
+    """.strip()
+    if has_ipv6:
+        commands += f"""
+            address add {IPV6_ADDRESSES[address]}/64 dev link0 nodad
+            neighbour add {IPV6_ADDRESSES[peer]} lladdr {_MAC_ADDRESSES[peer]} dev link0"""
+    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
     return descriptor
 
 
