@@ -6,9 +6,9 @@ import pytest
 
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.observer import Observer
-from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
-from sparsefed.protocol.messages import SecretExchange
+from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, SecretExchange
 from tests.support.devices.credential_agents import (
     RenewingAgent,
     exchange_secret,
@@ -97,7 +97,6 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     assert exchange_secret(device) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup has the earlier key")
 def test_restore_admits_a_renewal_key_from_after_the_backup(cluster, agent, tmp_path):
     agent.train_once()
     cluster.run_cli("backup", "--output", tmp_path / "backup")
@@ -111,6 +110,41 @@ def test_restore_admits_a_renewal_key_from_after_the_backup(cluster, agent, tmp_
     cluster.restore_to_empty_disks(tmp_path / "backup")
 
     assert send_message(agent.credential, SecretExchange(b"nonce", key)) == 200
+
+
+@pytest.mark.parametrize("has_renewed", [False, True])
+def test_agent_with_a_key_from_after_the_backup_trains_after_a_restore(
+    cluster, agent, tmp_path, has_renewed
+):
+    agent.train_once()
+    (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    (agent.directory / "renewal-key").unlink()
+    agent.train_once()
+    if has_renewed:
+        cluster.run_cli("rotate", "cluster-secret")
+        agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+    cluster.restore_to_empty_disks(tmp_path / "backup")
+    assert exchange_secret(copy) == 401
+    assert send_message(copy.credential, SecretExchange(b"nonce", bytes(24))) == 401
+    secret = agent.credential.secret
+
+    agent.run_until("saved")
+
+    assert agent.credential.secret != secret
+
+
+def test_tag_admits_no_earlier_key_for_an_exposed_secret(cluster, agent):
+    agent.train_once()
+    storage, path = DirectoryStorage(agent.directory), agent.directory / "renewal-key"
+    key = RenewalFile(storage, agent.credential.secret, Observer()).load_renewal_key()
+    assert len(key) > RENEWAL_KEY_BYTES
+    path.unlink()
+    agent.train_once()
+    expose_secret(cluster)
+
+    assert send_message(agent.credential, SecretExchange(b"nonce", key)) == 401
 
 
 def test_device_that_comes_second_to_a_copy_proves_the_reuse(cluster):

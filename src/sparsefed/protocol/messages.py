@@ -24,6 +24,7 @@ from sparsefed.protocol.binary import encode_record
 from sparsefed.protocol.surges import SurgeCounts
 
 DIGEST_BYTES = 16
+RENEWAL_KEY_BYTES = 16
 ERROR_PERCENT_STEP = 5
 MAXIMUM_ERROR_PERCENT = 200
 
@@ -244,6 +245,8 @@ class Reply:
     """Accompanies `identity`: whether that history holds the update `sequence`."""
     has_renewal_key: bool = False
     """The check-in's `renewal_key_digest` is stored."""
+    renewal_key_tag: bytes = field(default=b"", repr=False)
+    """With `has_renewal_key`: proves the registration to a cluster whose backup predates it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -252,7 +255,10 @@ class SecretExchange:
 
     nonce: bytes
     renewal_key: bytes = field(default=b"", repr=False)
-    """Drawn by the device. No node stores it, and no cluster secret derives it."""
+    """Drawn by the device. No node stores it, and no cluster secret derives it.
+
+    Its `RENEWAL_KEY_BYTES` are followed by the last `Reply.renewal_key_tag`, if there is one.
+    """
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,6 +6,7 @@ so the retry after a lost response gets the same secret, and nobody else does.
 
 import contextlib
 import dataclasses
+import hmac
 from functools import partial
 from typing import NamedTuple, NoReturn
 
@@ -38,13 +39,17 @@ from sparsefed.protocol.credentials import (
 )
 from sparsefed.protocol.framing import AuthenticationError, Rejection, RequestPrefix
 from sparsefed.protocol.messages import (
+    RENEWAL_KEY_BYTES,
     CheckIn,
     FactoryEnrollment,
     IssuedCredential,
+    Reply,
     SecretExchange,
     compute_digest,
 )
 from sparsefed.storage.metadata import MetadataUnavailableError
+
+_KEY_TAG_BYTES = 8
 
 _logger = structlog.get_logger()
 
@@ -59,6 +64,8 @@ class SignedMessage(NamedTuple):
     generation: int
     """That of the cluster secret from which the signing secret derives."""
     is_retired: bool
+    cluster_secret: bytes = b""
+    """That of `generation`."""
 
 
 class _Read(NamedTuple):
@@ -166,8 +173,23 @@ def _decode_signed_message(
         secret = derive_device_secret(cluster_secret, prefix.device_number, prefix.enrollment_id)
         with contextlib.suppress(AuthenticationError):
             message = framing.decode_request_message(prefix, secret, data)
-            return SignedMessage(prefix, message, generation, generation < secrets.generation)
+            is_retired = generation < secrets.generation
+            return SignedMessage(prefix, message, generation, is_retired, cluster_secret)
     return None
+
+
+def add_renewal_key_tag(signed: SignedMessage, reply: Reply) -> Reply:
+    """Give the device a proof of its key's registration, which a restore may lose."""
+    if not (reply.has_renewal_key and isinstance(signed.message, CheckIn)):
+        return reply
+    digest = signed.message.renewal_key_digest or b""
+    tag = _compute_key_tag(signed.cluster_secret, signed.prefix, digest)
+    return dataclasses.replace(reply, renewal_key_tag=tag)
+
+
+def _compute_key_tag(cluster_secret: bytes, prefix: RequestPrefix, key_digest: bytes) -> bytes:
+    message = b"renewal key %d %d %b" % (prefix.device_number, prefix.enrollment_id, key_digest)
+    return hmac.digest(cluster_secret, message, "sha256")[:_KEY_TAG_BYTES]
 
 
 def _may_precede_exchange(record: DeviceRecord, signed: SignedMessage) -> bool:
@@ -190,13 +212,23 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
         read.secrets.retired[signed.generation :],
     )
     is_restored = signed.generation < read.secrets.restored_generation
-    if not is_restored and not any(item.is_exposed for item in retired):
+    is_exposed = any(item.is_exposed for item in retired)
+    if not is_restored and not is_exposed:
         return False
     if record.renewal_key_digest is None:
         return any(item.requires_key for item in retired) or record.factory_key_digest is not None
-    return (
-        isinstance(message, SecretExchange)
-        and compute_digest(message.renewal_key) != record.renewal_key_digest
+    if not isinstance(message, SecretExchange):
+        return False
+    digest = compute_digest(message.renewal_key[:RENEWAL_KEY_BYTES])
+    if digest == record.renewal_key_digest:
+        return False
+    # Whoever has the cluster secret can compute a tag, so it only replaces a missing factory key.
+    if is_exposed or record.factory_key_digest is not None:
+        return True
+    tag = message.renewal_key[RENEWAL_KEY_BYTES:]
+    return not any(
+        hmac.compare_digest(tag, _compute_key_tag(cluster_secret, signed.prefix, digest))
+        for cluster_secret in read.secrets.list_secrets()[: signed.generation + 1]
     )
 
 

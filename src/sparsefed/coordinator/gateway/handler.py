@@ -18,6 +18,7 @@ from sparsefed.coordinator.gateway.credentials import (
     DeviceCredentials,
     RenewalRequiredError,
     SignedMessage,
+    add_renewal_key_tag,
 )
 from sparsefed.coordinator.gateway.http_connection import HttpConnection, RequestHead
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter, get_rejection_directory
@@ -164,6 +165,7 @@ class Gateway:
             with self._count_request():
                 await self._credentials.refuse_retired(signed)
         reply, parts = await self._admit_request(connection, head, signed, message)
+        reply = add_renewal_key_tag(signed, reply)
         connection.limit_retransmissions(reply.daily_bytes, head)
         self.smallest_daily_bytes = min(self.smallest_daily_bytes, reply.daily_bytes)
         outcome = reply.verdict or reply.reason or reply.action

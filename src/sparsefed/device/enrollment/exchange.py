@@ -22,6 +22,7 @@ from sparsefed.protocol.credentials import (
     get_enrollment_id,
 )
 from sparsefed.protocol.messages import (
+    RENEWAL_KEY_BYTES,
     FactoryEnrollment,
     IssuedCredential,
     SecretExchange,
@@ -53,6 +54,7 @@ class _KeyRecord:
     enrollment_id: int
     """Of credential.json, so that the clones of a unit draw their own keys."""
     key: bytes = dataclasses.field(repr=False)
+    tag: bytes = dataclasses.field(default=b"", repr=False)
 
 
 class RenewalFile:
@@ -73,11 +75,16 @@ class RenewalFile:
         try:
             record = load_record(self._storage, _KEY_FILE_NAME, _KeyRecord, self._observer)
             if record is None or record.enrollment_id != self._enrollment_id:
-                record = _KeyRecord(self._enrollment_id, generate_nonce())
+                record = _KeyRecord(self._enrollment_id, os.urandom(RENEWAL_KEY_BYTES))
                 write_state(self._storage, _KEY_FILE_NAME, record)
         except OSError:
             return b""
-        return record.key
+        return record.key + record.tag
+
+    def save_key_tag(self, key: bytes, tag: bytes) -> None:
+        """Store the `Reply.renewal_key_tag` of the registered `key`, or raise OSError."""
+        if self.load_renewal_key() != key + tag:
+            write_state(self._storage, _KEY_FILE_NAME, _KeyRecord(self._enrollment_id, key, tag))
 
     def begin_request(self, uses_factory_key: bool) -> bytes:
         """Return the nonce, which stays the same until `save_credential`."""

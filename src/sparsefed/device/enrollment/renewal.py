@@ -1,5 +1,6 @@
 """Replaces a running agent's secret and gateway authority. Its model and residual stay."""
 
+import contextlib
 import dataclasses
 import logging
 from http import HTTPStatus
@@ -27,6 +28,7 @@ from sparsefed.protocol.credentials import (
 )
 from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
 from sparsefed.protocol.messages import (
+    RENEWAL_KEY_BYTES,
     CheckIn,
     FactoryEnrollment,
     Reply,
@@ -48,6 +50,7 @@ class CredentialRenewal:
         self._transport = transport
         self._file = file
         self._is_key_registered = False
+        self._sent_key = b""
         self._apply_record()
 
     @property
@@ -57,10 +60,14 @@ class CredentialRenewal:
     def add_key_digest(self, check_in: CheckIn) -> CheckIn:
         if self._is_key_registered or not (key := self._file.load_renewal_key()):
             return check_in
-        return dataclasses.replace(check_in, renewal_key_digest=compute_digest(key))
+        self._sent_key = key[:RENEWAL_KEY_BYTES]
+        return dataclasses.replace(check_in, renewal_key_digest=compute_digest(self._sent_key))
 
     def receive_reply(self, reply: Reply) -> None:
-        self._is_key_registered |= reply.has_renewal_key
+        if reply.has_renewal_key and self._sent_key:
+            with contextlib.suppress(OSError):  # The next check-in then asks for the tag again.
+                self._file.save_key_tag(self._sent_key, reply.renewal_key_tag)
+                self._is_key_registered = True
         if reply.identity is not None:  # A restored record may lack the digest.
             self._is_key_registered = False
 
