@@ -490,3 +490,68 @@ def test_sorted_sparse_dates_decide_the_order(read_lines, pattern, step, hours):
     )
     np.testing.assert_array_equal(actual.timestamps, expected.timestamps)
     np.testing.assert_array_equal(actual.values, expected.values)
+
+
+@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y"])
+@pytest.mark.parametrize(
+    ("dates", "hours"),
+    [
+        ([(2026, month, 7) for month in range(3, 9)], [0]),
+        ([(2026, 3, 10), (2026, 4, 9), (2026, 5, 9), (2026, 6, 8), (2026, 7, 8)], [8, 20]),
+        ([(2026, 3, 8), (2026, 4, 8), (2026, 5, 9), (2026, 6, 9), (2026, 7, 10)], [8, 20]),
+        ([*((2026, month, 6) for month in range(1, 13)), (2027, 1, 6)], [8, 20]),
+    ],
+)
+def test_monthly_dates_are_not_read_as_consecutive_days(read_lines, pattern, dates, hours):
+    lines = [f"{datetime(*day, hour):{pattern} %R},{hour}" for day in dates for hour in hours]
+    with pytest.raises(InputError, match="set date_order to day_first or month_first"):
+        read_lines("time,load", lines)
+
+
+def test_monthly_dates_that_start_with_the_year_are_not_misread(read_lines):
+    lines = [f"{26 + month // 12}/{1 + month % 12:02}/28 08:00,{month}" for month in range(5, 35)]
+    with pytest.raises(InputError, match="set date_order to day_first or year_first"):
+        read_lines("time,load", lines)
+
+
+@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y", "%d/%m/%y", "%y/%m/%d"])
+def test_office_hours_of_the_first_days_of_a_month_need_no_date_order(read_lines, pattern):
+    times = [datetime(2026, 3, day, hour, tzinfo=UTC) for day in (5, 6, 9, 10) for hour in (8, 9)]
+    telemetry = read_lines("time,load", [f"{time:{pattern} %R},{time.hour}" for time in times])
+    assert (telemetry.start_time, telemetry.end_time) == (
+        times[0].timestamp(),
+        times[-1].timestamp(),
+    )
+
+
+@pytest.mark.parametrize("offset_seconds", [2, 100, 150])
+@pytest.mark.parametrize(
+    ("staff_rows", "guest_rows"),
+    [
+        ((0, 1, 3), (0, 3)),
+        ((0, 2, 3, 5), (0, 1, 4, 5)),
+        ((0, 1, 4, 6, 7, 10, 11), (1, 2, 3, 6, 8, 9, 11)),
+    ],
+)
+def test_short_series_with_missing_rows_are_named(
+    read_lines, staff_rows, guest_rows, offset_seconds
+):
+    lines = [f"{START_TIME + 300 * row},staff,{LOADS[row]}" for row in staff_rows]
+    lines += [f"{START_TIME + 300 * row + offset_seconds},guest,{row}" for row in guest_rows]
+    with pytest.raises(InputError, match=r"row_filter.*ssid=staff"):
+        read_lines("time,ssid,load", sorted(lines))
+
+
+@pytest.mark.xfail(strict=True, reason="the office hours of three days give the same file")
+def test_several_rows_on_one_day_of_each_month_are_not_read_as_consecutive_days(read_lines):
+    lines = [f"06/{month:02}/2026 {hour:02}:00,{hour}" for month in (3, 4, 5) for hour in (8, 9)]
+    assert (
+        read_lines("time,load", lines).end_time == datetime(2026, 5, 6, 9, tzinfo=UTC).timestamp()
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="a state that is logged once gives the same file")
+def test_series_of_one_row_is_named(read_lines):
+    lines = [*format_rows("{time},staff,{load}"), f"{START_TIME + 302},guest,1"]
+    with pytest.raises(InputError, match="row_filter"):
+        read_lines("time,ssid,load", sorted(lines))

@@ -55,7 +55,7 @@ class LabelEncoder:
             if self._is_measurement(index):
                 continue
             counts = np.bincount(column)[:_OTHER_LABEL]
-            if np.sum(counts >= _MINIMUM_ROW_COUNT) < 2:
+            if np.sum(counts > 1) < 2:
                 continue
             first, second = sorted(np.argsort(-counts, kind="stable")[:2])
             name = self._columns[index]
@@ -64,7 +64,10 @@ class LabelEncoder:
             pair = times[column == first], times[column == second]
             # A periodic number, such as the minute, also recurs at its own interval.
             is_key = index in self._named_indices or any(_are_grouped(rows, times) for rows in pair)
-            if is_key and _are_concurrent(pair, interval_limit):
+            if is_key and (
+                _are_concurrent(pair, interval_limit)
+                or _have_own_grids(times, column, interval_limit)
+            ):
                 # A device continues with this series, so it must not be an intermittent one.
                 label = second if counts[first] < _MINIMUM_COVERAGE * counts[second] else first
                 series[f"{name}={list(labels)[label]}"] = column == label
@@ -99,6 +102,24 @@ def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
         # A few rows match by chance, so nearly all of a short series must.
         minimum_count = min(minimum_count, _MINIMUM_COVERAGE * len(steps))
     return bool(count >= minimum_count and min(interval, rare_interval) < interval_limit)
+
+
+def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: float) -> bool:
+    """Return whether each label keeps one common interval, while others have rows within it.
+
+    Missing rows do not change that. In a single series, a label soon has two adjacent rows.
+    """
+    is_counted = labels != _OTHER_LABEL
+    times, labels = times[is_counted], labels[is_counted]
+    order = np.lexsort((times, labels))
+    own_gaps = np.diff(times[order])[labels[order][1:] == labels[order][:-1]]
+    if not len(own_gaps := own_gaps[own_gaps > 0]):
+        return False
+    interval = np.median(own_gaps[own_gaps < 1.5 * own_gaps.min()])
+    steps = own_gaps / interval
+    short_gap_count = np.sum(np.diff(np.unique(times)) < 0.6 * interval)
+    is_regular = np.all(np.abs(steps - steps.round()) <= 0.2)
+    return bool(is_regular and short_gap_count >= 2 and interval < interval_limit)
 
 
 def _has_repeated_label(pair: tuple[_Times, _Times]) -> bool:

@@ -1,17 +1,17 @@
 """Converts table cells to Unix times. The device has no date library, only the standard one."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
 from itertools import islice
-from typing import get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry import numeric_timestamps
+from sparsefed.telemetry.dates import infer_date_order, needs_date_order, parse_date
 from sparsefed.telemetry.faults import AmbiguityError, Diagnostics
 from sparsefed.telemetry.numeric_timestamps import UNIX_TIME
 from sparsefed.telemetry.read_options import DateOrder, ReadOptions, load_time_zone
@@ -20,10 +20,7 @@ _MINIMUM_UNIX_SECONDS = -86_400  # An unset clock starts at 1970 in local time.
 _MAXIMUM_UNIX_SECONDS = 1e11  # In the year 5138.
 _PLAIN_UNIX_SECONDS = (1e8, 1e10)  # No finer unit, and no spreadsheet's day number.
 _SAMPLED_CELL_COUNT = 100
-_MAXIMUM_CORRUPT_SHARE = 0.25
-_CONFIRMING_ROW_COUNT = 3
 _MAXIMUM_CELL_LENGTH = 100  # Bounds the time of a search with `_TIME`, which is quadratic.
-_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 _NUMBER = re.compile(r"\d+(?:[.,]\d*)?(?:[eE]\+?\d+)?")
 # `fromisoformat` alone is too lenient: it reads the time 08.30 as 08:00:00.3.
@@ -73,7 +70,7 @@ class TimestampParser:
             if ((times >= _PLAIN_UNIX_SECONDS[0]) & (times < _PLAIN_UNIX_SECONDS[1])).all():
                 return times.round(3)
 
-        if self._date_order is None and (date_order := _infer_date_order(cells)):
+        if self._date_order is None and (date_order := infer_date_order(cells, _split_date)):
             self._date_order = date_order
             self._diagnostics.notes.add(f"Dates are read as {date_order} (date_order).")
         times = np.full(len(cells), np.nan)
@@ -85,7 +82,7 @@ class TimestampParser:
                 times[row] = time
             except (ValueError, OverflowError) as error:
                 advice = "write ISO 8601, such as 2026-01-05T08:00:00Z, or Unix seconds"
-                if self._date_order and _needs_date_order(_split_date(cell[:_MAXIMUM_CELL_LENGTH])):
+                if self._date_order and needs_date_order(_split_date(cell)):
                     advice += f", or set date_order if it is not {self._date_order}"
                 self._diagnostics.report_fault(
                     f"line {line_numbers[row]}: timestamp {cell[:100]!r} is invalid ({error}); "
@@ -165,7 +162,7 @@ def _are_ranges(cells: Sequence[str]) -> bool:
 
 
 def _parse_spelled_timestamp(cell: str, date_order: DateOrder | None) -> datetime:
-    day = _parse_date(_split_date(cell), date_order)
+    day = parse_date(_split_date(cell), date_order)
     midnight = datetime(day.year, day.month, day.day)
     match = _TIME.search(cell)
     if match is None:
@@ -189,109 +186,10 @@ def _parse_offset(match: re.Match[str]) -> tzinfo | None:
 
 def _split_date(cell: str) -> tuple[str, ...]:
     """Return the fields of `cell` that are not its time of day or its weekday."""
-    return _split_date_text(_TIME.sub(" ", cell, count=1))
+    return _split_date_text(_TIME.sub(" ", cell[:_MAXIMUM_CELL_LENGTH], count=1))
 
 
 @lru_cache(maxsize=16)  # Consecutive rows have the same date.
 def _split_date_text(text: str) -> tuple[str, ...]:
     text = _ORDINAL_SUFFIX.sub("", _WEEKDAY.sub("", text.lower()))
     return tuple(filter(None, _DATE_SEPARATOR.split(text)))
-
-
-def _needs_date_order(fields: tuple[str, ...]) -> bool:
-    return len(fields) == 3 and all(map(str.isdecimal, fields)) and len(fields[0]) <= 2
-
-
-@lru_cache(maxsize=16)
-def _parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
-    if len(fields) != 3:
-        raise ValueError("expected a date, then optionally hours:minutes and a numeric offset")
-    is_year_first = date_order == "year_first" and len(fields[2]) <= 2
-    if fields[0].isdecimal() and (len(fields[0]) == 4 or is_year_first):
-        year, month, day = fields
-    elif fields[0].isalpha() or (date_order == "month_first" and fields[1].isdecimal()):
-        month, day, year = fields
-    elif fields[1].isalpha() or date_order == "day_first":
-        day, month, year = fields
-    else:
-        raise ValueError("the order of day and month is unknown without date_order")
-    if not (month.isdecimal() or month[:3] in _MONTHS):
-        raise ValueError(f"unknown month {month!r}")
-    month_number = int(month) if month.isdecimal() else _MONTHS.index(month[:3]) + 1
-    return date(int(year) + 2000 * (len(year) <= 2), month_number, int(day))
-
-
-def _parse_valid_dates(
-    dates: set[tuple[str, ...]], order: DateOrder
-) -> dict[tuple[str, ...], date]:
-    days = {}
-    for fields in dates:
-        with suppress(ValueError, OverflowError):
-            days[fields] = _parse_date(fields, order)
-    return days
-
-
-def _count_consecutive_days(days: Iterable[date]) -> int:
-    ordinals = {day.toordinal() for day in days}
-    return sum(ordinal + 1 in ordinals for ordinal in ordinals)
-
-
-def _are_sorted(row_dates: list[tuple[str, ...]], days: dict[tuple[str, ...], date]) -> bool:
-    """Return whether the `row_dates` that are in `days` only ascend or only descend."""
-    row_days = [days[fields] for fields in row_dates if fields in days]
-    return sorted(row_days) in (row_days, row_days[::-1])
-
-
-def _find_doubtful_dates(row_dates: list[tuple[str, ...]]) -> set[tuple[str, ...]]:
-    """Return the dates that exclude one order of day and month, but may just as well be corrupt."""
-    dates, doubtful_dates = set(row_dates), set()
-    readings = _parse_valid_dates(dates, "day_first"), _parse_valid_dates(dates, "month_first")
-    for days, other_days in (readings, readings[::-1]):
-        is_sorted = _are_sorted(row_dates, days)
-        if is_sorted and len(days) == len(dates) and not _are_sorted(row_dates, other_days):
-            continue
-        exclusive_dates = days.keys() - other_days.keys()
-        row_count = sum(fields in exclusive_dates for fields in row_dates)
-        is_confirmed = row_count + is_sorted >= _CONFIRMING_ROW_COUNT
-        # Only the first or the last day of a file can really have so few rows.
-        ignored_dates = set() if is_confirmed else exclusive_dates - {row_dates[0], row_dates[-1]}
-        count = _count_consecutive_days(days[fields] for fields in days.keys() - ignored_dates)
-        is_supported = count + is_confirmed > _count_consecutive_days(other_days.values())
-        if not is_supported and row_count <= _MAXIMUM_CORRUPT_SHARE * len(row_dates):
-            doubtful_dates |= exclusive_dates
-    return doubtful_dates
-
-
-def _infer_date_order(cells: Sequence[str]) -> DateOrder | None:
-    """Return the order with more consecutive days, or else more valid dates or fewer years."""
-    cells = [cell[:_MAXIMUM_CELL_LENGTH] for cell in cells]
-    if not any(_needs_date_order(_split_date(cell)) for cell in cells[:3]):
-        return None
-    row_dates = list(filter(_needs_date_order, map(_split_date, cells)))
-    dates = set(row_dates) - _find_doubtful_dates(row_dates)
-    # A year has two digits, and the forms that start with it pad the month and the day too.
-    is_padded = all(len(field) == 2 for fields in dates for field in fields)
-    scores = {}
-    for order in get_args(DateOrder)[: 2 + is_padded]:
-        days = set(_parse_valid_dates(dates, order).values())
-        scores[order] = _count_consecutive_days(days), len(days), -len({day.year for day in days})
-    # With day and month swapped, dates a month apart are consecutive, but others are invalid.
-    valid_count = max(scores["day_first"][1], scores["month_first"][1])
-    scores = {
-        order: score
-        for order, score in scores.items()
-        if order == "year_first" or score[1] == valid_count
-    }
-    best_score = max(scores.values())
-    orders: list[DateOrder] = [order for order, score in scores.items() if score == best_score]
-    if best_score[1] == 0:
-        return None  # Each of these cells is reported as invalid.
-    if len(orders) == 1:
-        return orders[0]
-    if "day_first" in orders and re.match(r"\d+\.\s?\d+\.", cells[0]):
-        return "day_first"  # The locales that use points start with the day.
-    subject = "day, month and year" if "year_first" in orders else "day and month"
-    raise AmbiguityError(
-        f"the order of {subject} in {cells[0]!r} is ambiguous; "
-        f"set date_order to {' or '.join(orders)}"
-    )

@@ -1,0 +1,18 @@
+# Several series with missing rows were read as one
+
+**Found by.** A model that tested the reader with generated files.
+
+**Symptom.** Of 1,500 files with two or three series of 4 to 40 rows, up to 30% of them missing, 387 were read without an
+error. Their rows were averaged or interleaved.
+
+**Cause.** The test counted rows between *consecutive* rows of the other series, and each missing row removed such a match.
+
+**Fix.** A column also names series if each label keeps a multiple of one interval, while other labels have rows within
+that interval. Now 25 are read, and all but one of them have a series of fewer than three rows.
+
+**What stays.** A series of one row gives the same file as a state that is logged once.
+
+**Cost.** Of 3,000 files with one series of 8 to 40 rows and a random state, 25 are refused instead of 9, and 20 of those
+have 8 rows. The error names both readings.
+
+**Tests.** `test_short_series_with_missing_rows_are_named`. `test_series_of_one_row_is_named` is expected to fail.
