@@ -11,8 +11,7 @@ says, also registered the revoked keys of later devices.
 a starting node stores those that the metadata lacks. `restore` and `provision` read both places. One file for all
 revocations was rejected, because nodes and commands can share a directory, and would lose each other's writes.
 
-**Cost.** A file for each revoking transaction, and one scan of all devices after the upgrade. Numbers are issued again
-after a restore: a device that gets both the number and the ID of a revoked one that had a factory key, and has that key
-or none, is revoked by the next restore too.
+**Cost.** A file for each revoking transaction, and one scan of all devices after the upgrade. Matching by device number was
+[a further bug](bug-restore-matches-revocations-by-number.md).
 
 **Test.** `tests/credentials/test_revocations.py`.

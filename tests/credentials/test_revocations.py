@@ -1,6 +1,7 @@
 """A revoked device or factory key stays revoked, whatever is repeated or restored."""
 
 import asyncio
+import dataclasses
 import shutil
 from types import SimpleNamespace
 
@@ -13,8 +14,10 @@ from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
 from sparsefed.operations.enrollment import LARGE_BATCH_SIZE
 from sparsefed.operations.revocations import decode_pages
 from sparsefed.protocol.credentials import compute_factory_key_digest
-from tests.support.backups import lose_all_disks
+from sparsefed.protocol.messages import FactoryEnrollment
+from tests.support.backups import call_after_request, lose_all_disks
 from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.devices.credential_agents import send_message
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
@@ -227,7 +230,6 @@ def test_first_key_of_a_device_that_is_already_revoked_is_revoked(cluster, tmp_p
     assert list_valid_devices(cluster) == {"a": KEY}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-restore-matches-revocations-by-number.md")
 def test_revoked_key_stays_revoked_under_another_device_number(cluster, tmp_path):
     cluster.enroll([("kept", "Oslo", 128)])
     cluster.read_output("backup", "--output", first_path := tmp_path / "first")
@@ -243,7 +245,6 @@ def test_revoked_key_stays_revoked_under_another_device_number(cluster, tmp_path
     assert list_valid_devices(cluster) == {"kept": None}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-restore-matches-revocations-by-number.md")
 def test_replacement_with_the_number_of_a_revoked_unit_stays_valid(cluster, tmp_path):
     cluster.enroll([("kept", "Oslo", 128)])
     cluster.read_output("backup", "--output", path := tmp_path / "backup")
@@ -256,3 +257,66 @@ def test_replacement_with_the_number_of_a_revoked_unit_stays_valid(cluster, tmp_
     restore_backup(cluster, path)
 
     assert list_valid_devices(cluster) == {"kept": None, "a": None}
+
+
+def test_revoked_id_without_a_key_stays_revoked_under_another_device_number(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", first_path := tmp_path / "first")
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("backup", "--output", second_path := tmp_path / "second")
+    restore_backup(cluster, first_path)
+    cluster.enroll([("b", "Oslo", 128), ("a", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=a")
+
+    restore_backup(cluster, second_path)
+
+    assert list_valid_devices(cluster) == {"kept": None}
+
+
+def test_reused_key_stays_valid_after_the_restore_of_an_earlier_backup(cluster, tmp_path):
+    (device,) = cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("backup", "--output", keyless_path := tmp_path / "keyless")
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("backup", "--output", earlier_path := tmp_path / "earlier")
+    unit = dataclasses.replace(device.credential, secret=b"")
+    assert send_message(unit, FactoryEnrollment(b"nonce", KEY)) == 200  # A new enrollment ID.
+    cluster.read_output("revoke", "--device=a")
+    provision_unit(cluster, "c", KEY)
+    cluster.read_output("backup", "--output", later_path := tmp_path / "later")
+
+    for path in (keyless_path, earlier_path):
+        restore_backup(cluster, path)
+        assert list_valid_devices(cluster) == {}
+    cluster.read_output("backup", "--output", earlier_path)
+    restore_backup(cluster, earlier_path)
+    restore_backup(cluster, later_path)
+
+    assert list_valid_devices(cluster) == {"c": KEY}
+
+
+def test_replacement_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch):
+    def replace_device():
+        cluster.read_output("revoke", "--device=a")
+        cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+
+    cluster.enroll([("a", "Oslo", 128)])
+    call_after_request(monkeypatch, "/devices/0", replace_device)
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+
+    restore_backup(cluster, path)
+
+    assert [item.revoked for item in cluster.client.get_device_records([0, 1])] == [True, False]
+
+
+def test_backup_has_the_revocations_that_every_directory_has_lost(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("revoke", "--device=a")
+    revocations = decode_pages(load_pages(cluster.config))
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.cluster.stop()
+    shutil.rmtree(cluster.config.directory / "revocations")
+
+    restore_backup(cluster, path)
+
+    assert decode_pages(load_pages(cluster.config)) == revocations != set()

@@ -16,8 +16,8 @@ from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
 REVOCATIONS_PATH = "/v1/credentials/revocations"
 LAST_PAGE_KEY = "cluster/last-revocation"
 """Holds the name of the last page that was written, so that nodes can watch one key."""
+PAGE_PREFIX = "cluster/revocation/"
 
-_PAGE_PREFIX = "cluster/revocation/"
 _PAGE_SIZE = 1000
 _PAGES_PER_READ = 32
 
@@ -32,17 +32,10 @@ class Revocation(msgspec.Struct, frozen=True):
     def from_record(cls, device_number: int, record: DeviceRecord) -> Self:
         return cls(device_number, record.device_id, record.enrollment_id, record.factory_key_digest)
 
-    def matches_record(self, record: DeviceRecord) -> bool:
-        """Return whether `record`, of the same number, is an earlier state of this device.
-
-        After a restore, the number can belong to another enrollment.
-        """
-        # A key can be added later, and each use of it changes the enrollment's ID.
-        digest = self.factory_key_digest
-        may_have_key = digest is not None and record.factory_key_digest in (None, digest)
-        return record.device_id == self.device_id and (
-            record.enrollment_id == self.enrollment_id or may_have_key
-        )
+    @property
+    def enrollment(self) -> tuple[int, str, int]:
+        """The first release had no enrollment IDs, so the number and the ID are part of it."""
+        return self.device_number, self.device_id, self.enrollment_id
 
 
 class _Page(msgspec.Struct, frozen=True):
@@ -65,7 +58,7 @@ def compute_page_name(page: bytes) -> str:
 
 def create_page_puts(page: bytes) -> dict[str, bytes]:
     name = compute_page_name(page)
-    return {_PAGE_PREFIX + name: page, LAST_PAGE_KEY: name.encode()}
+    return {PAGE_PREFIX + name: page, LAST_PAGE_KEY: name.encode()}
 
 
 def create_revocation_puts(records: Mapping[int, DeviceRecord]) -> dict[str, bytes]:
@@ -75,7 +68,7 @@ def create_revocation_puts(records: Mapping[int, DeviceRecord]) -> dict[str, byt
 
 
 async def read_pages(metadata: MetadataStore) -> list[bytes]:
-    key_range = _PAGE_PREFIX, get_prefix_end(_PAGE_PREFIX)
+    key_range = PAGE_PREFIX, get_prefix_end(PAGE_PREFIX)
     return [
         entry.value
         async for entries in scan_pages(metadata, key_range, _PAGES_PER_READ)

@@ -68,7 +68,7 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     sites: bytes | None = None
     """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
     revocation_pages: tuple[bytes, ...] = ()
-    """In the last request: of the devices that were restored as revoked."""
+    """In the last request: the revocations that the cluster has not recorded yet."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

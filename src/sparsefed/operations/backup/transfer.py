@@ -39,7 +39,13 @@ from sparsefed.operations.connection import (
     UnknownRouteError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
-from sparsefed.operations.revocations import Revocation, encode_pages
+from sparsefed.operations.revocations import (
+    PAGE_PREFIX,
+    Revocation,
+    compute_page_name,
+    decode_pages,
+    encode_pages,
+)
 from sparsefed.process.output_files import STANDARD_STREAM
 
 ItemT = TypeVar("ItemT")
@@ -55,7 +61,7 @@ class RestoreResult(NamedTuple):
     was_complete: bool
     """Whether an earlier call had finished this restore, so that nothing was changed."""
     revocations: Sequence[Revocation] = ()
-    """Of all devices that this call has restored as revoked."""
+    """Those that the restored cluster has recorded."""
     later_revoked_ids: Sequence[str] = ()
     """Those that were revoked because of the argument `revocations`."""
 
@@ -95,7 +101,7 @@ def restore_backup(
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too."""
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
-    index = verify_backup(path, revoked_ids, report_repair)
+    index = verify_backup(path, revoked_ids, report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
     _check_release(client, header)
     identity = msgspec.json.encode([header.backup_id, revoked_ids, changes], order="sorted")
@@ -104,9 +110,6 @@ def restore_backup(
     request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory, sites)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(decode_view(header), was_complete=True)
-    revocations_by_number: dict[int, list[Revocation]] = {}
-    for revocation in revocations:
-        revocations_by_number.setdefault(revocation.device_number, []).append(revocation)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
     for part_type, parts in itertools.groupby(read_archive(path), type):
         if part_type is BlobBatch:
@@ -114,24 +117,32 @@ def restore_backup(
                 merge_incarnations(incarnations, written)
         elif part_type is EntryBatch:
             for part in cast(Iterator[EntryBatch], parts):
-                values = index.prepare_entries(part, revoked_ids, revocations_by_number)
+                values = index.prepare_entries(part, revoked_ids)
                 body = EntryRequest(values, incarnations)
                 client.request_binary("POST", f"{route}/entries", body, object)
         elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:
             raise InputError(f"{path} was replaced during the restore")
-    request = replace(request, revocation_pages=tuple(encode_pages(index.revocations)))
+    history = index.revocation_history
+    all_revocations = sorted(history.revocations, key=msgspec.json.encode)
+    # The next backup must have every revocation that this restore has applied.
+    stored = decode_pages(client.list_revocation_pages())
+    pages = encode_pages([item for item in all_revocations if item not in stored])
+    request = replace(request, revocation_pages=tuple(pages))
     client.request_binary("POST", "/v1/restore/finish", request, object)
-    return RestoreResult(decode_view(header), False, index.revocations, index.later_revoked_ids)
+    return RestoreResult(decode_view(header), False, all_revocations, history.later_revoked_ids)
 
 
 def verify_backup(
-    path: Path, device_ids: Iterable[str] = (), report_repair: Callable[[str], None] = print
+    path: Path,
+    device_ids: Iterable[str] = (),
+    report_repair: Callable[[str], None] = print,
+    revocations: Iterable[Revocation] = (),
 ) -> BackupIndex:
     """Read all of `path`. Raise InputError if it cannot be restored or lacks a device."""
     parts = read_archive(path)
     if not isinstance(header := next(parts, None), BackupHeader):
         raise InputError(f"{path} has no header")
-    index = BackupIndex(str(path), header)
+    index = BackupIndex(str(path), header, revocations)
     for _ in index.verify_parts(parts):
         pass
     if unknown_ids := set(device_ids) - index.device_numbers.keys():
@@ -169,6 +180,8 @@ def _has_devices(path: Path) -> bool:
 
 def _download_contents(client: OperatorClient, route: str, start_version: int) -> BackupContents:
     """Read the devices before the head, so that no record refers to a later version."""
+    # These come first, so that the device records show the effect of each.
+    pages = {PAGE_PREFIX + compute_page_name(item): item for item in client.list_revocation_pages()}
     devices: dict[str, bytes] = {}
     while True:
         path = f"{route}/devices/{len(devices)}"
@@ -180,7 +193,7 @@ def _download_contents(client: OperatorClient, route: str, start_version: int) -
         device_count = count_devices(decode_view(contents.header))
         if max(contents.receipts, default=-1) < device_count == len(devices):  # None has enrolled.
             entries = create_device_entries(devices, contents.receipts)
-            return replace(contents, values=contents.values | entries)
+            return replace(contents, values=contents.values | pages | entries)
 
 
 def _download_parts(

@@ -1,6 +1,6 @@
 """Follows every reference in a backup, and repairs those that separate reads can break."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -23,8 +23,9 @@ from sparsefed.coordinator.state.schema import (
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobBatch, EntryBatch
 from sparsefed.operations.backup.restore import count_devices, decode_view
+from sparsefed.operations.backup.revocation_history import RevocationHistory
 from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
-from sparsefed.operations.revocations import Revocation
+from sparsefed.operations.revocations import PAGE_PREFIX, Revocation
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobPointer, is_intact
 
@@ -32,17 +33,16 @@ from sparsefed.storage.blobs import BlobPointer, is_intact
 class BackupIndex:
     """What a backup holds, without its blobs and device records. `name` is used in errors."""
 
-    def __init__(self, name: str, header: BackupHeader) -> None:
+    def __init__(
+        self, name: str, header: BackupHeader, revocations: Iterable[Revocation] = ()
+    ) -> None:
         self.header = header
         self.values = dict(header.values)
         self.device_numbers: dict[str, int] = {}
         """The current number of each device ID."""
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header` or `values`."""
-        self.revocations: list[Revocation] = []
-        """Of the devices that `prepare_entries` has returned as revoked."""
-        self.later_revoked_ids: list[str] = []
-        """Those that only a recorded revocation has revoked."""
+        self.revocation_history = RevocationHistory(revocations)
         self._name = name
         self._blob_sizes: dict[str, int] = {}
         self._record_count = 0
@@ -62,13 +62,8 @@ class BackupIndex:
         self._repair_header()
         self._check_references()
 
-    def prepare_entries(
-        self,
-        batch: EntryBatch,
-        revoked_ids: Collection[str],
-        revocations: Mapping[int, list[Revocation]],
-    ) -> dict[str, bytes]:
-        """Return the values of `batch` as a restore writes them. `revocations` are by number."""
+    def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
+        """Return the values of `batch` as a restore writes them."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
         if records.MODEL_KEY in values:
             values[records.MODEL_KEY] = self.values[records.MODEL_KEY]  # It may be repaired.
@@ -82,13 +77,11 @@ class BackupIndex:
                 record = decode_value(records.DeviceRecord, value)
                 # A record may have been read before the transaction that replaced its device.
                 is_replaced = number != self.device_numbers[record.device_id]
-                is_revoked = record.revoked or is_replaced or record.device_id in revoked_ids
-                recorded = revocations.get(number, ())
-                if not is_revoked and any(item.matches_record(record) for item in recorded):
-                    self.later_revoked_ids.append(record.device_id)
-                    is_revoked = True
-                if is_revoked:
-                    self.revocations.append(Revocation.from_record(number, record))
+                if self.revocation_history.decide_revocation(
+                    Revocation.from_record(number, record),
+                    was_revoked=record.revoked or is_replaced,
+                    is_named=record.device_id in revoked_ids,
+                ):
                     values[key] = encode_value(replace(record, revoked=True))
             elif (
                 key.startswith(records.FACTORY_INDEX_PREFIX)
@@ -102,6 +95,9 @@ class BackupIndex:
             raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
         if key.startswith(records.DEVICE_PREFIX):
             self._record_count += 1
+            self.revocation_history.add_record(int(key.removeprefix(records.DEVICE_PREFIX)), value)
+        elif key.startswith(PAGE_PREFIX):
+            self.revocation_history.add_page(value)
         elif key.startswith(records.DEVICE_ID_PREFIX):
             number = decode_value(records.DeviceNumber, value).number
             self.device_numbers[key.removeprefix(records.DEVICE_ID_PREFIX)] = number

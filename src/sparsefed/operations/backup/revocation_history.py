@@ -1,0 +1,85 @@
+"""Decides which of a backup's devices the recorded revocations apply to.
+
+A restore issues device numbers again, and each use of a factory key changes the enrollment ID, so
+only the key and the device ID identify a unit in every backup. The operator can reuse both after a
+revocation, so they count only for the revocations that the backup's cluster did not have.
+"""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+from sparsefed.coordinator.state.records import DeviceRecord, decode_value
+from sparsefed.operations.revocations import Revocation, decode_pages
+
+
+class _Units:
+    """The units of some revocations. Keys are compared if both sides have one, and else IDs."""
+
+    def __init__(self) -> None:
+        self.key_digests: set[bytes] = set()
+        self._keyed_ids: set[str] = set()
+        self._keyless_ids: set[str] = set()
+
+    def add_unit(self, item: Revocation) -> None:
+        if item.factory_key_digest:
+            self.key_digests.add(item.factory_key_digest)
+            self._keyed_ids.add(item.device_id)
+        else:
+            self._keyless_ids.add(item.device_id)
+
+    def __contains__(self, item: Revocation) -> bool:
+        if item.device_id in self._keyless_ids:
+            return True
+        if item.factory_key_digest:
+            return item.factory_key_digest in self.key_digests
+        return item.device_id in self._keyed_ids
+
+
+class RevocationHistory:
+    """Add all pages and records of the backup before the first call of `decide_revocation`."""
+
+    def __init__(self, recorded: Iterable[Revocation] = ()) -> None:
+        self.revocations = set(recorded)
+        """`recorded`, those of the backup, and those that `decide_revocation` has added."""
+        self.later_revoked_ids: list[str] = []
+        """The devices that only a recorded revocation has revoked."""
+        self._later = set(self.revocations)
+        self._numbers = {item.device_number for item in self._later}
+        self._devices: dict[tuple[int, str, int], Revocation] = {}
+
+    def add_page(self, page: bytes) -> None:
+        """Take a page that the cluster had before the backup read its device records."""
+        items = decode_pages([page])
+        self.revocations |= items
+        self._later -= items
+
+    def add_record(self, number: int, value: bytes) -> None:
+        if number in self._numbers:
+            device = Revocation.from_record(number, decode_value(DeviceRecord, value))
+            self._devices[device.enrollment] = device
+
+    def decide_revocation(self, device: Revocation, was_revoked: bool, is_named: bool) -> bool:
+        """Return whether `device` is restored as revoked. `is_named` means by the operator."""
+        enrollments, later_units, all_units = self._index
+        if was_revoked or is_named:
+            # A second entry for the same revocation would be new to every later backup.
+            if not was_revoked or device not in all_units:
+                self.revocations.add(device)
+            return True
+        if device.enrollment in enrollments or device in later_units:
+            self.later_revoked_ids.append(device.device_id)
+            return True
+        return False
+
+    @cached_property
+    def _index(self) -> tuple[set[tuple[int, str, int]], _Units, _Units]:
+        later_units, all_units = _Units(), _Units()
+        for item in self.revocations:
+            all_units.add_unit(item)
+        for item in self._later:
+            # If the backup has the revoked enrollment, another with its ID or key is a successor.
+            if (device := self._devices.get(item.enrollment)) is None:
+                later_units.add_unit(item)
+            elif item.factory_key_digest and device.factory_key_digest is None:
+                later_units.key_digests.add(item.factory_key_digest)
+        return {item.enrollment for item in self.revocations}, later_units, all_units
