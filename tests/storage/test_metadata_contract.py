@@ -1,7 +1,7 @@
 """The behavior that the SQLite store and the etcd store must share."""
 
 import asyncio
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from unittest.mock import AsyncMock
 
 import pytest
@@ -111,14 +111,17 @@ async def test_scan_yields_each_key_of_the_prefix_once(store, monkeypatch, key_c
 async def test_operation_limit_is_the_same_for_reads_and_writes(store):
     keys = [f"test/{index}" for index in range(MAXIMUM_OPERATION_COUNT)]
 
-    revision = None
+    revision, has_failed_over = None, False
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while revision is None:
             revisions = [entry.revision if entry else 0 for entry in await store.read(keys)]
-            # An election, which a busy machine can cause, leaves a write's outcome unknown.
-            with suppress(FailoverError):
-                comparisons = dict(zip(keys, revisions, strict=True))
+            comparisons = dict(zip(keys, revisions, strict=True))
+            try:
                 revision = await store.transact(comparisons, dict.fromkeys(keys, bytes(1000)))
+            except FailoverError:  # A busy machine can cause an election.
+                has_failed_over = True
+            # Only the late commit of an attempt with an unknown outcome can fail a comparison.
+            assert revision is not None or has_failed_over
     entries = await store.read(keys)
     assert {(entry.revision, entry.value) for entry in entries} == {(revision, bytes(1000))}
     with pytest.raises(ValueError, match="exceed the limit"):
