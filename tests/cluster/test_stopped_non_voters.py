@@ -2,8 +2,6 @@
 
 import os
 import signal
-from http import HTTPStatus
-from http.client import HTTPException
 
 import pytest
 
@@ -13,13 +11,6 @@ from tests.support.scripted_fleet import run_fleet
 
 # A slow write is hedged to node1. One segment without that copy is enough.
 DEVICE_COUNT = 12
-
-
-def try_upload(device):
-    try:
-        return device.post(device.create_upload())[0] == HTTPStatus.OK
-    except (OSError, HTTPException):
-        return False
 
 
 def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
@@ -37,7 +28,7 @@ def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
             nodes[name].drain()
         for name in ("node1", "node2"):  # The leader may have the segments' sum in memory.
             os.kill(nodes[name].get_process_id("controller"), signal.SIGKILL)
-        wait_until(lambda: try_upload(last_device))
+        wait_until(last_device.try_upload)
 
         wait_until(
             lambda: fleet.client.list_versions() or count_events(fleet, "leader_makes_no_progress")

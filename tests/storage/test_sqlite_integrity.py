@@ -265,9 +265,8 @@ async def test_no_flipped_bit_changes_a_result(path):
     assert detected_count > 150
 
 
-@pytest.mark.parametrize("suffix", ["", "-wal"])
+@pytest.mark.parametrize("suffix", ["", "-wal", "-shm"])
 @pytest.mark.parametrize("is_replaced", [False, True])
-@pytest.mark.xfail(strict=True, reason="no commit checks that its files are linked")
 async def test_commit_to_an_unlinked_file_is_not_confirmed(tmp_path, suffix, is_replaced):
     errors, path = [], tmp_path / f"unlinked.sqlite{suffix}"
     store = SqliteStore(tmp_path / "unlinked.sqlite", errors.append)
@@ -283,7 +282,6 @@ async def test_commit_to_an_unlinked_file_is_not_confirmed(tmp_path, suffix, is_
     assert len(errors) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="no commit checks that its files are linked")
 async def test_commits_in_a_deleted_log_are_saved(tmp_path):
     (tmp_path / "running").mkdir()
     store = SqliteStore(tmp_path / "running/unlinked.sqlite")
@@ -298,3 +296,23 @@ async def test_commits_in_a_deleted_log_are_saved(tmp_path):
     [entry] = await store.read(["first"])
     await store.close()
     assert entry.value == b"1"
+
+
+async def test_commit_during_which_the_file_is_deleted_is_never_read(tmp_path, monkeypatch):
+    """A device that retries would get the stored verdict as its acknowledgement."""
+    path, write_rows = tmp_path / "unlinked.sqlite", SqliteBackend._write_rows
+    store, other_store = SqliteStore(path), SqliteStore(path)
+    for item in (store, other_store):
+        await item.read(["verdict"])
+
+    def delete_and_write(*arguments):
+        path.unlink()
+        write_rows(*arguments)
+
+    monkeypatch.setattr(SqliteBackend, "_write_rows", delete_and_write)
+    with pytest.raises(CorruptMetadataError, match="was deleted"):
+        await store.transact({}, {"verdict": b"1"})
+    for item in (store, other_store):
+        with pytest.raises(CorruptMetadataError, match="was deleted"):
+            await item.read(["verdict"])
+        await item.close()

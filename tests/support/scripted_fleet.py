@@ -123,6 +123,13 @@ class ScriptedDevice(Observer):
     def upload(self):
         return self.receive_response(*self.post(self.create_upload()))
 
+    def try_upload(self):
+        """Return whether a verdict arrived. The agent does not receive it."""
+        try:
+            return self.post(self.create_upload())[0] == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
+
     def contribute(self):
         self.train()
         return self.upload()

@@ -14,6 +14,8 @@ from sparsefed.storage.checksummed_store import get_content, is_damaged
 from sparsefed.storage.metadata import CorruptMetadataError, MetadataUnavailableError
 from sparsefed.storage.revision_file import RevisionFile
 
+# Of the database, its log and the index of its log.
+FILE_SUFFIXES = ("", "-wal", "-shm")
 _FIRST_REVISION = 1
 # Every commit stores this sum in `counter`, so it ties all pages of `revisions` to the last commit.
 CHECKSUM_QUERY = "SELECT ifnull(sum(hash_row(key, revision)), 0) FROM revisions"
@@ -66,7 +68,7 @@ def convert_errors(path: Path) -> Iterator[None]:
 def restrict_file_modes(path: Path) -> None:
     """The metadata holds secrets. SQLite gives a new log the mode of the database file."""
     path.touch(0o600)
-    for suffix in ("", "-wal", "-shm"):
+    for suffix in FILE_SUFFIXES:
         with suppress(FileNotFoundError):
             Path(f"{path}{suffix}").chmod(0o600)
 

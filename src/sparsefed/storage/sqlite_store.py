@@ -6,6 +6,7 @@ and its revision is therefore in two tables, which share no page, and every quer
 
 import asyncio
 import fcntl
+import os
 import sqlite3
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +26,7 @@ from sparsefed.storage.metadata import (
 from sparsefed.storage.revision_file import RevisionFile
 from sparsefed.storage.sqlite_database import (
     CHECKSUM_QUERY,
+    FILE_SUFFIXES,
     VALUE_COLUMN,
     convert_errors,
     migrate_schema,
@@ -38,6 +40,10 @@ _CHANGE_POLL_SECONDS = 0.2
 _RANGE_CONDITION = "key >= ? AND key < ?"
 
 Result = TypeVar("Result")
+
+
+class DeletedFileError(CorruptMetadataError):
+    """A file of the open database is no longer at its path. The other files may be complete."""
 
 
 class SqliteStore(ChecksummedStore):
@@ -64,6 +70,9 @@ class SqliteBackend:
             self._connection.execute("PRAGMA cell_size_check = ON")
             register_functions(self._connection)
             migrate_schema(self._connection, path)
+            # SQLite keeps these files until the last connection closes.
+            paths = [Path(f"{path}{suffix}") for suffix in FILE_SUFFIXES]
+            self._open_files = {item: item.stat() for item in paths}
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
         check_operation_count(len(keys))
@@ -125,6 +134,7 @@ class SqliteBackend:
                 return select()
         # A writer is between its commit and the end of its record, or it has crashed there.
         with self._lock_writers(), self._connection as connection:
+            self._check_open_files()
             connection.execute("BEGIN")
             self._synchronize_revision()
             return select()
@@ -157,6 +167,7 @@ class SqliteBackend:
         delete_ranges: Sequence[KeyRange],
     ) -> int | None:
         with self._lock_writers():
+            self._check_open_files()
             with self._connection as connection:
                 connection.execute("BEGIN IMMEDIATE")
                 revision = self._synchronize_revision() + 1
@@ -165,8 +176,20 @@ class SqliteBackend:
                     if (entries[key].revision if key in entries else 0) != expected_revision:
                         return None
                 self._write_rows(revision, puts, delete_ranges)
+            self._check_open_files()
             self._revision_file.write(revision)
             return revision
+
+    def _check_open_files(self) -> None:
+        """SQLite commits to an unlinked file without an error, but no restart finds that commit.
+
+        This precedes each write of the revision file, so no read returns such a commit either.
+        """
+        for path, status in self._open_files.items():
+            if not (path.exists() and os.path.samestat(path.stat(), status)):
+                # The commits in an unlinked log can still be saved.
+                self._connection.execute("PRAGMA wal_checkpoint(FULL)")
+                raise DeletedFileError(f"{path} was deleted or replaced while it was open")
 
     def _write_rows(
         self, revision: int, puts: Mapping[str, bytes], delete_ranges: Sequence[KeyRange]

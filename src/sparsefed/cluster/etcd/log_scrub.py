@@ -11,6 +11,7 @@ from typing import NoReturn
 from sparsefed.cluster.etcd.database_file import (
     CorruptDatabaseError,
     check_database_file,
+    get_database_path,
     read_applied_index,
 )
 from sparsefed.cluster.etcd.history import read_history_times
@@ -61,6 +62,9 @@ def _check_log(node: Node, commit_index: int) -> tuple[str | None, float]:
         # etcd 3.6 then never answers, so no comparison with the other members can find this.
         if log and log.position[1] < applied_index:
             problem = f"the database claims entry {applied_index}, after the log's end"
+        # A running etcd keeps writing to its unlinked files.
+        if commit_index and not (log and get_database_path(node.etcd_directory).exists()):
+            problem = "the log or the database has been deleted"
         check_database_file(node.etcd_directory)
         read_history_times(node.etcd_directory)
     except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:

@@ -13,12 +13,14 @@ from sparsefed.storage.blobs import get_blob_version
 from sparsefed.storage.metadata import CorruptMetadataError, MetadataStore, MetadataUnavailableError
 from sparsefed.storage.scrubbing import read_all_entries
 from sparsefed.storage.sqlite_database import check_database, read_offline_value, verify_checksum
+from sparsefed.storage.sqlite_store import DeletedFileError
 
 _MINIMUM_FREE_BYTES = 256 << 10
 _REMEDY = (
     "a single node has no other copy, so start it on an empty data directory "
     "and run 'sparsefed restore'"
 )
+_RESTART_REMEDY = "start the node again, which checks whether it has lost data"
 
 
 def refuse_corrupt_database(node: Node) -> None:
@@ -46,7 +48,9 @@ async def scrub_database(node: Node, metadata: MetadataStore) -> int:
 
 def report_corruption(node: Node, error: Exception) -> None:
     """Stop the running `node`. `error` names the file."""
-    node.stop_with_error(f"{error}; {_REMEDY}")
+    # After the deletion of a log, a restore would discard the commits that were saved from it.
+    remedy = _RESTART_REMEDY if isinstance(error, DeletedFileError) else _REMEDY
+    node.stop_with_error(f"{error}; {remedy}")
 
 
 def _check_free_space(directory: Path) -> None:

@@ -39,8 +39,9 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
     while True:
         try:
             watermarks, pointers = await list_live_blobs(metadata)
+            # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
+            await asyncio.to_thread(_check_blobs_exist, directory, pointers)
             if time.monotonic() >= scrub_time:
-                # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
                 await asyncio.to_thread(_verify_blobs, directory, pointers)
                 node.life_cycle.apply_event(Event.BLOBS_CHECKED)
                 scrub_time = await asyncio.to_thread(_compute_scrub_time, directory)
@@ -59,10 +60,14 @@ def _compute_scrub_time(directory: BlobDirectory) -> float:
     return time.monotonic() + min(seconds, _MAXIMUM_SCRUB_INTERVAL_SECONDS)
 
 
-def _verify_blobs(directory: BlobDirectory, pointers: list[BlobPointer]) -> None:
+def _check_blobs_exist(directory: BlobDirectory, pointers: list[BlobPointer]) -> None:
     for pointer in pointers:
         if not (path := directory.get_path(pointer.key)).exists():
             raise CorruptBlobError(f"{path} is missing")
+
+
+def _verify_blobs(directory: BlobDirectory, pointers: list[BlobPointer]) -> None:
+    for pointer in pointers:
         directory.verify_blob(pointer.key)
 
 
