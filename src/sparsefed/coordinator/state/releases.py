@@ -3,6 +3,7 @@
 import msgspec
 
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import MetadataStore
 
 RELEASE_0_3 = 300
@@ -18,3 +19,14 @@ async def is_release_active(metadata: MetadataStore, release: int) -> bool:
     (entry,) = await metadata.read([MEMBERSHIP_KEY])
     # A single node has no membership record.
     return entry is None or msgspec.json.decode(entry.value).get("release", 0) >= release
+
+
+async def read_member_releases(metadata: MetadataStore) -> dict[str, int | None]:
+    """Return the release with which each member has registered, or None before its first start."""
+    (entry,) = await metadata.read([MEMBERSHIP_KEY])
+    names = [node["name"] for node in msgspec.json.decode(entry.value)["nodes"]] if entry else []
+    entries = await metadata.read(list(map(get_incarnation_key, names)))
+    return {
+        name: int(item.value or 0) if item else None
+        for name, item in zip(names, entries, strict=True)
+    }

@@ -18,7 +18,7 @@ from sparsefed.coordinator.state.records import (
     encode_value,
     get_device_key,
 )
-from sparsefed.coordinator.state.releases import is_release_active
+from sparsefed.coordinator.state.releases import is_release_active, read_member_releases
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
@@ -144,9 +144,18 @@ class BackupRoutes:
 
     async def _check_release(self, request: web.Request) -> web.StreamResponse:
         release = int(request.match_info["number"])
-        if release > VERSION_CODE or not await is_release_active(self._context.metadata, release):
+        if release <= VERSION_CODE and await is_release_active(self._context.metadata, release):
+            return await _send_response(request, None)
+        releases = await read_member_releases(self._context.metadata)
+        if release > min([VERSION_CODE, *(item for item in releases.values() if item is not None)]):
             raise web.HTTPNotFound  # Like a node of 0.2.0, which lacks this route.
-        return await _send_response(request, None)
+        names = ", ".join(name for name, item in releases.items() if item is None)
+        raise web.HTTPServiceUnavailable(
+            text=f"the restore waits for {names} to join, because the backup needs every node's "
+            "release: start each on an empty data directory, or use 'sparsefed cluster remove-node'"
+            if names
+            else "the nodes have not activated their common release yet"
+        )
 
     async def _get_clock(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).clock)
