@@ -107,6 +107,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
 class _EnrollmentResult(NamedTuple):
     secrets: dict[str, IssuedSecret]
     reused_key_ids: list[str]
+    remaining_batches: Sequence[Sequence[InventoryRow]] = ()
+    """The rows to try again, after a conflict with another transaction."""
 
 
 def check_name(column: str, text: str) -> None:
@@ -171,13 +173,16 @@ class Registrar:
         of each device that now has the factory key of a revoked one.
         """
         metadata = metadata or self._context.metadata
-        rows = deduplicate_inventory(request.devices)
+        batches: list[Sequence[InventoryRow]] = [deduplicate_inventory(request.devices)]
+        secrets: dict[str, IssuedSecret] = {}
         async with self._lock:
-            while (result := await self._try_enroll(rows, request, metadata)) is None:
-                pass
-        for device_id in result.reused_key_ids:
-            report_reused_key(device_id)
-        return result.secrets
+            while batches:
+                result = await self._try_enroll(batches.pop(0), request, metadata)
+                batches[:0] = result.remaining_batches
+                secrets |= result.secrets
+                for device_id in result.reused_key_ids:
+                    report_reused_key(device_id)
+        return secrets
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
@@ -187,8 +192,7 @@ class Registrar:
 
     async def _try_enroll(
         self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
-    ) -> _EnrollmentResult | None:
-        """Return None after a conflict with another transaction."""
+    ) -> _EnrollmentResult:
         # The view is read first, so its revision also guards the absence of the IDs.
         view, (secrets,) = await read_view_with(self._context, [SECRETS_KEY])
         lookup = self._context.device_lookup
@@ -217,7 +221,9 @@ class Registrar:
                 f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
             )
         if batch.puts and not await metadata.transact(batch.comparisons, batch.puts):
-            return None
+            # Gateways keep writing device records, so many of them may never be unchanged at once.
+            size = len(rows) // 2 if batch.changed_record_count > 1 else 0
+            return _EnrollmentResult({}, [], [rows[:size], rows[size:]] if size else [rows])
         if replaced_ids := [record.device_id for record in batch.replaced_records.values()]:
             _logger.info("devices_replaced", device_ids=replaced_ids)
         return _EnrollmentResult(batch.secrets, batch.reused_key_ids)
@@ -254,6 +260,7 @@ class _EnrollmentBatch:
         self.skipped_records: dict[int, DeviceRecord] = {}
         """Devices that were revoked without a factory key, each with the key of its row."""
         self.reused_key_ids: list[str] = []
+        self.changed_record_count = 0
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
@@ -337,6 +344,7 @@ class _EnrollmentBatch:
 
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:
+            self.changed_record_count += 1
             key = get_device_key(device.number)
             self.comparisons[key], self.puts[key] = device.revision, encode_value(record)
 
