@@ -1,11 +1,15 @@
-# A repeated `enroll` keeps the digest of a replaced model
+# A repeated `enroll` kept the digest of a replaced model
 
 **Found by.** A model that tested the operator's commands.
 
-**Symptom.** The agent logs that its model files are not the cluster's. It recovers at its first contact.
+**Symptom.** The agent logged that its model files were not the cluster's. It recovered at its first contact.
 
-**Cause.** `enroll` replaces `manifest.json`, but keeps `state/epoch`, because an agent may have run in the directory.
+**Cause.** `enroll` replaced `manifest.json`, but kept `state/epoch`, because an agent may have run in the directory.
 
-**Fix.** Open, and not attempted. It must keep the epochs that an agent has recorded.
+**Fix.** If no agent has written a state file, `enroll` replaces `epoch`. Otherwise that file must stay: it has the epochs
+that the agent has left, and its digest keeps the old model's state from being used. `enroll` then writes the digest to
+`state/enrolled-model`, and the agent reports no error at its start for files that match it.
 
-**Test.** `tests/operations/test_repeated_enrollment.py`, expected to fail.
+**Cost.** One more state file after a repeated `enroll` into an agent's directory.
+
+**Tests.** The first two of `tests/operations/test_repeated_enrollment.py`.

@@ -117,6 +117,11 @@ class LocalModel:
 
     def check_digest(self) -> None:
         """Raise IdentityError if the model files are known to differ from the cluster's."""
+        # After a repeated enrollment, the state is what is outdated. The next contact retires it.
+        if not self._has_cluster_digest() and not self._epochs.is_enrolled_model(self._digest):
+            self._require_cluster_digest()
+
+    def _require_cluster_digest(self) -> None:
         if not self._has_cluster_digest():
             raise IdentityError(
                 f"manifest.json and initial_weights.npy have the model digest "
@@ -146,7 +151,7 @@ class LocalModel:
         """Join the coordinator's epoch and drop the versions it lacks, or raise IdentityError."""
         self._epochs.join_epoch(identity.epoch_id)
         self._epochs.set_model_digest(identity.model_digest)
-        self.check_digest()
+        self._require_cluster_digest()
         for shell in self._shells:
             shell.discard_download()  # The identity does not cover the version that it leads to.
         pairs = zip(self._shells, identity.checksums, strict=False)

@@ -12,8 +12,12 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.device.meter import write_first_meter
-from sparsefed.device.state.epochs import write_first_epoch
+from sparsefed.device.meter import METER_FILE_NAME, write_first_meter
+from sparsefed.device.state.epochs import (
+    ENROLLED_MODEL_FILE_NAME,
+    EPOCH_FILE_NAME,
+    write_first_epoch,
+)
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.manifest import Manifest
@@ -28,6 +32,7 @@ from sparsefed.protocol.credentials import (
 
 CHUNK_SIZE = 1000
 
+_FIRST_STATE_NAMES = {METER_FILE_NAME, EPOCH_FILE_NAME}
 _UNSAFE_NAME_CHARACTERS = re.compile(r"^\.|[%/]")
 # No device's directory has this name, because a leading period is escaped.
 # Directories of an earlier model keep their links.
@@ -95,14 +100,19 @@ def _write_device_files(
 ) -> None:
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     credential_path = directory / CREDENTIAL_FILE_NAME
+    state_directory, state = directory / STATE_DIRECTORY_NAME, MemoryStorage()
     # An agent may already have run here, and its meter must not be reset.
     if not credential_path.exists():
-        state_directory, state = directory / STATE_DIRECTORY_NAME, MemoryStorage()
         state_directory.mkdir(mode=0o700, exist_ok=True)
         write_first_meter(state, credential)
         write_first_epoch(state, model_digest)
-        for name, content in state.files.items():
-            _write_private_file(state_directory / name, content)
+    elif state_directory.is_dir():
+        # An agent's `epoch` has the epochs that it has left, and the digest of its state's model.
+        is_unused = {path.name for path in state_directory.iterdir()} == _FIRST_STATE_NAMES
+        name = EPOCH_FILE_NAME if is_unused else ENROLLED_MODEL_FILE_NAME
+        write_first_epoch(state, model_digest, name)
+    for name, content in state.files.items():
+        _write_private_file(state_directory / name, content)
     (directory / INITIAL_WEIGHTS_FILE_NAME).unlink(missing_ok=True)  # An earlier model's.
     _write_private_file(directory / MANIFEST_FILE_NAME, manifest_text.encode())
     _write_private_file(directory / LOCATION_FILE_NAME, credential.encode_location())

@@ -1,5 +1,6 @@
 """The epoch and the model that a device's state belongs to."""
 
+import contextlib
 import dataclasses
 from dataclasses import dataclass
 
@@ -11,6 +12,8 @@ EPOCH_FILE_NAME = "epoch"
 # A second copy of the offset, which no reply can restore. The files of a repeated enrollment
 # replace `epoch`.
 _OFFSET_FILE_NAME = "version-offset"
+ENROLLED_MODEL_FILE_NAME = "enrolled-model"
+"""An `EpochRecord` from a repeated enrollment, in a directory in which an agent has run."""
 
 
 class IdentityError(Exception):
@@ -32,9 +35,11 @@ class _OffsetRecord:
     version_offset: int = 0
 
 
-def write_first_epoch(storage: StateStorage, model_digest: bytes) -> None:
+def write_first_epoch(
+    storage: StateStorage, model_digest: bytes, name: str = EPOCH_FILE_NAME
+) -> None:
     """Let a newly enrolled device check its model files before its first contact."""
-    write_state(storage, EPOCH_FILE_NAME, EpochRecord(model_digest))
+    write_state(storage, name, EpochRecord(model_digest))
 
 
 class EpochStore:
@@ -57,6 +62,14 @@ class EpochStore:
         self.is_loaded = True
         if self.record.epoch_id:
             self._observer.record_epoch(self.record.epoch_id)
+
+    def is_enrolled_model(self, model_digest: bytes) -> bool:
+        """Return whether a repeated enrollment has installed the files with `model_digest`."""
+        with contextlib.suppress(OSError):
+            name = ENROLLED_MODEL_FILE_NAME
+            record = load_record(self._storage, name, EpochRecord, self._observer)
+            return record == EpochRecord(model_digest)
+        return False
 
     def check_epoch(self, epoch_id: int) -> None:
         """Raise IdentityError if the device has left `epoch_id`."""
