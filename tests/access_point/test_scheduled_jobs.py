@@ -127,7 +127,6 @@ def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):
 
 
 @pytest.mark.parametrize(("run_count", "row_count"), [(2, 6), (4, 6), (2, 24)])
-@pytest.mark.xfail(strict=True, reason="a job's size is only a lower bound")
 def test_running_job_is_not_forecast_above_its_size(run_count, row_count):
     generator, first_row = np.random.default_rng(0), run_count * ROWS_PER_DAY + 100
     rows = np.arange(first_row + row_count)

@@ -139,7 +139,7 @@ class Forecaster:
         candidate_count = LOCAL_CANDIDATE_COUNT + (model is not None)
         source = guard.get_source(candidate_count if shares.max() > SOURCE_SHARE else 1)
         forecasts = limit_forecasts(forecasts, target, origin_rows)
-        forecasts = self.create_schedule(telemetry).raise_forecasts(origin_rows, forecasts)
+        forecasts = self.create_schedule(telemetry).bound_forecasts(origin_rows, forecasts)
         return limit_to_recorded_range(forecasts, telemetry, self._config.target_column), source
 
     def predict_regression(self, telemetry: Telemetry, origin_rows: Rows) -> Values:

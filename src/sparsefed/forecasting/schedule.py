@@ -41,10 +41,17 @@ class Schedule:
 
     def raise_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
         """Return `forecasts`, raised to the load of each job that is due and reliable."""
-        runs = self._find_runs(
-            self._target, origin_rows, self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
-        )
-        return np.asarray(np.fmax(forecasts, runs[:, 0]))
+        return np.asarray(np.fmax(forecasts, self._find_reliable_runs(origin_rows)[:, 0]))
+
+    def bound_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
+        """Return `raise_forecasts`, limited during a job to its highest recent or present load.
+
+        The fits would extrapolate the rise at the start of the job.
+        """
+        lowest, highest = self._find_reliable_runs(origin_rows).T
+        loads = self._target[origin_rows + self._first_index]
+        limits = np.where(loads >= lowest / _RISE_FACTOR, np.maximum(highest, loads), np.inf)
+        return np.asarray(np.minimum(np.fmax(forecasts, lowest), limits))
 
     def raise_uppers(self, origin_rows: Rows, uppers: Values) -> Values:
         """Return `uppers`, raised above each job that may run, also one row early or late."""
@@ -53,6 +60,11 @@ class Schedule:
             maxima, origin_rows, self._horizon_steps + 1, 7, UPPER_FORECAST_PROBABILITY
         )
         return np.asarray(np.fmax(uppers, _UPPER_FACTOR * runs[:, -1]))
+
+    def _find_reliable_runs(self, origin_rows: Rows) -> Values:
+        return self._find_runs(
+            self._target, origin_rows, self._horizon_steps, _RECENT_RUN_COUNT, FORECAST_PROBABILITY
+        )
 
     def _find_runs(
         self,

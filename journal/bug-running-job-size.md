@@ -1,0 +1,14 @@
+# A running job was forecast far above its size
+
+**Found by** a model that tested the agent. From the first row of a daily job of 200, the forecast was 506 after two
+runs, and 372 after four.
+
+**Cause.** The regression extrapolates the rise on the log scale, and the schedule was only a lower bound.
+
+**Fix.** If a reliable job is due and the origin has at least half of its load, the forecast is at most the highest
+recent run or the origin's load. Both cases now give 202. No constant was added or tuned.
+
+**Cost.** A run that grows beyond all recent ones is forecast with persistence. The gains on the real data sets were not
+measured again.
+
+**Test.** `test_running_job_is_not_forecast_above_its_size`.
