@@ -32,11 +32,19 @@ async def test_outage_explains_only_the_check_ins_that_it_prevented(
     await assert_activity(tmp_path, range(OUTAGE_SECONDS, end, 10), end, due_seconds, activity)
 
 
-@pytest.mark.parametrize(("due_seconds", "end"), [(320, 450), (420, 700)])
-@pytest.mark.xfail(strict=True, reason="successive outages count as one")
-async def test_earlier_outage_explains_no_later_check_in(tmp_path, due_seconds, end):
+@pytest.mark.parametrize(
+    ("due_seconds", "end", "activity"),
+    [
+        (5, 700, "backing_off"),
+        (320, 450, "unreachable"),
+        (420, 450, "backing_off"),
+        (420, 700, "unreachable"),
+    ],
+    ids=["due in the first", "due between both", "due in the second", "past the second's backoff"],
+)
+async def test_earlier_outage_explains_no_later_check_in(tmp_path, due_seconds, end, activity):
     leader_seconds = [*range(OUTAGE_SECONDS, 401, 10), *range(440, end, 10)]
-    await assert_activity(tmp_path, leader_seconds, end, due_seconds, "unreachable")
+    await assert_activity(tmp_path, leader_seconds, end, due_seconds, activity)
 
 
 async def assert_activity(tmp_path, leader_seconds, end, due_seconds, activity):

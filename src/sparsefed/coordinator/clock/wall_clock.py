@@ -26,6 +26,7 @@ _POLL_SECONDS = 1.0
 _REGISTRATION_POLL_SECONDS = 0.2
 _REACHED_TIME_INTERVAL_SECONDS = 10.0
 _MINIMUM_OUTAGE_SECONDS = 30.0
+_MAXIMUM_RECOVERY_COUNT = 16
 # The uptime within which NTP is expected to correct a clock that has missed the downtime.
 _CORRECTION_UPTIME_SECONDS = 3_600.0
 # A large cohort is rarely complete, and an early seal that is this much later delays no device.
@@ -114,9 +115,13 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
     if clock.reached_time and now >= clock.reached_time + _MINIMUM_OUTAGE_SECONDS:
         # Devices that have not returned from the previous outage continue their backoff.
         previous = clock.outage
-        is_continued = previous and clock.reached_time < get_backoff_end(previous)
-        start = previous[0] if previous and is_continued else clock.reached_time
-        clock = replace(clock, outage=(start, now))
+        if previous and clock.reached_time < get_backoff_end(previous):
+            recoveries = (*clock.recoveries, (previous[1], clock.reached_time))
+            clock = replace(
+                clock, outage=(previous[0], now), recoveries=recoveries[-_MAXIMUM_RECOVERY_COUNT:]
+            )
+        else:
+            clock = replace(clock, outage=(clock.reached_time, now), recoveries=())
     if now >= clock.reached_time + _REACHED_TIME_INTERVAL_SECONDS:
         clock = replace(clock, reached_time=now)
     clock = advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))

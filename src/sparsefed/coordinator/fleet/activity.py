@@ -190,9 +190,12 @@ class DeviceClassifier:
         """Return whether the cluster's own outage explains the missed check-in."""
         if (outage := self.view.clock.outage) is None:
             return False
-        earliest_time = outage[0] - self._get_grace_seconds(record, contact)
-        was_due = earliest_time <= max(contact.next_check_in, contact.time) <= outage[1]
-        return was_due and not self._is_overdue(record, contact, get_backoff_end(outage))
+        (start, end), due_time = outage, max(contact.next_check_in, contact.time)
+        for recovery_start, recovery_end in self.view.clock.recoveries:
+            if recovery_start < due_time:  # The earlier downtime has not affected this device.
+                start = recovery_end
+        was_due = start - self._get_grace_seconds(record, contact) <= due_time <= end
+        return was_due and not self._is_overdue(record, contact, get_backoff_end((start, end)))
 
     def _find_obstacle(self, record: DeviceRecord, contact: Contact) -> Activity | None:
         if record.quarantine is not None:

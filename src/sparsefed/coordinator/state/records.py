@@ -305,6 +305,8 @@ class Clock(Record, frozen=True):
     """`utc_offset` when all machines last rebooted, while their downtime may be unknown."""
     outage: tuple[float, float] | None = None
     """The start and the end of the last long period without a leader."""
+    recoveries: tuple[tuple[float, float], ...] = ()
+    """The start and the end of the most recent periods within `outage` that had a leader."""
 
 
 class Lease(Record, frozen=True):
