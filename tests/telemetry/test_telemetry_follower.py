@@ -392,7 +392,6 @@ def test_expired_samples_are_freed_without_a_loss_at_a_wrong_date(
     assert values.tolist() == [index % 7 for index in range(30_020 - row_count, 30_020)]
 
 
-@pytest.mark.xfail(strict=True, reason="each reread keeps its duplicate rows")
 def test_memory_does_not_grow_with_each_replacement_of_the_file(path, follower):
     sizes = []
     tracemalloc.start()
@@ -409,7 +408,6 @@ def test_memory_does_not_grow_with_each_replacement_of_the_file(path, follower):
     np.testing.assert_array_equal(poll_loads(follower), range(3_011))
 
 
-@pytest.mark.xfail(strict=True, reason="one row gives no interval")
 def test_last_row_years_ahead_has_the_interval_of_the_earlier_rows(path, follower):
     path.write_text(HEADER + format_rows(0, 600) + format_rows(4_000_000, 4_000_001))
     telemetry = follower.start()

@@ -18,6 +18,7 @@ MAXIMUM_VALUE_COUNT = 50_000_000  # Of a file and of its grid.
 _MAXIMUM_ROWS_PER_SAMPLE = 100
 _ALWAYS_ACCEPTED_ROW_COUNT = 100_000
 _MINIMUM_CONFIRMING_ROW_COUNT = 12
+_MAXIMUM_KEPT_COPY_COUNT = 500  # A few equal rows can be the start of a second series.
 
 
 class TelemetryFile(Diagnostics):
@@ -41,6 +42,7 @@ class TelemetryFile(Diagnostics):
         self.telemetry = Telemetry(0, interval or 1, parser.columns, no_values.astype(np.float32))
         self.row_count = self.repeated_row_count = 0
         self.misdated_note: str | None = None
+        self._misdated_interval: float | None = None
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that a sample with `is_new` has created or completed."""
         if not parser.batches:
@@ -51,6 +53,7 @@ class TelemetryFile(Diagnostics):
         all_samples = self._drop_isolated_rows(ordered)
         samples = _select_last_seconds(all_samples, limit_seconds)
         self.row_count = len(samples)
+        known_interval = known_interval or self._misdated_interval
         if interval or known_interval or len(all_samples) > 1:
             reference = _select_reference_samples(samples if len(samples) > 1 else all_samples)
             interval = interval or self._estimate_interval(reference, known_interval)
@@ -88,7 +91,11 @@ class TelemetryFile(Diagnostics):
     def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:
         """Sort `samples`, without misdated rows. Of rows with the same time, the last counts."""
         if not (is_sorted := (np.diff(samples["time"]) > 0).all()):
+            is_only_series = len(samples) == sum(map(len, parser.batches))
             samples = self._drop_repeated_rows(samples)
+            if is_only_series and self.repeated_row_count > _MAXIMUM_KEPT_COPY_COUNT:
+                # A follower reads all rows again whenever its file is replaced.
+                parser.batches = [samples[:: self._direction]]
         is_misdated = chronology.find_misdated_rows(samples["time"], self._options.interval_seconds)
         if count := is_misdated.sum():
             later_count = is_misdated[::-1].argmax()
@@ -102,6 +109,8 @@ class TelemetryFile(Diagnostics):
             else:
                 message = f"{cause}; remove either those or the later rows, or sort the file"
                 self.report_fault(message, FileFault.WRONG_DATES)
+                if count == len(samples) - 1:  # The remaining row shows no interval.
+                    self._misdated_interval = _estimate_unordered_interval(samples["time"][:-1])
             if later_count > max(count, _MINIMUM_CONFIRMING_ROW_COUNT):
                 # A row dated ahead must not return on its date. A distant one may be the history.
                 is_distant = np.abs(samples["time"] - samples["time"][-1]) > limit_seconds
@@ -133,7 +142,12 @@ class TelemetryFile(Diagnostics):
         order = np.argsort(samples["time"], kind="stable")
         positions = np.flatnonzero(np.diff(samples["time"][order]) == 0)
         earlier, later, values = order[positions], order[positions + 1], samples["values"]
-        is_equal = np.isclose(values[earlier], values[later], 0, 0, equal_nan=True)
+        is_equal = np.column_stack(  # By column, to limit the size of the temporary arrays.
+            [
+                np.isclose(column[earlier], column[later], 0, 0, equal_nan=True)
+                for column in values.T
+            ]
+        )
         # Each boot can repeat the firmware's date. Those rows are ignored, whatever their values.
         first_time = chronology.find_first_continued_time(samples["time"])
         is_equal[samples["time"][later] < first_time] = True
@@ -216,6 +230,12 @@ class TelemetryFile(Diagnostics):
             self.report_fault(message, FileFault.COUNTER)
         else:
             self.notes.add(f"The column {cause} but is read unchanged (counter_columns).")
+
+
+def _estimate_unordered_interval(times: NDArray[np.float64]) -> float | None:
+    times = np.sort(times)
+    times = times[np.diff(times, append=np.inf) > 0]
+    return time_grid.estimate_interval(times) if len(times) > 1 else None
 
 
 def _select_last_seconds(samples: Samples, seconds: float) -> Samples:

@@ -1,0 +1,13 @@
+# A replaced telemetry file exceeded the memory limit
+
+**Found by** a model that tested the agent. A firmware that replaced its 28 days of 10 columns at each row took the 128
+MB tier to 73.4 MB, against 62.8 MB with appended rows.
+
+**Cause.** Each reread added all rows to the parser again, up to 50,000. Copies were dropped only from a temporary
+array.
+
+**Fix.** Above 500 copies, the parser loses them too. That happens after the repeated hour of daylight saving time is
+resolved: before that, equal rows of its two passes look like copies. A file with several series, which is a fault,
+keeps its copies.
+
+**Test.** `test_memory_does_not_grow_with_each_replacement_of_the_file`.
