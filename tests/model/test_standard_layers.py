@@ -129,14 +129,12 @@ def test_layer_without_a_bias_or_the_usual_name_is_recognized(name, shape, messa
 
 
 @pytest.mark.parametrize("name", ["1.weight", "norm.weight", "block.ln_1.weight"])
-@pytest.mark.xfail(strict=True, reason="initial_scale skips the check")
 def test_random_normalization_weight_needs_an_initial_value(name):
     manifest = Manifest([replace(SCALE, name=name, initial_scale=0.02), BIAS])
     with pytest.raises(InputError, match="set initial_value to 1"):
         check_new_manifest(manifest, has_initial_weights=False)
 
 
-@pytest.mark.xfail(strict=True, reason="the advice ignores proj_size")
 def test_projected_lstm_has_four_gates():
     manifest = Manifest(describe_recurrent_layer(torch.nn.LSTM(2, 16, proj_size=4)))
     with pytest.raises(InputError, match=r"set block_counts to \[4, 1\]"):

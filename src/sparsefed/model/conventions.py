@@ -12,6 +12,7 @@ _RECURRENT_TENSOR = re.compile(r"(?:weight|bias)_[ih]h(?=_|$)")
 _ATTENTION_TENSOR = re.compile(
     r"(?:in_proj_|(?:qkv|c_attn|query_key_value)(?:_proj)?\.)(?:weight|bias)$"
 )
+_NORMALIZATION_LAYER = re.compile(r"(?:norm|(?<![a-z])[bgl]n(?![a-z]))[^.]*$", re.IGNORECASE)
 _INTEGER_BUFFERS = ("num_batches_tracked", "position_ids")
 
 
@@ -25,7 +26,7 @@ def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None
         is_transposed = len(tensor.shape) == 2 and tensor.shape[1] == 3 * tensor.shape[0]
         axis = int(is_transposed and bool(_ATTENTION_TENSOR.search(tensor.name)))
         is_sliced = axis in tensor.scaled_axes and manifest.widths[tensor.first_shell] < 1
-        is_zero = not (has_initial_weights or tensor.initial_scale) and tensor.initial_value is None
+        is_zero = not has_initial_weights and tensor.initial_value is None
         if is_sliced and not tensor.block_counts and (count := _count_blocks(tensor, shapes)) > 1:
             block_counts = [count if index == axis else 1 for index in range(len(tensor.shape))]
             cause = (
@@ -44,7 +45,9 @@ def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None
 def _count_blocks(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> int:
     if _RECURRENT_TENSOR.search(tensor.name):
         shape = shapes.get(_RECURRENT_TENSOR.sub("weight_hh", tensor.name), ())
-        return shape[0] // shape[1] if len(shape) == 2 else 1
+        # With `proj_size`, only the projection has an axis of the hidden size.
+        hidden_shape = shapes.get(_RECURRENT_TENSOR.sub("weight_hr", tensor.name), shape)
+        return shape[0] // hidden_shape[1] if len(shape) == len(hidden_shape) == 2 else 1
     return 3 if _ATTENTION_TENSOR.search(tensor.name) else 1
 
 
@@ -53,4 +56,6 @@ def _is_normalization_scale(tensor: TensorSpec, shapes: dict[str, tuple[int, ...
     prefix, _, name = tensor.name.rpartition(".")
     sibling_shapes = [shapes.get(f"{prefix}.{sibling}") for sibling in ("bias", "running_var")]
     is_vector = bool(prefix) and len(tensor.shape) == 1
-    return name == "weight" and (is_vector or tensor.shape in sibling_shapes)
+    # A vector with random values can also be a projection to one output.
+    is_scale = is_vector and (not tensor.initial_scale or bool(_NORMALIZATION_LAYER.search(prefix)))
+    return name == "weight" and (is_scale or tensor.shape in sibling_shapes)
