@@ -78,11 +78,7 @@ def end_command(process, send_signal):
         ("Enrolling", "ctrl-c"),
         ("Training", "ctrl-c"),
         ("Training", "terminate"),
-        pytest.param(
-            "Training",
-            "hang up",
-            marks=pytest.mark.xfail(strict=True, reason="SIGHUP has no handler"),
-        ),
+        ("Training", "hang up"),
         ("Training", "kill"),
     ],
 )

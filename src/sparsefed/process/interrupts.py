@@ -1,4 +1,4 @@
-"""Ctrl-C and SIGTERM that end a command even if a library discards their exception."""
+"""Ctrl-C, SIGTERM and SIGHUP that end a command even if a library discards their exception."""
 
 import signal
 import sys
@@ -10,7 +10,7 @@ _REPEAT_SECONDS = 1.0
 
 @contextmanager
 def repeat_interrupts() -> Iterator[None]:
-    """Raise KeyboardInterrupt at either signal, and again while none is being handled.
+    """Raise KeyboardInterrupt at each of these signals, and again while none is being handled.
 
     Python discards an exception in a finalizer, and so do some extension modules.
     """
@@ -21,8 +21,9 @@ def repeat_interrupts() -> Iterator[None]:
         raise KeyboardInterrupt
 
     numbers = [signal.SIGTERM]
-    if signal.getsignal(signal.SIGINT) is not signal.SIG_IGN:  # As in a shell's background job.
-        numbers.append(signal.SIGINT)
+    for number in (signal.SIGINT, signal.SIGHUP):
+        if signal.getsignal(number) is not signal.SIG_IGN:  # As in a background job, or with nohup.
+            numbers.append(number)
     previous_handlers = {number: signal.signal(number, handle_signal) for number in numbers}
     try:
         yield
