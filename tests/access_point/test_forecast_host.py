@@ -239,7 +239,6 @@ def test_first_version_is_fitted_by_the_poll_before_its_training(tmp_path):
     assert (line["model_version"], line["source"]) == (1, "model")
 
 
-@pytest.mark.xfail(strict=True, reason="the guard is refitted only while idle")
 def test_busy_device_refits_its_guard(tmp_path):
     firmware = Firmware(tmp_path, row_count=10)
     firmware.host.is_busy = lambda: True
@@ -247,3 +246,10 @@ def test_busy_device_refits_its_guard(tmp_path):
         firmware.add_rows(1, (30 if row % 6 < 3 else 15) * noise, 20 + row % 5)
         firmware.host.sleep(0.001)
     assert firmware.list_lines()[-1]["source"] == "regression"
+
+
+def test_nothing_is_refitted_while_training_is_paused(firmware):
+    firmware.host.is_busy = lambda: True
+    firmware.agent.model.training_slice = np.zeros(MANIFEST.shell_bounds[1], np.float32), 1
+    firmware.host.sleep(0.001)
+    assert firmware.host.stream.update_calibration(is_busy=True)

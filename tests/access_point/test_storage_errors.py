@@ -60,7 +60,6 @@ def write_rows(path, row_count):
 
 
 @pytest.mark.parametrize("name", ["meter", "update", "schedule"])
-@pytest.mark.xfail(strict=True, reason="the exit waits for a saved schedule")
 def test_failed_start_raises_its_error_if_the_due_contact_is_impossible(name):
     storage = UnreadableStorage()
     ContactSchedule(storage, Host(), LoggingObserver(), random.Random(0)).save()
@@ -71,7 +70,6 @@ def test_failed_start_raises_its_error_if_the_due_contact_is_impossible(name):
         service.run_agent(agent, host, host)
 
 
-@pytest.mark.xfail(strict=True, reason="the file is read only once")
 def test_unreadable_surge_counts_are_logged_and_read_again(tmp_path, caplog):
     storage, path = UnreadableStorage(), tmp_path / "telemetry.csv"
     storage.unreadable_name = "surges"
@@ -91,7 +89,6 @@ def test_unreadable_surge_counts_are_logged_and_read_again(tmp_path, caplog):
 
 
 @pytest.mark.parametrize("name", ["surges", "download-0"])
-@pytest.mark.xfail(strict=True, reason="these files are dropped silently")
 def test_damaged_file_is_logged(tmp_path, caplog, name):
     storage, path = MemoryStorage(), tmp_path / "telemetry.csv"
     storage.replace(name, [b"\xff" * 8192])

@@ -32,9 +32,17 @@ class FailedStartHost(Host):
 
     def sleep(self, seconds: float) -> None:
         agent = self._agent
-        if not ContactSchedule(agent.storage, self, agent.observer, random.Random()).was_overdue:
+        try:
+            schedule = ContactSchedule(agent.storage, self, agent.observer, random.Random())
+        except OSError as error:
+            raise self._error from error
+        if not schedule.was_overdue:
             raise self._error
         super().sleep(seconds)
+
+    def handle_interruption(self) -> None:
+        """The saved schedule stays overdue for as long as the storage fails."""
+        raise self._error
 
     def train(self, *_arguments: object, **_options: object) -> bool:
         return False

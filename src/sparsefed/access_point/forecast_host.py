@@ -49,7 +49,7 @@ def check_model_columns(path: Path, read_options: ReadOptions, manifest: Manifes
 class ForecastHost(Host):
     """Writes each due forecast to `output`, and the newest one to `forecast_path`.
 
-    The device is busy while `busy_path` exists. No method but the constructor raises an error.
+    The device is busy while `busy_path` exists. Only the constructor and `load_state` raise errors.
     With `is_reopened`, a fault of the telemetry file is reported as it is while the agent runs.
     """
 
@@ -82,7 +82,9 @@ class ForecastHost(Host):
         )
         self._model = agent.model
         self._model.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
-        self._surge_counter = SurgeCounter(config, false_alarms_per_day, agent.storage)
+        self._surge_counter = SurgeCounter(
+            config, false_alarms_per_day, agent.storage, agent.observer
+        )
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
         self._threshold_expiry_uptime = math.inf
@@ -134,6 +136,9 @@ class ForecastHost(Host):
         self.stream.fleet_threshold = threshold
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
 
+    def load_state(self) -> None:
+        self._surge_counter.load_counts()
+
     def save_state(self) -> None:
         """Store what is not yet due for it, before a shutdown."""
         self.source.save_history()
@@ -153,11 +158,11 @@ class ForecastHost(Host):
             self._next_poll_uptime = self.get_uptime() + _POLL_INTERVAL_SECONDS
 
     def sleep(self, seconds: float) -> None:
-        # An agent sleeps during a contact only while it is busy, so this never delays an upload
-        # and never adds to the memory of training.
-        start = self.get_uptime()
+        # An agent sleeps during a contact only while its training is paused, so this never delays
+        # an upload and never adds to the memory of training.
+        start, is_training = self.get_uptime(), self._model.training_slice is not None
         with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
-            while not self.is_busy() and self.stream.update_calibration():
+            while not is_training and self.stream.update_calibration(self.is_busy()):
                 if self.get_uptime() - start >= _CALIBRATION_TIME_SHARE * seconds:
                     break
         super().sleep(max(start + seconds - self.get_uptime(), 0))

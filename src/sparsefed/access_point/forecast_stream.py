@@ -75,6 +75,7 @@ class ForecastStream:
         self._upper_factor: float | None = None
         self._is_usable, self._target_level = False, 0.0
         self._rows_until_guard = self._rows_until_calibration = 0
+        self._guard_steps: Iterator[bool] = iter(())
         self._calibration_steps: Iterator[bool] = iter(())
 
     @property
@@ -142,13 +143,22 @@ class ForecastStream:
         surges = self._predictor.predict_surges(telemetry, rows, rate)
         return None if surges.is_prior else surges.compute_scores()
 
-    def update_calibration(self) -> bool:
-        """Do one short step of a due calibration. Return whether there was one to do."""
-        if next(self._calibration_steps, False):
+    def update_calibration(self, is_busy: bool = False) -> bool:
+        """Do one short step of a due calibration. Return whether there was one to do.
+
+        With `is_busy`, only the guard is refitted.
+        """
+        if next(self._guard_steps, False) or (not is_busy and next(self._calibration_steps, False)):
             return True
         if self._last_time is None or self._rows_until_guard > 0:
             return False
-        self._calibration_steps = self._generate_calibration_steps(self._get_telemetry())
+        telemetry = self._get_telemetry()
+        # The errors of a short history change quickly.
+        self._rows_until_guard = min(
+            GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // GUARD_INTERVAL_ROW_COUNT + 1
+        )
+        self._guard_steps = self._predictor.generate_refit_steps()
+        self._calibration_steps = self._generate_calibration_steps(telemetry)
         return True
 
     def _discard_outdated_calibration(self, target: Floats) -> None:
@@ -166,7 +176,7 @@ class ForecastStream:
 
     def _cancel_calibration(self) -> None:
         """Free the arrays of an unfinished calibration, and make a new one due."""
-        self._calibration_steps = iter(())
+        self._guard_steps = self._calibration_steps = iter(())
         self._rows_until_guard = self._rows_until_calibration = 0
 
     def _select_rows(
@@ -197,11 +207,6 @@ class ForecastStream:
         return rows
 
     def _generate_calibration_steps(self, telemetry: Telemetry) -> Iterator[bool]:
-        # The errors of a short history change quickly.
-        self._rows_until_guard = min(
-            GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // GUARD_INTERVAL_ROW_COUNT + 1
-        )
-        yield from self._predictor.generate_refit_steps()
         if self._rows_until_calibration > 0:
             return
         self._rows_until_calibration = min(CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)

@@ -65,22 +65,33 @@ class SurgeCounter:
     """A row counts toward the UTC day of its outcome. A power loss costs under an hour of rows."""
 
     def __init__(
-        self, config: ForecasterConfig, false_alarms_per_day: float, storage: StateStorage | None
+        self,
+        config: ForecasterConfig,
+        false_alarms_per_day: float,
+        storage: StateStorage | None,
+        observer: Observer | None = None,
     ) -> None:
         self._config = config
         self._false_alarms_per_day = false_alarms_per_day
         self._pending_outputs: dict[float, Outputs] = {}
         self._days: dict[int, _DayCounts] = {}
-        self._storage, self._unsaved_seconds, self._is_starting = None, 0.0, True
-        with contextlib.suppress(OSError):  # An unreadable file is never overwritten.
-            if storage and (record := load_record(storage, _FILE_NAME, _CountsRecord, Observer())):
-                self._days = {counts.day: counts for counts in record.days}
-                self._pending_outputs = {
-                    x.origin_time: (x.flag, x.forecasts) for x in record.pending
-                }
-            self._storage = storage
+        self._storage, self._unsaved_seconds, self._is_starting = storage, 0.0, True
+        self._observer, self._is_loaded = observer or Observer(), False
+        with contextlib.suppress(OSError):  # The runner repeats the call and reports it.
+            self.load_counts()
+
+    def load_counts(self) -> None:
+        """Read the file once, or raise OSError. No forecast is counted or saved before that."""
+        if self._storage and not self._is_loaded:
+            record = load_record(self._storage, _FILE_NAME, _CountsRecord, self._observer)
+            record = record or _CountsRecord(())
+            self._days = {counts.day: counts for counts in record.days}
+            self._pending_outputs = {x.origin_time: (x.flag, x.forecasts) for x in record.pending}
+        self._is_loaded = True
 
     def record_forecasts(self, telemetry: Telemetry, forecasts: list[Forecast]) -> None:
+        if not self._is_loaded:
+            return
         outputs: dict[float, Outputs] = {}
         for line in forecasts:
             time = datetime.fromisoformat(line.origin_timestamp).timestamp()

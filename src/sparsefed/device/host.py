@@ -54,5 +54,11 @@ class Host:
     def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
 
+    def handle_interruption(self) -> None:
+        """React to a logged error that stops all contacts for a minute. Raising ends the run."""
+
+    def load_state(self) -> None:
+        """Read the host's unread state files. The agent sends nothing while this raises OSError."""
+
     def save_state(self) -> None:
         """Store what the host has buffered. A first boot calls this before it drops its host."""

@@ -117,7 +117,11 @@ def run_agent(
             agent, transport, trainer, host, renewal=renewal, address_storage=address_storage
         )
 
-    steps = _generate_steps(lambda: create_runner().run(), host)
+    def start_steps() -> Iterator[float]:
+        host.load_state()
+        return create_runner().run()
+
+    steps = _generate_steps(start_steps, host)
     while True:
         _wait_until(host, next(steps))
         if storage and _find_inode(storage.directory.parent) not in (None, locked_inode):
@@ -196,6 +200,7 @@ def _generate_steps(start_steps: Callable[[], Iterator[float]], host: Host) -> I
             _logger.error("a state file failed; training stops for %g s: %s", _RETRY_SECONDS, error)
         except Exception:
             _logger.exception("training failed, and stops for %g s", _RETRY_SECONDS)
+        host.handle_interruption()
         yield host.get_uptime() + _RETRY_SECONDS
 
 

@@ -1,8 +1,8 @@
 """The unfinished download of one shell. Its file is a log of the received bytes."""
 
-import contextlib
 from dataclasses import dataclass
 
+from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import append_frame, read_state, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.protocol.binary import DecodeError
@@ -18,10 +18,11 @@ class _DownloadRecord:
 class Download:
     """`progress` describes the stored bytes, and is None without any."""
 
-    def __init__(self, file_name: str, storage: StateStorage) -> None:
+    def __init__(self, file_name: str, storage: StateStorage, observer: Observer) -> None:
         self.file_name = file_name
         self.progress: PartialDownload | None = None
         self._storage = storage
+        self._observer = observer
         # False while the file may end in a torn frame, after a power loss or a failed write.
         self._can_append = False
 
@@ -55,10 +56,13 @@ class Download:
     def _read_file(self) -> tuple[PartialDownload | None, bytes]:
         """Return what the file holds before its first damaged frame."""
         record, chunks = None, []
-        with contextlib.suppress(DecodeError):
+        try:
             record, frames = read_state(self._storage, self.file_name, _DownloadRecord)
             for frame in frames:
                 chunks.append(frame)
+        except DecodeError as error:
+            if not chunks:  # A power loss can tear any later frame, and the download resumes there.
+                self._observer.record_state_loss(self.file_name, str(error))
         if record is None:
             return None, b""
         content = b"".join(chunks)

@@ -57,7 +57,7 @@ class Shell:
         self._storage = storage
         self._observer = observer
         self._file_name = f"shell-{index}"
-        self._download = Download(f"download-{index}", storage)
+        self._download = Download(f"download-{index}", storage, observer)
         # None unless the file is known to end at `version`. The next write is then a snapshot.
         self._log_sizes: list[int] | None = None
         self.is_loaded = False
