@@ -1,6 +1,6 @@
 # A second outage relabeled a dead device as `backing_off`
 
-**Found by** a model that tested the agent. A device that died between two outages of 45 s and 32 s was `backing_off`
+**Found by** a model that tested the device. A device that died between two outages of 45 s and 32 s was `backing_off`
 until 294 s after the second.
 
 **Cause.** The clock's record merges both outages and the time between them. That is right only for a device that was

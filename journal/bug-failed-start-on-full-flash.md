@@ -1,6 +1,6 @@
 # A failed start on full flash never exited
 
-**Found by** a model that tested the agent. With a contact overdue and no valid telemetry value, the agent neither
+**Found by** a model that tested the device. With a contact overdue and no valid telemetry value, the agent neither
 exited nor forecast, and logged only the storage error.
 
 **Cause.** `FailedStartHost` raised its error only once the saved schedule was no longer overdue, and that file could

@@ -1,6 +1,6 @@
 # A replaced telemetry file exceeded the memory limit
 
-**Found by** a model that tested the agent. A firmware that replaced its 28 days of 10 columns at each row took the 128
+**Found by** a model that tested the device. A firmware that replaced its 28 days of 10 columns at each row took the 128
 MB tier to 73.4 MB, against 62.8 MB with appended rows.
 
 **Cause.** Each reread added all rows to the parser again, up to 50,000. Copies were dropped only from a temporary

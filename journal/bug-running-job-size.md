@@ -1,12 +1,15 @@
 # A running job was forecast far above its size
 
-**Found by** a model that tested the agent. From the first row of a daily job of 200, the forecast was 506 after two
+**Found by** a model that tested the device. From the first row of a daily job of 200, the forecast was 506 after two
 runs, and 372 after four.
 
 **Cause.** The regression extrapolates the rise on the log scale, and the schedule was only a lower bound.
 
-**Fix.** If a reliable job is due and the origin has at least half of its load, the forecast is at most the highest
-recent run or the origin's load. Both cases now give 202. No constant was added or tuned.
+**Fix.** If a reliable job is due, the forecast is at most the highest recent run or the origin's load. Both cases now
+give 202. No constant was added or tuned.
+
+**Failed attempt.** The first limit applied only if the origin had half of the job's load. A job that starts within a row
+has less, and from a first row of 80 the forecast was still 474.
 
 **Cost.** A run that grows beyond all recent ones is forecast with persistence. The gains on the real data sets were not
 measured again.

@@ -253,3 +253,14 @@ def test_nothing_is_refitted_while_training_is_paused(firmware):
     firmware.agent.model.training_slice = np.zeros(MANIFEST.shell_bounds[1], np.float32), 1
     firmware.host.sleep(0.001)
     assert firmware.host.stream.update_calibration(is_busy=True)
+
+
+def test_interrupted_calibration_stays_due(firmware):
+    stream = firmware.host.stream
+    while stream.update_calibration(is_busy=True):
+        pass
+    assert stream.update_calibration()
+    firmware.add_rows(12)
+    while stream.update_calibration(is_busy=True):
+        pass
+    assert stream.update_calibration()

@@ -126,8 +126,11 @@ def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):
     assert json.loads(output.getvalue())["forecast"] == pytest.approx(400, rel=0.15)
 
 
-@pytest.mark.parametrize(("run_count", "row_count"), [(2, 6), (4, 6), (2, 24)])
-def test_running_job_is_not_forecast_above_its_size(run_count, row_count):
+@pytest.mark.parametrize(
+    ("run_count", "row_count", "first_row_share"),
+    [(2, 6, 1), (4, 6, 1), (2, 24, 1), (2, 6, 0.4), (4, 6, 0.4)],
+)
+def test_running_job_is_not_forecast_above_its_size(run_count, row_count, first_row_share):
     generator, first_row = np.random.default_rng(0), run_count * ROWS_PER_DAY + 100
     rows = np.arange(first_row + row_count)
     noise = np.convolve(generator.normal(0, 0.2, len(rows)), 0.7 ** np.arange(20))[: len(rows)]
@@ -135,7 +138,9 @@ def test_running_job_is_not_forecast_above_its_size(run_count, row_count):
     values = np.column_stack([levels / 2, np.rint(4 * levels)]).astype(np.float32)
     is_job = (rows - 100) % ROWS_PER_DAY < row_count
     values[is_job, 0] = generator.uniform(198, 202, is_job.sum())
+    values[100::ROWS_PER_DAY, 0] *= first_row_share
     telemetry = Telemetry(1_769_990_400, 300, ("downlink_mbps", "client_count"), values)
     manifest = create_manifest(ForecasterConfig(15_000))
     lines = replay_rows(manifest, telemetry, range(first_row - HORIZON_STEPS, first_row + 2))[0]
-    assert [line.forecast for line in lines] == pytest.approx([200] * 5, rel=0.05)
+    expected = [200 * first_row_share, *[200] * 4]
+    assert [line.forecast for line in lines] == pytest.approx(expected, rel=0.05)

@@ -152,13 +152,13 @@ class ForecastStream:
             return True
         if self._last_time is None or self._rows_until_guard > 0:
             return False
-        telemetry = self._get_telemetry()
+        row_count = self._get_telemetry().row_count
         # The errors of a short history change quickly.
         self._rows_until_guard = min(
-            GUARD_INTERVAL_ROW_COUNT, telemetry.row_count // GUARD_INTERVAL_ROW_COUNT + 1
+            GUARD_INTERVAL_ROW_COUNT, row_count // GUARD_INTERVAL_ROW_COUNT + 1
         )
         self._guard_steps = self._predictor.generate_refit_steps()
-        self._calibration_steps = self._generate_calibration_steps(telemetry)
+        self._calibration_steps = self._generate_calibration_steps()
         return True
 
     def _discard_outdated_calibration(self, target: Floats) -> None:
@@ -206,10 +206,10 @@ class ForecastStream:
         self._due_times = telemetry.timestamps[later_rows]
         return rows
 
-    def _generate_calibration_steps(self, telemetry: Telemetry) -> Iterator[bool]:
+    def _generate_calibration_steps(self) -> Iterator[bool]:
         if self._rows_until_calibration > 0:
             return
-        self._rows_until_calibration = min(CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
+        telemetry = self._get_telemetry()
         upper_forecaster = UpperForecaster(self._get_target(telemetry), self._config.horizon_steps)
         rows = upper_forecaster.list_active_rows()[-CALIBRATION_ROW_COUNT:]
         forecasts = np.empty(len(rows))
@@ -217,6 +217,8 @@ class ForecastStream:
             step = slice(start, start + _CALIBRATION_STEP_ROW_COUNT)
             forecasts[step] = self._predictor.predict(telemetry, rows[step])[0]
             yield True
+        # A calibration that a busy period interrupts stays due.
+        self._rows_until_calibration = min(CALIBRATION_INTERVAL_ROW_COUNT, telemetry.row_count)
         self._upper_factor = upper_forecaster.fit_factor(rows, forecasts)
         self._predictor.refit_surge_classifier()
 

@@ -44,14 +44,13 @@ class Schedule:
         return np.asarray(np.fmax(forecasts, self._find_reliable_runs(origin_rows)[:, 0]))
 
     def bound_forecasts(self, origin_rows: Rows, forecasts: Values) -> Values:
-        """Return `raise_forecasts`, limited during a job to its highest recent or present load.
+        """Return `raise_forecasts`, limited to a due job's highest recent or present load.
 
-        The fits would extrapolate the rise at the start of the job.
+        The fits would extrapolate the rise at the start of the job, even from a partial first row.
         """
         lowest, highest = self._find_reliable_runs(origin_rows).T
         loads = self._target[origin_rows + self._first_index]
-        limits = np.where(loads >= lowest / _RISE_FACTOR, np.maximum(highest, loads), np.inf)
-        return np.asarray(np.minimum(np.fmax(forecasts, lowest), limits))
+        return np.asarray(np.fmin(np.fmax(forecasts, lowest), np.maximum(highest, loads)))
 
     def raise_uppers(self, origin_rows: Rows, uppers: Values) -> Values:
         """Return `uppers`, raised above each job that may run, also one row early or late."""
