@@ -11,6 +11,7 @@ from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations import authentication
 from sparsefed.operations.access.tokens import add_token, compute_token_digest, revoke_token
+from sparsefed.operations.dashboard.pages import Dashboard
 from sparsefed.operations.metrics import MetricsExporter
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -89,6 +90,26 @@ async def test_undetected_loss_of_the_quorum_gives_only_the_own_metrics(
     assert b"sparsefed_metadata_up 0.0" in (await request_metrics("vera")).body
     with pytest.raises(web.HTTPServiceUnavailable):
         await request_metrics("unknown")
+
+
+async def test_cached_token_gets_only_the_outage_page_if_the_quorum_returns(node, monkeypatch):
+    async def list_nodes():
+        return []
+
+    async def read_page(*_arguments):
+        pytest.fail("the page has data of the cluster")
+
+    node.name, node.list_nodes, node.lacks_quorum = "node0", list_nodes, lambda: True
+    await revoke_token(node.metadata, "vera")
+    monkeypatch.setattr(node.metadata, "read", fail_read)
+    monkeypatch.setattr(Dashboard, "_read_page", read_page)
+    dashboard = Dashboard(context=None, node=node, fleet=None)
+    request = make_mocked_request("GET", "/", {"Authorization": "Bearer vera"})
+
+    response = await node.authenticator.check_request(request, dashboard.get_page)
+
+    assert response.status == 503
+    assert "cannot read the metadata" in response.text
 
 
 @pytest.mark.xfail(strict=True, reason="a node without a quorum cannot learn of the revocation")

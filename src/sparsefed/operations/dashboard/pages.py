@@ -18,6 +18,7 @@ from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations import presentation
+from sparsefed.operations.authentication import TOKEN_READ_FAILED
 from sparsefed.operations.cluster_status import ClusterStatus, read_cluster_status
 from sparsefed.operations.dashboard.charts import (
     BarChart,
@@ -75,6 +76,8 @@ class Dashboard:
         except InputError as error:
             http_status, message, query = HTTPStatus.BAD_REQUEST, str(error), Query(view="invalid")
         try:
+            if request.get(TOKEN_READ_FAILED):  # The quorum may be back, and the token revoked.
+                raise MetadataUnavailableError("cannot read the tokens")
             name, values = await self._read_page(query)
         except MetadataUnavailableError as error:
             http_status = HTTPStatus.SERVICE_UNAVAILABLE
