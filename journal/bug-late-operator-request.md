@@ -17,10 +17,18 @@ different devices are now independent.
 
 **Cost.** One more request, two more reads and three more writes in the transaction per change; up to 1,024 entries, of
 about 18 bytes per device that they name. Of two overlapping commands that contradict each other, one now fails. A node
-of 0.3.0 neither checks nor extends the log, and a request without the header is ordered only from its arrival.
+of 0.3.0 neither checks nor extends the log.
 
-**Open.** A delayed request without the header changed nothing when its client's close arrived with it. On a connection
-that is still open, it undid a later `pause`. Its bytes equal those of a new request, so the only fix is to refuse every
-request of the documented form of 0.3.0. `test_abandoned_requests.py` has both cases, the second as an expected failure.
+**Without the header.** At first such a request was ordered from its arrival, so on a connection that was still open it
+undid a later `pause`. Its bytes equal those of a new request, but its connection does not: the client has sent it after
+the handshake or the previous request. `operations/connection_order.py` reads the last change at those times. After a
+conflicting one, the answer is 503, which the documentation of 0.3.0 tells a client to repeat. The response closes the
+connection, so that a client's own sequence of changes never meets that 503.
 
-**Test.** `tests/operations/test_request_order.py`, which takes the routes from a running node.
+That costs a shared read per connection and per API request, a handshake per change without the header, and one repeat
+if another client made a conflicting change while a persistent connection was idle. The read does not delay the handshake,
+because probes must work without a quorum; it counts if it ends within 2 s, and otherwise an earlier one is used. So a client
+with a timeout below 2 s, or behind a proxy that ends TLS, still needs the header.
+
+**Test.** `tests/operations/test_request_order.py`, which takes the routes from a running node, and
+`test_abandoned_requests.py`.

@@ -1,8 +1,10 @@
 """A delayed change without the header `Sparsefed-Last-Change`, whose client has timed out."""
 
+import http.client
+import json
 import socket
 import ssl
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 
@@ -30,13 +32,7 @@ def encrypt_request(connection, cluster):
     return outgoing.read()
 
 
-@pytest.mark.parametrize(
-    "is_close_delivered",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it equals a new request")),
-    ],
-)
+@pytest.mark.parametrize("is_close_delivered", [True, False])
 def test_abandoned_request_does_not_undo_a_later_change(tmp_path, is_close_delivered):
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
         (node,) = cluster.cluster.nodes.values()
@@ -54,3 +50,34 @@ def test_abandoned_request_does_not_undo_a_later_change(tmp_path, is_close_deliv
             wait_until(lambda: len(cluster.list_events("operator_request")) > request_count)
 
         assert cluster.client.get_status().settings.paused
+
+
+def test_client_with_a_persistent_connection_repeats_only_a_possibly_late_change(tmp_path):
+    def send_request(method, path, body=None):
+        headers = {"Authorization": f"Bearer {cluster.config.load_operator_token()}"}
+        connection.request(method, path, body and json.dumps(body), headers)
+        (response := connection.getresponse()).read()
+        return response.status
+
+    def resume_training():
+        return send_request("PATCH", "/v1/settings", {"paused": False})
+
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        context = ssl.create_default_context(cadata=cluster.config.load_authority("operator"))
+        address = cluster.config.nodes[0].operator_address
+        with closing(http.client.HTTPSConnection(address, context=context)) as connection:
+            for _ in range(2):
+                cluster.run_cli("pause")
+                assert resume_training() == 200
+
+            assert send_request("GET", "/v1/status") == 200
+            cluster.run_cli("pause")
+            assert send_request("GET", "/v1/status") == 200
+            cluster.run_cli("configure", "--quorum=2")
+            assert resume_training() == 200
+
+            assert send_request("GET", "/v1/status") == 200
+            cluster.run_cli("pause")
+            assert resume_training() == 503
+            assert cluster.client.get_status().settings.paused
+            assert resume_training() == 200

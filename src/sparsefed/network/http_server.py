@@ -5,7 +5,7 @@ import contextlib
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator, Container
+from collections.abc import AsyncIterator, Callable, Container
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -17,6 +17,8 @@ from sparsefed.network.tls_stream import HANDSHAKE_TIMEOUT_SECONDS
 
 # Longer than the 60 s after which common load balancers close an idle connection themselves.
 IDLE_TIMEOUT_SECONDS = 75.0
+ON_CONNECTION = web.AppKey[Callable[[], None]]("on_connection")
+"""An application's function that runs before each TLS handshake, in the connection's context."""
 
 _SHUTDOWN_SECONDS = 2.0
 
@@ -48,6 +50,8 @@ async def serve_http(
 
     async def start_connection(connected_socket: socket.socket, address: PeerAddress) -> None:
         limit.add_connection(connected_socket, address)
+        if on_connection := application.get(ON_CONNECTION):
+            on_connection()
         await asyncio.get_running_loop().connect_accepted_socket(
             server,
             connected_socket,

@@ -14,10 +14,12 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import ModelChangedError, RestoreInProgressError, read_view
 from sparsefed.errors import InputError
+from sparsefed.network.http_server import ON_CONNECTION
 from sparsefed.operations.access.routes import AccessRoutes
 from sparsefed.operations.authentication import DASHBOARD_PATH, METRICS_PATH, Authenticator
 from sparsefed.operations.backup.routes import BackupRoutes
 from sparsefed.operations.changes.routes import list_change_routes
+from sparsefed.operations.connection_order import ConnectionOrder
 from sparsefed.operations.dashboard.pages import Dashboard
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.handlers import OperatorHandlers
@@ -54,7 +56,11 @@ def create_operator_application(
         recorder.cancel()
         watcher.cancel()
 
-    application = web.Application(middlewares=[authenticator.check_request, _translate_errors])
+    order = ConnectionOrder(context.metadata)
+    application = web.Application(
+        middlewares=[authenticator.check_request, order.order_request, _translate_errors]
+    )
+    application[ON_CONNECTION] = order.start_connection
     application.add_routes(
         [
             web.get("/healthz", check_liveness),

@@ -8,7 +8,7 @@ is still waiting can follow with a new attempt.
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from weakref import WeakKeyDictionary
 
@@ -37,8 +37,11 @@ from sparsefed.storage.metadata import (
 RETAINED_CHANGE_COUNT = 1024
 GUARD_OPERATION_COUNT = 3
 """The writes that a guard adds to a transaction."""
+FIRST_ID = "0-0"
+CONNECTION_CHANGE_ID = web.RequestKey[Awaitable[str]]("connection_change_id")
+"""The ID of a change that precedes the request, from `connection_order`."""
+IS_CHANGE_WITHOUT_HEADER = web.RequestKey("is_change_without_header", bool)
 
-_FIRST_ID = "0-0"
 _REMEDY = "An earlier attempt may have taken effect before that. Repeat the command if you need it"
 
 # Every guarded transaction compares the log, so concurrent ones would only conflict.
@@ -51,7 +54,7 @@ Assignments = Mapping[str, object]
 async def read_last_change(metadata: MetadataStore) -> tuple[str, int]:
     """Return the ID of the last change, and the revision of `LAST_CHANGE_KEY`."""
     (entry,) = await metadata.read([LAST_CHANGE_KEY])
-    return (entry.value.decode(), entry.revision) if entry else (_FIRST_ID, 0)
+    return (entry.value.decode(), entry.revision) if entry else (FIRST_ID, 0)
 
 
 def assign_settings(changes: Mapping[str, object]) -> dict[str, object]:
@@ -75,7 +78,11 @@ async def guard_change(
     Requests of one `group` that share no subject must have the same result in any order.
     """
     guard = ChangeGuard(metadata, request.headers.get(LAST_CHANGE_HEADER), assignments, group)
-    await guard.check_order()
+    if assignments and LAST_CHANGE_HEADER not in request.headers:
+        request[IS_CHANGE_WITHOUT_HEADER] = True
+        await guard.check_connection(request.get(CONNECTION_CHANGE_ID))
+    else:
+        await guard.check_order()
     yield guard
     if guard.needs_entry:
         await guard.transact({}, {})
@@ -95,7 +102,7 @@ class ChangeGuard:
         """A handler clears it before an answer that confirms nothing."""
         self._metadata = metadata
         self._observed_id = observed_id
-        # A request without the header starts at its arrival, and its client does not expect 412.
+        # The client of a request without the header does not expect 412.
         self._has_header = observed_id is not None
         self._group = group
         self._subjects = {_hash_text(subject): subject for subject in assignments}
@@ -113,6 +120,18 @@ class ChangeGuard:
             self._check_changes(await self._read_later_changes(last_id), last_id)
         self._observed_id = last_id
         return revision
+
+    async def check_connection(self, connection_change_id: Awaitable[str] | None) -> None:
+        """Raise HTTP 503 if the request may be late. Only a client that still waits repeats it."""
+        if connection_change_id:
+            self._observed_id = await connection_change_id
+        try:
+            await self.check_order()
+        except web.HTTPConflict as error:
+            raise web.HTTPServiceUnavailable(
+                text=f"this request has no {LAST_CHANGE_HEADER}, and may be older than a "
+                "conflicting change. It has changed nothing; repeat it on a new connection"
+            ) from error
 
     async def transact(
         self,
@@ -151,7 +170,7 @@ class ChangeGuard:
 
     def _create_entry(self) -> tuple[str, dict[str, bytes], list[KeyRange]]:
         """Return the last change's ID after a transaction, and that one's puts and deletions."""
-        previous_id = self._observed_id or _FIRST_ID
+        previous_id = self._observed_id or FIRST_ID
         if not self.needs_entry:
             return previous_id, {}, []
         number = _parse_number(previous_id) + 1
@@ -162,7 +181,7 @@ class ChangeGuard:
         return change_id, puts, [get_key_range(get_change_key(number - RETAINED_CHANGE_COUNT))]
 
     async def _read_later_changes(self, last_id: str) -> list[Change]:
-        observed_number = _parse_number(self._observed_id or _FIRST_ID)
+        observed_number = _parse_number(self._observed_id or FIRST_ID)
         changes = []
         if 0 < (count := _parse_number(last_id) - observed_number) <= RETAINED_CHANGE_COUNT:
             key_range = get_change_key(observed_number + 1), get_prefix_end(CHANGE_PREFIX)
