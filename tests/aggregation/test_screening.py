@@ -3,6 +3,7 @@ import pytest
 
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.compression.codec import encode_sparse
+from sparsefed.coordinator.gateway.quarantine import QUARANTINE_SCORE
 
 SLICE_SIZE = 16_000
 VALUE_COUNT = 160
@@ -142,3 +143,26 @@ def test_stuck_update_of_a_small_model_is_repeated():
     stuck_update = encode_sparse(np.arange(6), np.full(6, 9)), 1.0
     faulty, healthy = list_anomalies(lambda _: stuck_update, create_healthy, slice_size=600)
     assert (None in faulty, healthy) == (False, {None})
+
+
+@pytest.mark.parametrize("value_count", [1, 2, 3])
+def test_only_faulty_devices_reach_the_quarantine_score_with_few_values(value_count):
+    size, device_count, faulty_count = 100 * value_count, 30, 4
+    for seed in range(3):
+        screen, generator = UpdateScreen(size), np.random.default_rng(seed)
+        scales, residuals = generator.lognormal(0, 1, size), np.zeros((device_count, size))
+        norm_shares = np.minimum(generator.lognormal(np.log(0.2), 0.8, device_count), 1)
+        norm_shares[:faulty_count] = 1
+        sketches, scores, quarantined = [b""] * device_count, [0] * device_count, set()
+        for device in list(range(device_count)) * 60:
+            noise = generator.normal(0, 1, size)
+            residuals[device] += noise if device < faulty_count else noise * scales
+            indices = np.sort(np.argsort(-np.abs(residuals[device]))[:value_count])
+            payload = encode_sparse(indices, np.where(residuals[device, indices] > 0, 9, -9))
+            residuals[device, indices] = 0
+            if assessment := screen.assess_update(payload, norm_shares[device], sketches[device]):
+                anomaly, sketches[device] = assessment
+                scores[device] = scores[device] + 1 if anomaly else max(scores[device] - 1, 0)
+                if scores[device] >= QUARANTINE_SCORE:
+                    quarantined.add(device)
+        assert quarantined == set(range(faulty_count))

@@ -19,8 +19,12 @@ _MAXIMUM_INDEX_COUNT = 1 << 17
 _MINIMUM_VALUE_COUNT = 8
 # Half of the default density, for slices so small that no update has that many values.
 _MINIMUM_DENSITY = 0.005
-# Sketches are stored in device records, so these two are part of the metadata format.
+# An update with fewer values is often anomalous by chance, so several must agree.
+_CONCLUSIVE_VALUE_COUNT = 6
+_CONFIRMED_VALUE_COUNT = 12
+# Sketches are stored in device records, so these are part of the metadata format.
 _SKETCH_INDEX_BITS = 7
+_SKETCH_BYTES = 1 << _SKETCH_INDEX_BITS
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 _HISTORY_LENGTH = 64
@@ -51,7 +55,10 @@ Anomaly = Literal["unrelated", "opposed", "repeated"]
 class Assessment(NamedTuple):
     anomaly: Anomaly | None
     sketch: bytes
-    """For the assessment of the device's next update. Empty unless this one is large."""
+    """For the assessment of the device's next update. Empty unless this one is large.
+
+    If it has few values, a last byte has the count of `_confirm_anomaly`.
+    """
 
 
 class _Measurement(NamedTuple):
@@ -105,14 +112,17 @@ class UpdateScreen:
             norm_share,
             float(self._index_weights[indices].mean()) / (self._mean_weight or 1),
             float(values @ self._direction[indices] / (np.linalg.norm(self._direction) or 1)),
-            _compare_sketches(sketch, previous_sketch),
+            _compare_sketches(sketch, previous_sketch[:_SKETCH_BYTES]),
         )
         if is_sampled:
             self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
             self._history.append(measurement)
             self._medians = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
         anomaly = _find_anomaly(measurement, typical) if is_large else None
-        return Assessment(anomaly, sketch) if has_history else None
+        assessment = Assessment(anomaly, sketch)
+        if is_large and len(indices) < _CONCLUSIVE_VALUE_COUNT:
+            assessment = _confirm_anomaly(assessment, len(indices), previous_sketch)
+        return assessment if has_history else None
 
     def _add_to_reference(
         self, indices: NDArray[np.int64], values: NDArray[np.float32], weight: float
@@ -154,6 +164,17 @@ def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly |
     if measurement.agreement < _AGREEMENT_LIMIT and measurement.similarity >= limit:
         return "repeated"
     return None
+
+
+def _confirm_anomaly(
+    assessment: Assessment, value_count: int, previous_sketch: bytes
+) -> Assessment:
+    """Count the values in the device's anomalous updates, minus those in its other large ones."""
+    count = int.from_bytes(previous_sketch[_SKETCH_BYTES:], "little")
+    count += value_count if assessment.anomaly else -value_count
+    count = min(max(count, 0), 2 * _CONFIRMED_VALUE_COUNT)
+    anomaly = assessment.anomaly if count >= _CONFIRMED_VALUE_COUNT else None
+    return Assessment(anomaly, assessment.sketch + bytes([count]))
 
 
 def _decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
