@@ -1,9 +1,11 @@
 import pytest
 
+from sparsefed.coordinator.state.records import get_quality_key
 from sparsefed.operations.quality import (
     ErrorReports,
     VersionQuality,
     pool_reports,
+    prune_quality,
     read_quality,
     store_quality,
 )
@@ -135,10 +137,7 @@ async def test_repeated_scans_count_each_report_once(tmp_path):
     assert quality.tiers == {128: ErrorReports(3, 240), 256: ErrorReports(1, 90)}
 
 
-@pytest.mark.parametrize(
-    "early_count",
-    [128, pytest.param(129, marks=pytest.mark.xfail(strict=True, reason="too many to list"))],
-)
+@pytest.mark.parametrize("early_count", [128, 129])
 async def test_late_reports_are_added_to_a_large_sample(tmp_path, early_count):
     store = SqliteStore(tmp_path / "metadata.sqlite")
     for numbers, percent in ((range(early_count), 80), (range(200, 300), 120)):
@@ -147,3 +146,40 @@ async def test_late_reports_are_added_to_a_large_sample(tmp_path, early_count):
     (quality,) = await read_quality(store, last_version=5)
     await store.close()
     assert quality.tiers[128].percent_counts == {80: early_count, 120: 100}
+
+
+async def test_pruned_history_counts_each_device_once_also_with_an_outdated_scan(tmp_path):
+    store = SqliteStore(tmp_path / "metadata.sqlite")
+
+    async def store_scan(numbers, revision):
+        sample = ErrorReports(len(numbers), 80 * len(numbers))
+        percents = {(5, 128): dict.fromkeys(numbers, 80)}
+        await store_quality(store, {5: {128: sample}}, percents, revision)
+
+    async def advance_revision():
+        return await store.transact({}, {"other": b""})
+
+    first_revision = await advance_revision()
+    await store_scan(range(5000), first_revision)
+    await prune_quality(store, 5, {}, first_revision)  # This scan preceded those reports.
+    await store_scan(range(5000), await advance_revision())
+    await prune_quality(store, 5, {(5, 128): {7: 80}}, await advance_revision())
+    await store_scan(range(5000), first_revision)
+    await store_scan([7, 6000], await advance_revision())
+
+    (quality,) = await read_quality(store, last_version=5)
+    [entry] = await store.read([get_quality_key(5)])
+    await store.close()
+    assert quality.tiers[128].report_count == 5001
+    assert len(entry.value) < 100
+
+
+def test_history_of_a_large_tier_has_early_and_late_reports(cluster):
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(150)])
+    for group, percent in ((devices[:135], 80), (devices[135:], 120)):
+        for device in group:
+            device.check_in(error_percent=percent)
+        cluster.client.get_fleet()
+        cluster.client.revoke_devices([f"ap{index}" for index in range(100)])
+    (quality,) = cluster.client.list_quality(0)
+    assert quality.tiers[128].percent_counts == {80: 135, 120: 15}

@@ -10,7 +10,12 @@ from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.fleet.summary import FleetScan, FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
-from sparsefed.operations.quality import Comparison, store_quality, update_model_health
+from sparsefed.operations.quality import (
+    Comparison,
+    prune_quality,
+    store_quality,
+    update_model_health,
+)
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 # A scan is reused for this multiple of its duration, so scans take at most 5% of a core.
@@ -53,9 +58,19 @@ class FleetMonitor:
                 await asyncio.sleep(_QUALITY_INTERVAL_SECONDS)
                 if is_leading():
                     await self.get_scan()
+                    await self._prune_quality()
         finally:
             if self._task:
                 self._task.cancel()
+
+    async def _prune_quality(self) -> None:
+        if (scan := self._stored_scan) is None:
+            return
+        version, revision = scan.view.head.version, max(scan.view.revisions.values())
+        try:
+            await prune_quality(self._context.metadata, version, scan.device_percents, revision)
+        except MetadataUnavailableError as error:
+            _logger.warning("fleet_scan_failed", error=str(error))
 
     def _find_reusable_scan(self, reuse_seconds_per_device: float) -> FleetScan | None:
         scanner = self._scanner
@@ -90,6 +105,7 @@ class FleetMonitor:
         ]
         # Earlier reports would make the first ones after a rollback look like another failure.
         later = [item for item in comparisons if item.version >= scan.rollback_version]
-        await store_quality(self._context.metadata, scan.reports, scan.device_percents)
+        revision = max(scan.view.revisions.values())
+        await store_quality(self._context.metadata, scan.reports, scan.device_percents, revision)
         comparisons = later or comparisons
         await update_model_health(self._context.metadata, comparisons, scan.untrained_version)

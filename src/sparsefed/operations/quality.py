@@ -2,32 +2,37 @@
 
 import math
 import statistics
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import structlog
-from msgspec import field
 from msgspec.structs import replace
 
-from sparsefed.coordinator.fleet.summary import MAXIMUM_IDENTIFIED_REPORT_COUNT
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
     MODEL_HEALTH_KEY,
     ErrorReports,
     Head,
     ModelHealth,
+    StoredQuality,
     VersionQuality,
     decode_value,
     encode_value,
     get_quality_key,
 )
 from sparsefed.coordinator.state.versions import is_version_retained
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
+from sparsefed.storage.metadata import Entry, MetadataStore
 
 WARM_UP_VERSION_COUNT = 100
 """An untrained model is often worse than the regressions, and a rollback would restore it."""
 
-_HISTORY_LENGTH = 2000
+ReportsByDevice = Mapping[tuple[int, int], Mapping[int, int] | Iterable[tuple[int, int]]]
+"""By version and tier, the percentage that each device number has reported."""
+
+_HISTORY_LENGTH = 2000  # Fits one read and one transaction.
+_UNPRUNED_DEVICE_COUNT = 128
+_TRANSACTION_BYTES = 1 << 20
 _MINIMUM_COMPARISON_COUNT = 5
 # The newest share of the comparisons decides, but at least this many if there are that many.
 _RECENT_COMPARISON_SHARE = 0.25
@@ -126,54 +131,49 @@ def get_last_good_version(health: ModelHealth, head: Head) -> int:
     return health.last_good_version if is_version_retained(head, health.last_good_version) else 0
 
 
-class _StoredQuality(VersionQuality, frozen=True):
-    device_numbers: dict[int, list[int]] = field(default_factory=dict)
-    """By tier, the devices whose reports are counted, if all are known. The API omits them."""
-
-
 async def store_quality(
     metadata: MetadataStore,
     reports: Mapping[int, Mapping[int, ErrorReports]],
-    device_percents: Mapping[tuple[int, int], Mapping[int, int]] | None = None,
+    device_percents: ReportsByDevice | None = None,
+    scan_revision: int = 0,
 ) -> None:
-    """Merge one scan's `reports`, by version and tier, into the history."""
+    """Merge one scan's `reports`, by version and tier, into the history.
+
+    The scan has started after the store had reached `scan_revision`.
+    """
     first_version = max(reports, default=0) - _HISTORY_LENGTH + 1
-    all_versions = sorted(version for version in reports if version >= first_version)
-    for start in range(0, len(all_versions), MAXIMUM_OPERATION_COUNT):
-        versions = all_versions[start : start + MAXIMUM_OPERATION_COUNT]
-        keys = list(map(get_quality_key, versions))
-        comparisons, puts = {}, {}
-        for version, key, entry in zip(versions, keys, await metadata.read(keys), strict=True):
-            record = stored = (
-                decode_value(_StoredQuality, entry.value) if entry else _StoredQuality(version, {})
-            )
-            for tier, sample in reports[version].items():
-                percents = (device_percents or {}).get((version, tier), {})
-                record = _merge_sample(record, tier, sample, percents)
-            if record != stored:
-                comparisons[key], puts[key] = entry.revision if entry else 0, encode_value(record)
-        if puts:
-            # After a conflict, another node has just stored the same scan.
-            await metadata.transact(comparisons, puts)
+    versions = sorted(version for version in reports if version >= first_version)
+    entries, changes = await metadata.read(list(map(get_quality_key, versions))), []
+    for version, entry in zip(versions, entries, strict=True):
+        stored = decode_value(StoredQuality, entry.value) if entry else StoredQuality(version, {})
+        record, revision = stored, entry.revision if entry else 0
+        if stored.pruned_counts and revision > scan_revision:
+            continue  # An earlier scan than the pruning one would count the pruned devices again.
+        for tier, sample in reports[version].items():
+            percents = dict((device_percents or {}).get((version, tier), ()))
+            record = _merge_sample(record, tier, sample, percents)
+        if record != stored:
+            changes.append((record, revision))
+    await _write_records(metadata, changes)
 
 
 def _merge_sample(
-    record: _StoredQuality, tier: int, sample: ErrorReports, percents: Mapping[int, int]
-) -> _StoredQuality:
+    record: StoredQuality, tier: int, sample: ErrorReports, percents: Mapping[int, int]
+) -> StoredQuality:
     """Count each device once, although successive scans see its latest report repeatedly.
 
-    Where the devices are unknown or too many to store, the larger sample stays.
+    Releases before 0.3.1 stored no devices. The larger sample then stays.
     """
     stored, numbers = record.tiers.get(tier, ErrorReports()), record.device_numbers.get(tier, [])
-    if len(numbers) == stored.report_count and len(percents) == sample.report_count:
+    known_count = len(numbers) + record.pruned_counts.get(tier, 0)
+    if known_count == stored.report_count and len(percents) == sample.report_count:
         new_numbers, sample = sorted(percents.keys() - numbers), ErrorReports()
         sample.merge(stored)
-        for number in new_numbers:
-            sample.add(percents[number])
-        is_small = sample.report_count <= MAXIMUM_IDENTIFIED_REPORT_COUNT
-        numbers = numbers + new_numbers if is_small else []
+        for percent, report_count in Counter(map(percents.__getitem__, new_numbers)).items():
+            sample.add(percent, report_count)
+        numbers = numbers + new_numbers
     elif sample.report_count > stored.report_count:
-        numbers = []
+        numbers = list(percents)
     else:
         return record
     return replace(
@@ -183,13 +183,62 @@ def _merge_sample(
     )
 
 
-async def read_quality(metadata: MetadataStore, last_version: int) -> list[VersionQuality]:
-    """Return the history that ends with `last_version`, oldest first."""
+async def prune_quality(
+    metadata: MetadataStore, last_version: int, device_percents: ReportsByDevice, scan_revision: int
+) -> None:
+    """Remove from the long lists each device whose latest report is now on another version.
+
+    Those lists then have a device once, instead of once for each of its reports.
+    """
+    changes = []
+    for entry in await _read_history(metadata, last_version):
+        if entry.revision > scan_revision:
+            continue  # A later scan may have added devices.
+        record = stored = decode_value(StoredQuality, entry.value)
+        for tier, numbers in stored.device_numbers.items():
+            if len(numbers) > _UNPRUNED_DEVICE_COUNT:
+                percents = dict(device_percents.get((record.version, tier), ()))
+                record = _keep_devices(record, tier, [item for item in numbers if item in percents])
+        if record != stored:
+            changes.append((record, entry.revision))
+    await _write_records(metadata, changes)
+
+
+def _keep_devices(record: StoredQuality, tier: int, numbers: list[int]) -> StoredQuality:
+    if not (count := len(record.device_numbers[tier]) - len(numbers)):
+        return record
+    return replace(
+        record,
+        device_numbers=record.device_numbers | {tier: numbers},
+        pruned_counts=record.pruned_counts | {tier: record.pruned_counts.get(tier, 0) + count},
+    )
+
+
+async def _write_records(
+    metadata: MetadataStore, changes: Sequence[tuple[StoredQuality, int]]
+) -> None:
+    """Write each record over the given revision. After a conflict, a later scan repeats that."""
+    comparisons, puts, size = {}, {}, 0
+    for count, (record, revision) in enumerate(changes, 1):
+        key = get_quality_key(record.version)
+        comparisons[key], puts[key] = revision, encode_value(record)
+        size += len(puts[key])
+        if size >= _TRANSACTION_BYTES or count == len(changes):
+            await metadata.transact(comparisons, puts)
+            comparisons, puts, size = {}, {}, 0
+
+
+async def _read_history(metadata: MetadataStore, last_version: int) -> list[Entry]:
     stop = last_version + 1
-    entries = await metadata.read_range(
+    return await metadata.read_range(
         get_quality_key(max(stop - _HISTORY_LENGTH, 0)), get_quality_key(stop)
     )
-    records = (decode_value(_StoredQuality, entry.value) for entry in entries)
+
+
+async def read_quality(metadata: MetadataStore, last_version: int) -> list[VersionQuality]:
+    """Return the history that ends with `last_version`, oldest first."""
+    entries = await _read_history(metadata, last_version)
+    records = (decode_value(StoredQuality, entry.value) for entry in entries)
     return [VersionQuality(record.version, record.tiers) for record in records]
 
 

@@ -5,11 +5,14 @@ import heapq
 import statistics
 from array import array
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
 import msgspec
+import numpy as np
 
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.fleet.activity import (
     ABSENT,
     FAILED,
@@ -31,7 +34,6 @@ from sparsefed.protocol.faults import list_fault_names
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.version import format_version_code
 
-MAXIMUM_IDENTIFIED_REPORT_COUNT = 128  # Bounds the size of a record in the quality history.
 LAG_BOUNDS = (0, 1, 3, 7, 15, 31, 63, 127, 255, 511)
 """Inclusive upper bounds of the version lag buckets. One more bucket has no bound."""
 BUDGET_BOUNDS = (0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)
@@ -155,6 +157,20 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """`FleetScan.untrained_version`."""
 
 
+class DevicePercents:
+    """Pairs of a device number and its reported percentage, in far less memory than a dict."""
+
+    def __init__(self) -> None:
+        self._numbers, self._percents = array("I"), array("H")
+
+    def add_report(self, device_number: int, percent: int) -> None:
+        self._numbers.append(device_number)
+        self._percents.append(percent)
+
+    def __iter__(self) -> Iterator[tuple[int, int]]:
+        return zip(self._numbers, self._percents, strict=True)
+
+
 class FleetScan:
     def __init__(self, view: ClusterView, secret_generation: int, rollback_version: int) -> None:
         self.rollback_version = rollback_version
@@ -173,6 +189,8 @@ class FleetScan:
         self._classifier = DeviceClassifier(view)
         self._maximum_budget_share = 0.0
         self._contributor_counts: Counter[Activity] = Counter()
+        self._contributor_times: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
+        """By site, the next check-in of each contributor that takes part."""
         # After an undo, a device may have trained the current model at any earlier version.
         self._first_version = 0 if view.head.resumed_age else view.head.model_version
         self._interval_counts: Counter[int] = Counter()
@@ -184,8 +202,8 @@ class FleetScan:
         self.reports: defaultdict[int, defaultdict[int, ErrorReports]] = defaultdict(
             lambda: defaultdict(ErrorReports)
         )
-        self.device_percents: defaultdict[tuple[int, int], dict[int, int]] = defaultdict(dict)
-        """For each version and tier, the first of its `reports` by device number."""
+        self.device_percents: dict[tuple[int, int], DevicePercents] = defaultdict(DevicePercents)
+        """For each version and tier, the devices behind its `reports`."""
 
     def add_device(self, record: DeviceRecord) -> None:
         view, classifier, contact = self.view, self._classifier, record.contact
@@ -215,6 +233,8 @@ class FleetScan:
         version = record.acknowledged_version
         if version is not None and version >= self._first_version and record.quarantine is None:
             self._contributor_counts[activity] += 1
+            if activity not in ABSENT:
+                self._contributor_times[record.site].append(contact.next_check_in)
         if activity is Activity.IDLE:
             self._idle_check_in_times.append(contact.next_check_in)
         used_bytes = classifier.get_used_bytes(record)
@@ -243,8 +263,7 @@ class FleetScan:
         if report and view.head.model_version <= report.version <= view.head.version:
             self.reports[report.version][record.tier].add(report.percent)
             percents = self.device_percents[report.version, record.tier]
-            if len(percents) < MAXIMUM_IDENTIFIED_REPORT_COUNT:
-                percents[len(self.index) - 1] = report.percent
+            percents.add_report(len(self.index) - 1, report.percent)
             if state is DeviceState.ACTIVE:
                 self._add_active_report(group, report)
 
@@ -288,6 +307,18 @@ class FleetScan:
         excluded = ABSENT | FAILED if requires_update else ABSENT
         count = self._contributor_counts.total()
         return count, count - sum(self._contributor_counts[activity] for activity in excluded)
+
+    def count_remaining_contributors(self, view: ClusterView, time: float) -> int:
+        """Count the participating contributors that cannot have left by the later `time`.
+
+        A device's absence shows at its next check-in at the earliest, unless its site stops.
+        """
+        return sum(
+            int(np.count_nonzero(np.asarray(check_in_times) > time))
+            for name, check_in_times in self._contributor_times.items()
+            if not (site := view.sites.get(name, DEFAULT_SITE_SETTINGS)).paused
+            and site.is_within_hours(view.convert_to_utc(time))
+        )
 
     @cached_property
     def median_interval_seconds(self) -> int:

@@ -577,6 +577,15 @@ class VersionQuality(Record, frozen=True):
     tiers: dict[int, ErrorReports]
 
 
+class StoredQuality(VersionQuality, frozen=True):
+    """Also has what is needed to count each report once. The API omits that."""
+
+    device_numbers: dict[int, list[int]] = {}
+    """By tier, the counted devices whose latest report may still be on this version."""
+    pruned_counts: dict[int, int] = {}
+    """By tier, the counted devices that have been removed from `device_numbers`."""
+
+
 class ModelHealth(Record, frozen=True):
     """How the shared model compares with the devices' own regressions, by their newest reports."""
 

@@ -59,7 +59,7 @@ SCHEMA = {
     records.VERSION_PREFIX: KeySchema(records.VersionRecord, group=SnapshotGroup.VERSIONS),
     records.ARCHIVE_PREFIX: KeySchema(records.VersionArchive, group=SnapshotGroup.VERSIONS),
     records.SNAPSHOT_PREFIX: KeySchema(records.Snapshot, group=SnapshotGroup.VERSIONS),
-    records.QUALITY_PREFIX: KeySchema(records.VersionQuality, group=SnapshotGroup.VERSIONS),
+    records.QUALITY_PREFIX: KeySchema(records.StoredQuality, group=SnapshotGroup.VERSIONS),
     records.FACTORY_INDEX_PREFIX: KeySchema(records.DeviceNumber, group=SnapshotGroup.DEVICES),
     # Read after the factory keys, which may move here meanwhile.
     records.LOOKUP_PREFIX: KeySchema(records.LookupPage, group=SnapshotGroup.DEVICES),
