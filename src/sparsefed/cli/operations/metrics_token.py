@@ -1,10 +1,13 @@
 """`sparsefed metrics-token`."""
 
 import argparse
+import sys
 
 from sparsefed.cli.options import add_config_argument
-from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
+from sparsefed.operations.access.messages import METRICS_TOKEN_PATH
 from sparsefed.operations.access.tokens import derive_metrics_token
+from sparsefed.operations.connection import ClusterUnavailableError, UnknownRouteError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -12,5 +15,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    print(derive_metrics_token(load_config(arguments.config).load_operator_token()))
+    config = load_config(arguments.config)
+    try:
+        with create_operator_client(config, retry_seconds=0) as client:
+            token = client.request("GET", METRICS_TOKEN_PATH, None, str)
+    except (ClusterUnavailableError, UnknownRouteError):  # Prometheus may be set up first.
+        token = derive_metrics_token(config.load_operator_token())
+        notice = f"No node confirmed this token. It is valid if {config.operator_token_path} is."
+        print(notice, file=sys.stderr)
+    print(token)
     return 0

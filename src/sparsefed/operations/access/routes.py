@@ -7,7 +7,7 @@ from aiohttp import web
 
 from sparsefed.coordinator.state.cluster_secrets import MAXIMUM_CACHE_SECONDS, rotate_secret
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import NamedToken
+from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations.access import messages, tokens
 from sparsefed.operations.change_guard import guard_change
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
@@ -24,9 +24,15 @@ class AccessRoutes:
             web.get(messages.TOKENS_PATH, self._list_tokens),
             web.post(messages.TOKENS_PATH, self._add_token),
             web.post(messages.REVOKE_TOKEN_PATH, self._revoke_token),
+            web.get(messages.METRICS_TOKEN_PATH, self._get_metrics_token),
             web.put(messages.OPERATOR_TOKEN_PATH, self._rotate_operator_token),
             web.put(messages.CLUSTER_SECRET_PATH, self._rotate_cluster_secret),
         ]
+
+    async def _get_metrics_token(self, request: web.Request) -> web.Response:
+        (entry,) = await self._context.metadata.read([OPERATOR_TOKEN_KEY])
+        operator_token = tokens.decode_operator_token(entry)
+        return create_json_response(tokens.derive_metrics_token(operator_token))
 
     async def _rotate_operator_token(self, request: web.Request) -> web.Response:
         token = await read_json_body(request, messages.OperatorToken)
