@@ -32,6 +32,11 @@ class Revocation(msgspec.Struct, frozen=True):
     def from_record(cls, device_number: int, record: DeviceRecord) -> Self:
         return cls(device_number, record.device_id, record.enrollment_id, record.factory_key_digest)
 
+    @classmethod
+    def from_factory_key(cls, device_id: str, factory_key_digest: bytes) -> Self:
+        """Return the revocation of a unit whose record is lost. No device has its number."""
+        return cls(-1, device_id, 0, factory_key_digest)
+
     @property
     def enrollment(self) -> tuple[int, str, int]:
         """The first release had no enrollment IDs, so the number and the ID are part of it."""

@@ -17,7 +17,7 @@ from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
-from sparsefed.operations.inventory import read_device_ids
+from sparsefed.operations.inventory import read_device_ids, read_factory_inventory
 from sparsefed.operations.revocations import encode_pages
 
 _LOSS_NOTICE = """\
@@ -56,19 +56,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     revoked_ids = list(arguments.revoke)
+    revoked_keys: dict[str, bytes] = {}
     if arguments.revoke_inventory:
         revoked_ids += read_device_ids(arguments.revoke_inventory)
+        with suppress(InputError):  # Without the keys, a device that the backup lacks is an error.
+            _, revoked_keys = read_factory_inventory(arguments.revoke_inventory)
     changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
-            view = decode_view(verify_backup(path, revoked_ids).header)
+            view = decode_view(verify_backup(path, set(revoked_ids) - revoked_keys.keys()).header)
             print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
             return 0
         with connect_operator(arguments) as client:
             config = load_config(arguments.config)
             directory, recorded = _read_directory_state(config), collect_revocations(config, client)
             view, was_complete, revocations, later_revoked_ids = restore_backup(
-                client, path, revoked_ids, changes, directory=directory, revocations=recorded
+                client,
+                path,
+                revoked_ids,
+                changes,
+                directory=directory,
+                revocations=recorded,
+                revoked_keys=revoked_keys,
             )
     save_revocations(
         arguments, encode_pages([item for item in revocations if item not in recorded])

@@ -98,13 +98,20 @@ def restore_backup(
     directory: DirectoryState | None = None,
     report_repair: Callable[[str], None] = print,
     revocations: Iterable[Revocation] = (),
+    revoked_keys: Mapping[str, bytes] | None = None,
 ) -> RestoreResult:
-    """Load `path` into an empty cluster. It serves only once the changes are in force too."""
+    """Load `path` into an empty cluster. It serves only once the changes are in force too.
+
+    `revoked_keys` has the factory key digests of some `revoked_ids`, which the backup may lack.
+    """
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
-    index = verify_backup(path, revoked_ids, report_repair, revocations)
+    keys = dict(revoked_keys or {})
+    revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys.items())]
+    index = verify_backup(path, revoked_ids - keys.keys(), report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
     _check_release(client, header)
-    identity = msgspec.json.encode([header.backup_id, revoked_ids, changes], order="sorted")
+    options = [header.backup_id, revoked_ids, changes, *sorted(keys.items())]
+    identity = msgspec.json.encode(options, order="sorted")
     restore_id = xxhash.xxh3_128_hexdigest(identity)
     sites = index.values.get(SITES_KEY)
     request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory, sites)
@@ -148,7 +155,8 @@ def verify_backup(
     if unknown_ids := set(device_ids) - index.device_numbers.keys():
         raise InputError(
             f"device {min(unknown_ids)!r} is not in the backup ({len(unknown_ids):,} such "
-            "devices). One that was enrolled later needs no revocation"
+            "devices). One from a later 'enroll' has no valid secret. For a unit with a factory "
+            "key, pass --revoke-inventory with its row from 'provision', including factory_key"
         )
     for repair in index.repairs:
         report_repair(repair)
