@@ -55,7 +55,7 @@ class TelemetryFollower:
         self._telemetry = TelemetryFile(self._parser).telemetry
         self._content_faults: FileFaults = {}
         self._date_message: str | None = None
-        self._has_new_lines = False
+        self._has_new_lines = self._has_polled_lines = False
         with suppress(OSError), closing(LineFollower(Path(f"{path}.1"))) as rotated_lines:
             self._read_lines(rotated_lines)
         self._clear_line_faults()
@@ -91,6 +91,8 @@ class TelemetryFollower:
         read_count, has_discarded = 0, False
         for batch in lines.read_batches():
             self._has_new_lines = True
+            # The file of the first poll continues `<path>.1`, as it does for the reader.
+            self._parser.file_index += batch[0] == 1 and self._has_polled_lines
             self._parser.add_lines(*batch)
             read_count += len(batch[1])
             if read_count >= _DISCARD_INTERVAL_ROW_COUNT and self._parser.batches:
@@ -99,7 +101,8 @@ class TelemetryFollower:
                 self._discard_expired_samples(is_reading=True)
             if (excess := sum(map(len, self._parser.batches)) - MAXIMUM_FOLLOWED_ROW_COUNT) > 0:
                 samples = self._parser.merge_batches()
-                is_reversed = is_newest_first(samples["time"])
+                is_one_file = samples["file_index"][0] == samples["file_index"][-1]
+                is_reversed = is_one_file and is_newest_first(samples["time"])
                 self._parser.batches = [samples[:-excess] if is_reversed else samples[excess:]]
         if has_discarded:
             self._discard_expired_samples()
@@ -109,7 +112,7 @@ class TelemetryFollower:
             self._parser.diagnostics.faults.pop(kind, None)
 
     def _update_telemetry(self) -> None:
-        self._has_new_lines = False
+        self._has_new_lines, self._has_polled_lines = False, True
         file = TelemetryFile(
             self._parser,
             FOLLOWED_SECONDS,

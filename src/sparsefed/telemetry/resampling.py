@@ -1,12 +1,14 @@
 """Puts a file's samples on a regular time grid, and reports what is wrong with them as a whole."""
 
 import math
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry import chronology, counters, time_grid
 from sparsefed.telemetry.faults import Diagnostics, FileFault
+from sparsefed.telemetry.file_versions import JOINED_FILE_INDEX, get_direction, join_replaced_files
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
@@ -69,9 +71,11 @@ class TelemetryFile(Diagnostics):
 
     def _select_series(self, parser: SampleParser, known_time: float) -> Samples:
         """Return the samples of one series, in the order of their measurement."""
-        samples = parser.merge_batches()
-        self._direction = -1 if chronology.is_newest_first(samples["time"]) else 1
-        samples = samples[:: self._direction]
+        resolve_times = partial(self._resolve_times, parser, known_time)
+        joined, samples = join_replaced_files(parser.merge_batches(), resolve_times)
+        self._direction = get_direction(samples, resolve_times)
+        parser.batches = [np.concatenate([joined, samples]) if len(joined) else samples]
+        samples = self._orient_last_file(parser.batches[0])
         if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
             self.report_fault(
                 "the file holds several series for the same period; split it, or select one with "
@@ -85,8 +89,21 @@ class TelemetryFile(Diagnostics):
             self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
             if zone != "UTC":
                 samples = samples.copy()
-                chronology.resolve_repeated_hour(samples["time"], load_time_zone(zone), known_time)
+                resolve_times(samples["time"][_count_joined_rows(samples) :])
         return samples
+
+    def _resolve_times(
+        self, parser: SampleParser, known_time: float, times: NDArray[np.float64]
+    ) -> None:
+        if parser.timestamps.has_local_times and (zone := self._options.time_zone) != "UTC":
+            chronology.resolve_repeated_hour(times, load_time_zone(zone), known_time)
+
+    def _orient_last_file(self, samples: Samples) -> Samples:
+        """Convert between the order of measurement and the order in which the last file grows."""
+        count = _count_joined_rows(samples)
+        if count == 0 or self._direction == 1:
+            return samples[:: self._direction]
+        return np.concatenate([samples[:count], samples[count:][::-1]])
 
     def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:
         """Sort `samples`, without misdated rows. Of rows with the same time, the last counts."""
@@ -95,7 +112,7 @@ class TelemetryFile(Diagnostics):
             samples = self._drop_repeated_rows(samples)
             if is_only_series and self.repeated_row_count > _MAXIMUM_KEPT_COPY_COUNT:
                 # A follower reads all rows again whenever its file is replaced.
-                parser.batches = [samples[:: self._direction]]
+                parser.batches = [self._orient_last_file(samples)]
         is_misdated = chronology.find_misdated_rows(samples["time"], self._options.interval_seconds)
         if count := is_misdated.sum():
             later_count = is_misdated[::-1].argmax()
@@ -114,7 +131,7 @@ class TelemetryFile(Diagnostics):
             if later_count > max(count, _MINIMUM_CONFIRMING_ROW_COUNT):
                 # A row dated ahead must not return on its date. A distant one may be the history.
                 is_distant = np.abs(samples["time"] - samples["time"][-1]) > limit_seconds
-                parser.batches = [samples.compress(is_distant | ~is_misdated)[:: self._direction]]
+                parser.batches = [self._orient_last_file(samples[is_distant | ~is_misdated])]
             samples = samples.compress(~is_misdated)
         if is_sorted:
             return samples
@@ -236,6 +253,10 @@ def _estimate_unordered_interval(times: NDArray[np.float64]) -> float | None:
     times = np.sort(times)
     times = times[np.diff(times, append=np.inf) > 0]
     return time_grid.estimate_interval(times) if len(times) > 1 else None
+
+
+def _count_joined_rows(samples: Samples) -> int:
+    return int(np.count_nonzero(samples["file_index"] == JOINED_FILE_INDEX))
 
 
 def _select_last_seconds(samples: Samples, seconds: float) -> Samples:

@@ -17,8 +17,8 @@ from sparsefed.telemetry.tables import Header, normalize_name
 from sparsefed.telemetry.timestamp_parser import TimestampParser
 
 Samples = NDArray[np.void]
-"""Rows with the fields `line_number`, `time`, `values` (64-bit, for counters), `labels` and
-`is_new`, which stays true until a follower clears it."""
+"""Rows with the fields `line_number`, `time`, `values` (64-bit, for counters), `labels`,
+`file_index` and `is_new`, which stays true until a follower clears it."""
 _Cells = Sequence[Sequence[str]]  # By column, then by row.
 
 _MAXIMUM_PENDING_CELL_COUNT = 32_768
@@ -45,6 +45,8 @@ class SampleParser:
         self.columns, self.options = self._requested_columns, options
         self.diagnostics = Diagnostics()
         self.batches: list[Samples] = []
+        self.file_index = 0
+        """A follower increases it whenever its file starts again."""
         self.header: Header | None = None
         self._bound_header: Header | None = None
         self._is_below_header = False  # No row has followed the header or its last repetition.
@@ -217,9 +219,10 @@ class SampleParser:
             name: empty_cells if i is None else cells[i] for name, i in self._indices.items()
         }
         vectors = [("values", "f8", (len(columns),)), ("labels", "u1", (LABEL_COLUMN_COUNT,))]
-        scalars = [("line_number", "i8"), ("time", "f8"), ("is_new", "?")]
+        scalars = [("line_number", "i8"), ("time", "f8"), ("file_index", "i4"), ("is_new", "?")]
         samples = np.ones(len(line_numbers), [*scalars, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
+        samples["file_index"] = self.file_index
         samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)
         samples["values"] = self._numbers.parse_columns(columns, line_numbers)
         samples["labels"] = self.labels.encode_cells(cells)
