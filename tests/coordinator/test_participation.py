@@ -1,4 +1,5 @@
 import math
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -7,16 +8,18 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.records import CONTROL_KEY, SITES_KEY, Sites, encode_value
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
-from sparsefed.protocol.messages import Action
+from sparsefed.protocol.messages import Action, compute_digest
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import enroll_device, start_agent
@@ -148,12 +151,42 @@ async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, re
     assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
 
 
-@pytest.mark.xfail(strict=True, reason="a round with a quorum starts no scan")
-async def test_remnant_that_reaches_the_quorum_is_held_before_the_regular_scan(fleet):
-    await fleet.run_rounds(DEVICE_COUNT, 18)
-    remnant_count = int(0.45 * DEVICE_COUNT)
-    await fleet.run_rounds(remnant_count, 6)
-    assert (await fleet.run_rounds(remnant_count, 6))[1] == 0
+@pytest.mark.parametrize(
+    ("remnant_percent", "round_count", "is_contiguous"),
+    [(45, 18, True), (45, 18, False), (49, 25, False), (55, 18, False)],
+)
+async def test_remnant_that_reaches_the_quorum_is_held_before_the_regular_scan(
+    fleet, remnant_percent, round_count, is_contiguous
+):
+    harness, remnant_count = fleet.harness, remnant_percent * DEVICE_COUNT // 100
+    await fleet.defer_first_check_ins()
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT, round_count)
+    if not is_contiguous:  # Every cohort then has about the remnant's share of its devices.
+        harness.devices.sort(key=lambda device: device.number * remnant_count % DEVICE_COUNT)
+    # A device counts as absent only once it has missed a check-in, which takes up to one period.
+    version_counts = Counter()
+    for _ in range(2 * math.ceil(plan.tiers[128].period_slots)):
+        _, version_count = await fleet.run_rounds(remnant_count, 1)
+        scan = await FleetScanner(harness.context).scan(await harness.read_view())
+        is_remnant = scan.count_participants(requires_update=False)[128] < 0.495 * DEVICE_COUNT
+        version_counts[is_remnant] += version_count
+    assert is_remnant == (remnant_percent < 50)
+    assert version_counts[True] == 0
+    assert (scan.view.control.plan.quorum > remnant_count) == is_remnant
+
+
+async def test_remnant_is_held_in_the_round_in_which_the_other_sites_are_paused(fleet):
+    harness = fleet.harness
+    for device in harness.devices:
+        if device.number % 9 not in (0, 2, 4, 6):
+            await harness.change_record(device, site="closed")
+    await fleet.defer_first_check_ins()
+    await fleet.run_rounds(DEVICE_COUNT, 20)
+    sites = encode_value(Sites({"closed": SiteSettings(paused=True)}))
+    control = replace((await harness.read_view()).control, sites_digest=compute_digest(sites))
+    puts = {SITES_KEY: sites, CONTROL_KEY: encode_value(control)}
+    await harness.context.metadata.transact({}, puts)
+    assert (await fleet.run_rounds(DEVICE_COUNT, 6))[1] == 0
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])

@@ -33,6 +33,11 @@ def can_peak_grow(peak: ParticipationPeak, enrolled_count: int, now: float) -> b
     return _TOLERATED_GROWTH_FACTOR * _compute_decayed_count(peak, now) < maximum_count
 
 
+def compute_required_count(peak: ParticipationPeak, now: float) -> int:
+    """Return the number of participants below which training waits at the time `now`."""
+    return math.ceil(_REQUIRED_SHARE * _compute_decayed_count(peak, now))
+
+
 def _compute_decayed_count(peak: ParticipationPeak, now: float) -> float:
     return peak.device_count * math.pow(0.5, max(now - peak.time, 0) / _HALF_LIFE_SECONDS)
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.budget.participation import can_peak_grow, update_peak
+from sparsefed.budget.participation import can_peak_grow, compute_required_count, update_peak
 from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.publisher import Publisher
@@ -51,6 +51,9 @@ class ParticipationMonitor:
         self._scan_time = -math.inf
         self._next_peak_scan_time = -math.inf
         self._scanned_deadline: float | None = None
+        self._remnant_scan_time = -math.inf
+        self._remnant_check: tuple[float, bool] | None = None
+        """The deadline of the last round that was checked, and whether it had passed."""
         self._opening_head: Head | None = None
         self._is_scan_deferred = False
 
@@ -58,6 +61,8 @@ class ParticipationMonitor:
         """Return True if the plan in `view` is out of date, and the view must be read again."""
         if self._opening_head is None or self._opening_head.version != view.head.version:
             self._opening_head = view.head
+        if await self._hold_remnant(view, publisher, now):
+            return True
         was_deferred = self._is_scan_deferred
         if view.head.sealed or not (was_deferred or await self._is_scan_due(view, publisher, now)):
             return await self._record_peak(view, now)
@@ -77,6 +82,44 @@ class ParticipationMonitor:
             self._scan_time = now
             self._scanned_deadline = None if was_deferred else view.head.deadline
         return is_changed
+
+    async def _hold_remnant(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
+        """Raise the quorum before a remnant that reaches it can seal a version.
+
+        The check at a round's start covers an early seal, and usually saves the scan at its end.
+        """
+        head, control, peak = view.head, view.control, view.control.participation_peak
+        is_enabled = control.settings.quorum is None and not control.settings.paused
+        if head.sealed or head.deadline is None or not is_enabled or peak.required_count:
+            return False
+        check = head.deadline, now >= head.deadline
+        if check == self._remnant_check:
+            return False
+        if await self._is_remnant_scan_due(view, publisher, now):
+            scan = await self._fleet.poll_scan(dataclasses.replace(view, time=now))
+            if scan is None:
+                return False
+            lowered = update_peak(peak, *scan.count_contributors(requires_update=False), now)
+            if lowered.required_count:
+                await self._write_plan(view, replace(control, participation_peak=lowered), now)
+                return True
+            self._remnant_scan_time = now
+        self._remnant_check = check
+        return False
+
+    async def _is_remnant_scan_due(
+        self, view: ClusterView, publisher: Publisher, now: float
+    ) -> bool:
+        """Return False if the latest scan, or the round's updates, rule out a remnant."""
+        control, scan = view.control, self._fleet.latest
+        required_count = compute_required_count(control.participation_peak, now)
+        minimum_seconds = _INTERVAL_SECONDS_PER_DEVICE * sum(control.device_counts.values())
+        if required_count <= control.plan.quorum or now < self._remnant_scan_time + minimum_seconds:
+            return False
+        seal_time = max(now, view.head.deadline or now)
+        if scan and scan.count_remaining_contributors(view, seal_time) >= required_count:
+            return False
+        return count_updates(await publisher.read_segments(view.head.version)) < required_count
 
     async def _record_peak(self, view: ClusterView, now: float) -> bool:
         """Raise the peak after an early seal: such a round has no scan at its deadline."""
