@@ -9,7 +9,14 @@
 **Fix.** The round trip must also be 3 times the node's shortest one, which counts up to 0.4 s and is measured from the
 start of the process. A distant node still passes etcd's leadership on.
 
-**Cost.** A node that starts during a delay of up to 1.2 s takes it for its distance, and serves slowly. A distant node can
-hold the coordinator's lease.
+**Second fix.** A node that restarted during a delay then took it for its distance, and served slowly. The shortest round trips
+are now kept in the data directory, by the hosts at both ends.
 
-**Test.** `test_node_that_is_distant_from_its_start_keeps_serving`.
+**What cannot be fixed.** A node that has never had a shorter round trip, because it is new or has an empty disk, measures the same
+during a delay as at a distance. It serves, and learns its real distance when the delay ends.
+
+**Cost.** A distant node can hold the coordinator's lease. If a distance grows for good between the same hosts, a restart no longer
+suffices: the file `round-trips` must be deleted too.
+
+**Tests.** `test_near_node_that_restarts_during_a_delay_is_slow` and `test_node_that_is_distant_from_its_start_keeps_serving`.
+The second used to restart a near node during a delay, which is the first one's fault, so it now deletes that file.

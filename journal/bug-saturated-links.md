@@ -19,7 +19,8 @@ detect instead of 0.75 s. The fleet of 1,000 hosts was not run again.
 
 **Tests.** `tests/cluster/test_slow_nodes.py`, on sequences of samples. Shaping a real link needs root.
 
-**What remains.** In two runs at 5 Mbit/s, of 90 s with 180 devices and 60 s with 300, no node became slow and no leader changed,
-but 17 of 1,651 and 74 of 2,204 requests got 503. In the second, all came from one node, and the only fault in the logs was one
-isolation. Exempting a saturated link from isolation was not built: a partition under steady load also counts as saturation
-for 5 s, so its devices would fail over later. `test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated` is expected to fail.
+**Second fix.** In two runs at 5 Mbit/s, 17 of 1,651 and 74 of 2,204 requests still got 503, the latter from one isolation.
+Exempting a saturated link would not do: a partition under steady load also counts as saturation for 5 s. Instead, the 0.7 s
+start again at each sample in which a probe waited throughout and the link still carried 70% of its peak. In a partition the
+traffic between the nodes ends, so it is found as early as before. If devices alone keep up that rate, it takes 2 s.
+Tests: `test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated`, `test_partition_under_load_isolates_a_node`.

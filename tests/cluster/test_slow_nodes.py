@@ -1,5 +1,7 @@
 """A node that is much slower than the others leaves its work to them."""
 
+import asyncio
+import math
 import socket
 import threading
 import time
@@ -11,6 +13,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from sparsefed.cluster.health.baselines import Baselines
 from sparsefed.cluster.health.comparison import Anomaly, Sample, SampleWindow, needs_slow_disk
 from sparsefed.cluster.health.link_load import LinkRates
 from sparsefed.cluster.health.monitor import HealthMonitor
@@ -243,20 +246,46 @@ def test_certificates_rotate_beside_a_distant_node(cluster):
     assert lines[-1] == "node2 trusts the old and the new authorities."
 
 
-def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
+def restart_with_delay(cluster, has_baselines):
+    """Return a function that reads the log of node2 from this start on."""
     node = cluster.nodes["node2"]
+    baselines_path = node.data_directory / "round-trips"
+    wait_until(baselines_path.exists)
     node.drain()
+    if not has_baselines:
+        baselines_path.unlink()
     cluster.set_delays({("node2", other): 0.2 for other in ("node0", "node1")})
     log_offset = len(node.log_path.read_text())
     node.start()
-    wait_until(lambda: '"serving"' in node.log_path.read_text()[log_offset:])
+    return lambda: node.log_path.read_text()[log_offset:]
+
+
+def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
+    read_log = restart_with_delay(cluster, has_baselines=False)
+    wait_until(lambda: '"serving"' in read_log())
 
     with cluster.create_operator_client() as client:
         version = client.get_status().version
         wait_until(lambda: client.get_status().version > version + 4)
 
-    assert "a round trip to the other nodes" not in node.log_path.read_text()[log_offset:]
+    assert "a round trip to the other nodes" not in read_log()
     cluster.wait_until_ready()
+
+
+def test_near_node_that_restarts_during_a_delay_is_slow(cluster):
+    restart_with_delay(cluster, has_baselines=True)
+    node = cluster.config.get_node("node2")
+    wait_until(lambda: is_slow(cluster, "node2") and not is_port_open(node))
+    cluster.set_delays({})
+    cluster.wait_until_ready()
+
+
+@pytest.mark.parametrize("content", [b"", b"[]", b'{"seconds":{"link":0.1},"checksum":"0"}'])
+async def test_damaged_baselines_are_measured_again(tmp_path, content):
+    (path := tmp_path / "round-trips").write_bytes(content)
+    async with asyncio.TaskGroup() as tasks:
+        Baselines(path).store_seconds(tasks, {"link": 0.2, "unanswered": math.inf})
+    assert Baselines(path).get_seconds("link") == 0.2
 
 
 def test_distant_node_gives_up_only_the_etcd_leadership_until_it_has_a_fault():
@@ -270,17 +299,36 @@ def test_distant_node_gives_up_only_the_etcd_leadership_until_it_has_a_fault():
         assert find_anomaly([distant._replace(**fault)] * 8, FAST, FAST).affects_devices
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="isolation ignores the link's load")
-def test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated(tmp_path, monkeypatch):
+def list_isolations(tmp_path, monkeypatch, rates):
+    """Return the decision after each sample of a probe that gets no answer."""
     node = Mock(data_directory=tmp_path, state=NodeState())
+    node.set_isolated = lambda is_isolated: setattr(node.state, "is_isolated", is_isolated)
     monitor, clock = HealthMonitor(node, Mock()), Mock()
     monkeypatch.setattr("sparsefed.cluster.health.monitor.time", clock)
     tasks = Mock(create_task=lambda coroutine: coroutine.close())  # etcd's answer is late too.
-
-    for seconds in (0.25, 0.5, 0.75, 1.0):
-        clock.monotonic.return_value = seconds
-        [sample] = add_traffic(FAST._replace(round_trip_seconds=seconds), 1, 625_000, 625_000)
+    monitor._window, isolations = create_window(add_traffic(FAST, 8, 500_000, 500_000)), []
+    for count, rate in enumerate(rates, 1):
+        clock.monotonic.return_value = seconds = 0.25 * count
+        [sample] = add_traffic(FAST._replace(round_trip_seconds=seconds), 1, rate, rate)
         monitor._window.add_sample(sample)
         monitor._detect_isolation(tasks, sample)
+        isolations.append(node.state.is_isolated)
+    return isolations
 
-    node.set_isolated.assert_called_with(False)
+
+def test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated(tmp_path, monkeypatch):
+    assert not any(list_isolations(tmp_path, monkeypatch, [625_000] * 8))
+
+
+@pytest.mark.parametrize(
+    ("rates", "delay_count"),
+    [
+        pytest.param([0] * 12, 3, id="an idle link"),
+        pytest.param([500_000] + [250_000] * 11, 3, id="the traffic of the nodes ends"),
+        pytest.param([0] * 4 + [625_000] * 8, 3, id="devices retry"),
+        pytest.param([625_000] * 12, 9, id="devices alone fill the link"),
+    ],
+)
+def test_partition_under_load_isolates_a_node(tmp_path, monkeypatch, rates, delay_count):
+    expected = [False] * delay_count + [True] * (len(rates) - delay_count)
+    assert list_isolations(tmp_path, monkeypatch, rates) == expected

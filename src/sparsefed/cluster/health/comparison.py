@@ -47,7 +47,7 @@ class Sample(NamedTuple):
     is_replicating: bool = False
     """Whether a blob, such as a checkpoint, may still fill the link."""
     baseline_seconds: float = 0.0
-    """Like `round_trip_seconds`, of each voter's shortest round trip since the process started."""
+    """Like `round_trip_seconds`, of each voter's shortest round trip in `Baselines`."""
 
 
 class HealthReport(msgspec.Struct, frozen=True):
@@ -82,6 +82,9 @@ class SampleWindow:
     def has_high_latency(self) -> bool:
         sample = self._samples[-1]
         return max(sample.round_trip_seconds, sample.sync_seconds) > SLOW_SECONDS
+
+    def is_link_full(self) -> bool:
+        return self._link_load.is_full()
 
     def create_report(self, is_ready: bool) -> HealthReport:
         is_fast = max(self._get_sustained_seconds(_SUSTAINED_SAMPLE_COUNT)) <= SLOW_SECONDS

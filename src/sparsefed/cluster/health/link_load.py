@@ -36,6 +36,11 @@ class LinkLoad:
     def is_saturated(self) -> bool:
         return self._remaining_hold_count > 0
 
+    def is_full(self) -> bool:
+        """Return whether the newest sample alone has the rate of a saturated link."""
+        newest_rates = ([rate] for rate in self._recent_rates[-1])
+        return any(map(_has_reached_peak, newest_rates, zip(*self._normal_rates, strict=True)))
+
     def add_sample(self, rates: LinkRates, has_high_latency: bool) -> None:
         self._recent_rates.append(rates)
         recent_rates = list(zip(*self._recent_rates, strict=True))

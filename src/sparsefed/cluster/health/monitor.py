@@ -10,6 +10,7 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.etcd.members import transfer_leadership
+from sparsefed.cluster.health.baselines import Baselines
 from sparsefed.cluster.health.comparison import (
     SLOW_SECONDS,
     Anomaly,
@@ -49,6 +50,8 @@ _RECURRENCE_SECONDS = 20.0
 _TRANSFER_INTERVAL_SECONDS = 20.0
 _ISOLATION_SECONDS = 0.7
 _BULK_WRITE_ISOLATION_SECONDS = 1.2
+# Devices alone can fill the link of a node that is cut off, so a full link has a timeout too.
+_FULL_LINK_ISOLATION_SECONDS = 2.0
 # Longer than one slow write stays in the mean of a report.
 _SLOW_QUORUM_SECONDS = 3.0
 # At the usual rate, the probe alone would saturate a disk that the quorum needs.
@@ -65,6 +68,7 @@ class HealthMonitor:
         self._stores = stores
         self._window = SampleWindow()
         self._disk_probe = DiskProbe(node.data_directory / "disk-probe")
+        self._baselines = Baselines(node.data_directory / "round-trips")
         self._peer_probes: dict[NodeConfig, PeerProbe] = {}
         self._peer_activity_time = self._anomaly_time = self._recovery_time = -math.inf
         self._hold_seconds = _FIRST_HOLD_SECONDS
@@ -73,6 +77,7 @@ class HealthMonitor:
         self._blob_quorum_check: asyncio.Task[None] | None = None
         self._disk_probe_time = 0.0
         self._fast_quorum_time = math.inf
+        self._full_link_time = -math.inf
         self._quorum_wait_time = math.inf
         """The start of the running `_wait_for_quorum`."""
 
@@ -137,12 +142,22 @@ class HealthMonitor:
         )
 
     def _start_peer_probes(self, tasks: asyncio.TaskGroup, quorum: int) -> None:
-        self._peer_probes = {
-            voter: self._peer_probes.get(voter)
-            or PeerProbe(self._stores.blob_client, voter.blob_address)
+        # A node that has moved to another host has other links.
+        links = {
+            voter: f"{self._node.config.host} {voter.host} {voter.name}"
             for voter in self._node.membership.load().voters
             if voter.name != self._node.name
         }
+        client, baselines = self._stores.blob_client, self._baselines
+        self._peer_probes = {
+            voter: self._peer_probes.get(voter)
+            or PeerProbe(client, voter.blob_address, baselines.get_seconds(link))
+            for voter, link in links.items()
+        }
+        baselines.store_seconds(
+            tasks,
+            {link: self._peer_probes[voter].shortest_seconds for voter, link in links.items()},
+        )
         reports = self._collect_reports(_OLDEST_REPORT_SECONDS)
         has_stalled = any(probe.count_stalls() for probe in self._peer_probes.values())
         is_loss_suspected = self._window.is_loss_suspected(reports.values(), quorum, has_stalled)
@@ -185,6 +200,12 @@ class HealthMonitor:
             self._quorum_wait_time = now
             tasks.create_task(self._wait_for_quorum())
         silent_seconds = min(sample.round_trip_seconds, now - self._quorum_wait_time)
+        # A probe that has waited for a whole sample at the link's peak rate is in a queue.
+        is_waiting = sample.round_trip_seconds > SAMPLE_SECONDS
+        if is_waiting and not self._node.state.is_isolated and self._window.is_link_full():
+            self._full_link_time = now
+        if silent_seconds <= _FULL_LINK_ISOLATION_SECONDS:
+            silent_seconds = min(silent_seconds, now - self._full_link_time)
         is_writing = now < self._node.state.bulk_write_end_time
         if not sample.is_busy or (is_writing and silent_seconds > _BULK_WRITE_ISOLATION_SECONDS):
             self._node.set_isolated(silent_seconds > _ISOLATION_SECONDS)

@@ -76,11 +76,11 @@ class DiskProbe(Probe):
 
 
 class PeerProbe(Probe):
-    def __init__(self, client: BlobClient, address: Address) -> None:
+    def __init__(self, client: BlobClient, address: Address, shortest_seconds: float) -> None:
         super().__init__()
         self.has_devices = False
         """Tells the peer to measure too, even if no device contacts it."""
-        self.shortest_seconds = math.inf
+        self.shortest_seconds = shortest_seconds
         self._client = client
         self._address = address
         self._report: HealthReport | None = None
