@@ -16,3 +16,6 @@ that interval. Now 25 are read, and all but one of them have a series of fewer t
 have 8 rows. The error names both readings.
 
 **Tests.** `test_short_series_with_missing_rows_are_named`. `test_series_of_one_row_is_named` is expected to fail.
+
+**Failed attempt.** Two rows first sufficed for a numeric column too. A client count then named series in 37 of 6,000 short
+files with gaps. With three rows it does in 3, and in none with 0.3.0 (`test_measurement_that_recurs_across_a_gap_names_no_series`).

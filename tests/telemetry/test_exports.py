@@ -555,3 +555,9 @@ def test_series_of_one_row_is_named(read_lines):
     lines = [*format_rows("{time},staff,{load}"), f"{START_TIME + 302},guest,1"]
     with pytest.raises(InputError, match="row_filter"):
         read_lines("time,ssid,load", sorted(lines))
+
+
+def test_measurement_that_recurs_across_a_gap_names_no_series(read_lines):
+    rows = zip((0, 1, 10, 11, 12, 13), (12, 11, 12, 11, 14, 13), strict=True)
+    lines = [f"{START_TIME + 300 * row},{LOADS[row]},{clients}" for row, clients in rows]
+    assert read_lines("time,load,clients", lines).row_count == 14

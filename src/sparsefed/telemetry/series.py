@@ -55,7 +55,9 @@ class LabelEncoder:
             if self._is_measurement(index):
                 continue
             counts = np.bincount(column)[:_OTHER_LABEL]
-            if np.sum(counts > 1) < 2:
+            # A measurement often has the same value twice.
+            is_named = index in self._named_indices
+            if np.sum(counts >= _MINIMUM_ROW_COUNT - is_named) < 2:
                 continue
             first, second = sorted(np.argsort(-counts, kind="stable")[:2])
             name = self._columns[index]
@@ -63,7 +65,7 @@ class LabelEncoder:
             interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
             pair = times[column == first], times[column == second]
             # A periodic number, such as the minute, also recurs at its own interval.
-            is_key = index in self._named_indices or any(_are_grouped(rows, times) for rows in pair)
+            is_key = is_named or any(_are_grouped(rows, times) for rows in pair)
             if is_key and (
                 _are_concurrent(pair, interval_limit)
                 or _have_own_grids(times, column, interval_limit)
