@@ -143,6 +143,10 @@ class LocalModel:
         """Return whether both the manifest and the state are of the model of `identity`."""
         return identity.model_digest == self._digest and self._has_cluster_digest()
 
+    def has_state_of(self, identity: Identity) -> bool:
+        """Return whether the state is of the model of `identity`, whatever the manifest is."""
+        return identity.model_digest == self._epochs.record.model_digest
+
     def check_epoch(self, identity: Identity) -> None:
         """Raise IdentityError if the device has left the epoch of `identity`."""
         self._epochs.check_epoch(identity.epoch_id)

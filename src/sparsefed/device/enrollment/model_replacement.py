@@ -84,21 +84,22 @@ def find_offer(agent: Agent, reply: Reply) -> ModelOffer | None:
 
 
 def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer) -> NoReturn:
-    """Retire the residual and raise ModelReplaced, or raise UnusableModelError.
+    """Retire the residual of another model and raise ModelReplaced, or raise UnusableModelError.
 
     An offer without the manifest that the device needs raises BudgetExhaustedError.
     """
     if identity.model_digest != agent.file_digest:
         _check_offer(host, identity, offer)
-    if pending := agent.updates.pending:
-        verdict = Verdict.ACKNOWLEDGED if offer.is_pending_acknowledged else Verdict.REFUSED
-        agent.updates.record_verdict(verdict, pending.sequence)
-    agent.observer.record_retirement(
-        agent.updates.read_residual(), pending if offer.is_pending_acknowledged else None
-    )
-    version_offset = agent.model.version + 1
+    # A firmware upgrade can install other model files while the cluster's model stays the same.
+    if is_retired := not agent.model.has_state_of(identity):
+        _retire_residual(agent, offer)
     record = _ModelRecord(
-        identity.model_digest, identity.epoch_id, offer.manifest, agent.file_digest, version_offset
+        identity.model_digest,
+        identity.epoch_id,
+        offer.manifest,
+        agent.file_digest,
+        version_offset=agent.model.version + 1,
+        has_retired_files=is_retired,
     )
     try:
         write_state(agent.storage, _FILE_NAME, record)
@@ -107,6 +108,15 @@ def accept_offer(agent: Agent, host: Host, identity: Identity, offer: ModelOffer
         if load_record(agent.storage, _FILE_NAME, _ModelRecord, agent.observer) != record:
             raise
     raise ModelReplaced
+
+
+def _retire_residual(agent: Agent, offer: ModelOffer) -> None:
+    if pending := agent.updates.pending:
+        verdict = Verdict.ACKNOWLEDGED if offer.is_pending_acknowledged else Verdict.REFUSED
+        agent.updates.record_verdict(verdict, pending.sequence)
+    agent.observer.record_retirement(
+        agent.updates.read_residual(), pending if offer.is_pending_acknowledged else None
+    )
 
 
 def _check_offer(host: Host, identity: Identity, offer: ModelOffer) -> None:

@@ -1,0 +1,37 @@
+"""A firmware upgrade installs the files of another model than the one in force."""
+
+import pytest
+
+from sparsefed.model.manifest import Manifest, TensorSpec
+from tests.support.devices.replacing_agent import (
+    LARGER,
+    SAME_SIZE,
+    ReplacingAgent,
+    check_applied_once,
+    replace_manifest,
+)
+from tests.support.operated_cluster import MANIFEST
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+SMALLER = Manifest((TensorSpec("hidden", (16, 16), scaled_axes=(0, 1), initial_scale=0.1),))
+
+
+@pytest.mark.parametrize(
+    ("manifest", "last_event"),
+    [(MANIFEST, "answered"), (SMALLER, "answered"), (LARGER, "saved")],
+    ids=["same size", "smaller", "larger"],
+)
+def test_residual_survives_the_files_of_another_model(tmp_path, manifest, last_event):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        replace_manifest(cluster, SAME_SIZE)
+        agent = ReplacingAgent(cluster, "ap")
+        agent.train_once()
+        agent.run_until(last_event)
+
+        (agent.directory / "manifest.json").write_text(manifest.to_json())
+        agent.train_once()
+
+        assert agent.retirement_count == 0
+        assert agent.active_versions == sorted(agent.active_versions)
+        agent.check_export(cluster)
+        check_applied_once(cluster, [agent])
