@@ -10,6 +10,8 @@ from sparsefed.units import SECONDS_PER_DAY
 
 BOOST_SECONDS = 3_600
 """The time constant of `Recipe.initial_move_boost`."""
+RETAINED_VERSION_COUNT = 1024
+"""At least this many of the newest versions can be downloaded, exported and rolled back to."""
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 

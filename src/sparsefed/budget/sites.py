@@ -13,7 +13,7 @@ import structlog
 
 from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
 from sparsefed.budget.pace import Pace
-from sparsefed.budget.plan import Plan
+from sparsefed.budget.plan import RETAINED_VERSION_COUNT, Plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -24,6 +24,7 @@ _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|2
 # The estimate of a difference assumes that moves cancel, and a route through anchors is longer. A
 # device that can pay for no more than a day's versions would never catch up.
 _DOWNLOAD_HEADROOM_FACTOR = 1.5
+_MODEL_AGE_DAYS = 365  # A first download grows with the logarithm of the age from then on.
 _POSIX_ZONE_PREFIX = "posix/"  # Some systems have a second copy of each zone there.
 
 _logger = structlog.get_logger()
@@ -97,11 +98,17 @@ def _find_time_zone(name: str) -> tzinfo | None:
 def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
     """Return the smallest daily budget with which a device trains the narrowest slice daily."""
     shell = plan.shells[0]
-    download_bytes = estimate_download_bytes(
-        manifest, plan.recipe.downlink, 0, shell.move_limit, plan.rounds_per_day
+    download_bytes, first_download_bytes = (
+        estimate_download_bytes(
+            manifest, plan.recipe.downlink, 0, shell.move_limit, day_count * plan.rounds_per_day
+        )
+        for day_count in (1, _MODEL_AGE_DAYS)
     )
     if plan.pace != Pace.FAST:  # The fast pace never lasts for a whole day.
         download_bytes *= _DOWNLOAD_HEADROOM_FACTOR
+        # A download starts again once its version has left the retention window.
+        retained_day_count = max(RETAINED_VERSION_COUNT / plan.rounds_per_day, 1)
+        download_bytes = max(download_bytes, first_download_bytes / retained_day_count)
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
     response_bytes = compute_contact_bytes(download_bytes)
 
@@ -118,5 +125,6 @@ def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) ->
         if size is not None and not minimum_bytes <= size <= MAXIMUM_DAILY_BYTES:
             raise InputError(
                 f"daily_bytes of the site {name!r} must be between {minimum_bytes:,}, which pays "
-                f"for one contact with a day's versions, and {MAXIMUM_DAILY_BYTES:,}, not {size:,}"
+                f"for one contact with a day's versions or a day's share of a first download, "
+                f"and {MAXIMUM_DAILY_BYTES:,}, not {size:,}"
             )

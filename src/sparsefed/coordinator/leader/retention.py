@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 
+from sparsefed.budget.plan import RETAINED_VERSION_COUNT
 from sparsefed.coordinator.downloads.differences import SNAPSHOT_INTERVAL
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.state import schema
@@ -36,9 +37,7 @@ SNAPSHOT_KIND = "snapshot"
 CHECKPOINT_KIND = "checkpoint"
 PREVIOUS_CHECKPOINT_KIND = "previous_checkpoint"
 
-RETAINED_VERSION_COUNT = 1024
-"""At least this many of the newest versions can be downloaded, exported and rolled back to."""
-# The window extends back to the last good version. This bounds the disk use of an ignored alert.
+# The retention window extends to the last good version. This bounds an ignored alert's disk use.
 _MAXIMUM_GOOD_VERSION_AGE = 16_384
 
 # These bound the time that a new leader needs for its replay.
