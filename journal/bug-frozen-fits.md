@@ -15,9 +15,11 @@ because the gain would otherwise include that of refitting.
 and 90 ms with 28, once with the model and once without. At that rate the 370,000 test rows of `make demo` would take over
 11 hours of CPU time, against 6 minutes for the whole demo.
 
-**What stays.** The replay is therefore the default only for telemetry files with at most 2,000 test rows in all. Other
-runs need `--refit` or `evaluation.refit`, and otherwise say that their fits are frozen. Evaluations before the last, the
-ridge baseline and the days that set the fleet's first threshold always use frozen fits.
+**What stays.** The replay is the default for telemetry files, and a long one is announced. A first limit of 2,000 test
+rows left even the pilot's "exact comparison" (20 devices for a day) frozen. Generated telemetry needs
+`evaluation.refit`, and otherwise says that its fits are frozen. Evaluations before the last, the
+ridge baseline and the days that set the fleet's first threshold always use frozen fits. The earlier evaluations were at
+first compared with the refitted reference, which understated their gain.
 
 Frozen fits also found a weekly job in rows that an agent has dropped, and forecast 200 instead of 9. Those rows are now
 missing from the view. That can change the published figures of sets with over 28 days or 12,096 rows before the test

@@ -15,12 +15,13 @@ from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
 from sparsefed.simulation.scenario.definition import Scenario, load_scenario
 from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
 from sparsefed.telemetry.measurements import invert_log_scale
 from sparsefed.telemetry.read_options import ReadOptions
 from tests.simulation.test_agent_parity import MANIFEST, MODEL, WEIGHTS
-from tools.cleaning_cost import ROWS_PER_DAY, generate_office
+from tools.cleaning_cost import generate_office
 
 HORIZON_STEPS = 3
 
@@ -112,18 +113,34 @@ def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
 
 
 @pytest.mark.parametrize(
-    ("test_row_count", "setting", "expected"),
+    ("test_day_count", "setting", "refits", "notice"),
     [
-        (6 * ROWS_PER_DAY, "", True),
-        (7 * ROWS_PER_DAY, "", False),
-        (7 * ROWS_PER_DAY, "evaluation.refit = true", True),
+        (1, "", True, None),
+        (10, "", True, "Replaying 2,880 test rows as agents do takes about 5 minutes"),
+        (10, "evaluation.refit = false", False, None),
     ],
 )
-def test_many_test_rows_are_refitted_only_on_request(tmp_path, test_row_count, setting, expected):
-    rows = generate_office(1, 4 * test_row_count // ROWS_PER_DAY, 2, 20)
+def test_files_of_any_size_are_refitted(tmp_path, test_day_count, setting, refits, notice):
+    rows = generate_office(1, 4 * test_day_count, 2, 20)
     (tmp_path / "a.csv").write_text("".join(format_lines(rows)))
-    (path := tmp_path / "scenario.toml").write_text(f"telemetry.directory = '.'\n{setting}")
-    assert FleetTelemetry(load_scenario(path)).refits is expected
+    (path := tmp_path / "scenario.toml").write_text(
+        f"days = 1\ntelemetry.directory = '.'\n{setting}"
+    )
+    fleet = FleetTelemetry(load_scenario(path))
+    assert fleet.refits is refits
+    text = fleet.describe_long_refit("--no-refit")
+    assert (text and text.partition(" of CPU time")[0]) == notice
+
+
+def test_earlier_evaluation_compares_frozen_fits_with_a_frozen_reference(telemetry):
+    model = BuiltInModel(Scenario(), MANIFEST, telemetry, 216)
+    frozen, gains = model.create_predictor(None, 216), []
+    for refits in (False, True):
+        recorder = QualityRecorder(Scenario(), telemetry.timestamps[215], refits=refits)
+        recorder.add_device("a", "site", 128, telemetry, frozen)
+        recorder.record_quality(0.5, "a", frozen)
+        gains.append(summarize_quality([recorder.sums])["quality"][0]["gain"])
+    assert gains[0] == gains[1]
 
 
 @pytest.mark.xfail(strict=True, reason="a replay of a large fleet takes hours")

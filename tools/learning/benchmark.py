@@ -75,7 +75,11 @@ def create_scenario(run: Run, data_directory: Path) -> dict:
         "model": {"parameter_count": run.parameter_count},
         "training": {"preset": run.preset, "daily_bytes": run.daily_bytes},
         "telemetry": telemetry | dict.fromkeys(("full_history", "cache_fits"), run.full_history),
-        "evaluation": {"interval_hours": run.interval_hours, "interval_share": 0.095},
+        "evaluation": {
+            "interval_hours": run.interval_hours,
+            "interval_share": 0.095,
+            "refit": False,
+        },
     }
 
 

@@ -44,7 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--refit",
         action=argparse.BooleanOptionalAction,
         help="refit at each test row as an agent does, in about 0.1 s of CPU time a row, or "
-        "estimate with frozen fits (default: refit if the files have few test rows)",
+        "estimate with frozen fits (default: refit)",
     )
     parser.add_argument("--json", action="store_true", help="print the fields of report.json")
     add_read_arguments(parser)

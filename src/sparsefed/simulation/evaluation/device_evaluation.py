@@ -120,10 +120,10 @@ class DeviceEvaluation:
         self._log_outcomes = apply_log_scale(outcomes)
         self._scaled_outcomes = apply_log_scale(outcomes, gain_scale)
         self._predict_reference = self._fit_reference(telemetry, self._training_row_count)
+        self._frozen_reference_error = self._reference_error = self._measure_reference_error()
         if refits:  # The gain would otherwise include that of refitting.
             self._predict_reference = self._refit_reference()
-        references = self._predict_reference(self.origin_rows)
-        self._reference_squared_error = self._sum_scaled_errors(references)
+            self._reference_error = self._measure_reference_error()
 
     def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
         """Return finite forecasts from `predict`."""
@@ -164,7 +164,8 @@ class DeviceEvaluation:
             ),
         }
 
-    def measure_errors(self, forecasts: Forecasts) -> DeviceErrors:
+    def measure_errors(self, forecasts: Forecasts, is_final: bool = True) -> DeviceErrors:
+        """Before the final evaluation, the fits of `forecasts` and of the reference are frozen."""
         squared_errors = np.square(forecasts - self._log_outcomes, dtype=np.float64)
         onset_errors = squared_errors[self._is_onset]
         return DeviceErrors(
@@ -174,7 +175,7 @@ class DeviceEvaluation:
             float(squared_errors.sum()),
             len(onset_errors),
             float(onset_errors.sum()),
-            self._reference_squared_error,
+            self._reference_error if is_final else self._frozen_reference_error,
             self._sum_scaled_errors(forecasts),
         )
 
@@ -242,6 +243,9 @@ class DeviceEvaluation:
             known_rows = replace(self._telemetry, values=self._telemetry.values[: row + 1])
             [forecasts[row]] = self._fit_reference(known_rows, row + 1)(np.array([row]))
         return forecasts.take
+
+    def _measure_reference_error(self) -> float:
+        return self._sum_scaled_errors(self._predict_reference(self.origin_rows))
 
     def _sum_scaled_errors(self, forecasts: Forecasts) -> float:
         scaled = apply_log_scale(invert_log_scale(forecasts), self._gain_scale)

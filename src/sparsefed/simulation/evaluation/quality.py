@@ -97,12 +97,12 @@ class QualityRecorder:
 
     def record_quality(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the model that the device holds `day` days after the run's start."""
-        self._record_errors(day, self._devices[device_id], predictor.predict)
+        self._record_errors(day, self._devices[device_id], predictor.predict, is_final=False)
 
     def record_final(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
         device = self._devices[device_id]
-        forecasts = self._record_errors(day, device, predictor.predict)
+        forecasts = self._record_errors(day, device, predictor.predict, is_final=True)
         device.add_surge_flags(self.sums.surges, predictor, forecasts)
 
     def write_forecasts(self, path: Path, models: Iterable[tuple[str, DevicePredictor]]) -> None:
@@ -122,9 +122,11 @@ class QualityRecorder:
                 writer.writerows((cell, *row) for row in zip(*columns, strict=True))
             path.write_bytes(merge_forecasts([file.getvalue()], [self.sums]).encode())
 
-    def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
+    def _record_errors(
+        self, day: float, device: DeviceEvaluation, predict: Predictor, is_final: bool
+    ) -> Forecasts:
         forecasts = device.predict_rows(predict, device.origin_rows)
-        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
+        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts, is_final))
         return forecasts
 
 

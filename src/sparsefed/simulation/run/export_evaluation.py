@@ -1,5 +1,6 @@
 """Scores an exported slice of the built-in forecaster as a simulation scores its final model."""
 
+import sys
 from collections.abc import Sequence
 from dataclasses import asdict
 from functools import partial
@@ -98,6 +99,8 @@ def evaluate_export(
     )
     paths = [telemetry_paths[index] for index in select_evaluated_devices(scenario)]
     fleet = FleetTelemetry(scenario, paths)
+    if notice := fleet.describe_long_refit("--no-refit"):
+        print(notice, file=sys.stderr)
     evaluate_device = partial(
         _evaluate_device, weights_path, scenario, fleet, fleet.compute_gain_scale()
     )

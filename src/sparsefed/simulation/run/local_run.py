@@ -48,6 +48,8 @@ def run_simulation(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
     )
     _remove_previous_output(options.output_directory)
     with ProgressDisplay(scenario.days, options.is_quiet) as display:
+        if notice := setup.telemetry.describe_long_refit("evaluation.refit = false"):
+            display.show_notice(notice)
         display.show_stage("Starting the cluster")
         with ShardPool(shard_count) as shards, _run_cluster(setup, options, shard_count) as cluster:
             display.show_stage(f"Enrolling {scenario.fleet.device_count:,} devices")

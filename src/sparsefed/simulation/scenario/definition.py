@@ -208,7 +208,7 @@ class EvaluationSection(_Section, frozen=True):
     """Whether the final scores are those of agents, which refit at each test row.
 
     That takes several hundred times as long as fits that stay frozen, so `None` does it only for
-    telemetry files with few test rows. See journal/bug-frozen-fits.md.
+    telemetry files. See journal/bug-frozen-fits.md.
     """
 
 
