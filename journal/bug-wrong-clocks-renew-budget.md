@@ -31,3 +31,8 @@ budget, and so does its correction. The clock's record has a new field.
 **Tests.** `test_jump_of_any_duration_renews_no_budget_early_and_days_return_to_midnight`,
 `test_wrong_minority_renews_nothing_after_a_reboot`, `test_training_goes_on_through_jumps_that_renew_no_budget`. The
 first and the last replace tests that allowed or required the early renewal.
+
+The first of these became looser than needed: it allowed any number of long days, and skipped three renewals. It now requires that
+only the day which starts next after the jump, and the one after the correction, are longer than 24 hours and a minute; that each
+starts off the majority's midnight and ends at one, or after 48 hours; that one budget is lost at most; and that from the second
+renewal after the correction on, at most 15 minutes are left, of which each day removes one. It passed 3,000 random cases.

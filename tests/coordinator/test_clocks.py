@@ -12,7 +12,7 @@ from sparsefed.coordinator.clock.simulated_clock import (
     WindowRequest,
     create_next_clock,
 )
-from sparsefed.coordinator.clock.wall_clock import compute_clock
+from sparsefed.coordinator.clock.wall_clock import WallClockDriver, compute_clock
 from sparsefed.coordinator.gateway.admission import RetryLaterError
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
@@ -21,11 +21,20 @@ from sparsefed.coordinator.state.cluster_time import (
     get_day_start,
     read_local_clocks,
 )
-from sparsefed.coordinator.state.records import CLOCK_KEY, Boot, Clock, Window, encode_value
+from sparsefed.coordinator.state.records import (
+    CLOCK_KEY,
+    HEAD_KEY,
+    Boot,
+    Clock,
+    Head,
+    Window,
+    encode_value,
+)
 
 HOUR = 3_600.0
 DAY = 86_400.0
 FIRST_DAY = 20_000
+MAXIMUM_SPREAD_SECONDS = 900
 JUMPS = [-FIRST_DAY * DAY, -365 * DAY, -8 * HOUR, -HOUR, 10, HOUR, 8 * HOUR, 20 * HOUR, 365 * DAY]
 
 
@@ -107,21 +116,42 @@ def test_corrected_jump_of_all_clocks_leaves_no_trace(seconds, names):
 
 @example(0, 60, 24)
 @example(0, 61, 24)
+@example(13, -800, 41)
+@example(1, -99_233_071, 53)
+@example(18, -69_804_607, 64)
 @given(st.integers(0, 23), st.integers(-(10**8), 10**8), st.integers(0, 60))
 def test_jump_of_any_duration_renews_no_budget_early_and_days_return_to_midnight(
     hour, seconds, duration_hours
 ):
     machines = Machines(hour=hour)
+    jump_time = machines.time
     machines.set_error("abc", seconds)
     machines.run_for(duration_hours * HOUR)
     machines.set_error("abc", 0)
     correction_time = machines.time
     machines.run_for(6 * DAY)
-    assert machines.clock.day - machines.time // DAY in (-1, 0)
-    later_times = [time for time in machines.renewal_times if time > correction_time]
-    assert {time % DAY for time in later_times[3:]} == {0}
-    for start, end in itertools.pairwise([FIRST_DAY * DAY, *machines.renewal_times]):
-        assert DAY - 60 <= end - start <= 2 * DAY + 60
+
+    def get_time_of_day(time):
+        return (time + seconds * (jump_time < time <= correction_time)) % DAY
+
+    times = [FIRST_DAY * DAY, *machines.renewal_times]
+    assert machines.time - times[-1] <= DAY
+    for day, time in enumerate(times, FIRST_DAY):  # At most one budget is lost in all.
+        assert -MAXIMUM_SPREAD_SECONDS <= time - day * DAY <= DAY + MAXIMUM_SPREAD_SECONDS
+    days = list(itertools.pairwise(times))
+    assert all(DAY - 60 <= end - start <= 2 * DAY + 60 for start, end in days)
+    # The jump and its correction can each lengthen the one day that starts next, until a midnight.
+    long_days = [(start, end) for start, end in days if end - start > DAY + 60]
+    for step_time, (start, end) in itertools.product((jump_time, correction_time), list(long_days)):
+        if start == min(time for time in times if time > step_time):
+            assert get_time_of_day(start) != 0
+            assert get_time_of_day(end) == 0 or end - start == 2 * DAY
+            long_days = [day for day in long_days if day != (start, end)]
+    assert not long_days
+    # After that, only a small delay can be left, of which each day removes a minute.
+    delays = [time % DAY for time in times if time > correction_time][1:]
+    assert delays[0] <= MAXIMUM_SPREAD_SECONDS
+    assert delays[1:] == [max(delay - 60, 0) for delay in delays[:-1]]
 
 
 @pytest.mark.parametrize("seconds", JUMPS)
@@ -273,6 +303,37 @@ async def test_gateway_with_a_wrong_clock_schedules_nothing(harness, error_days)
     with pytest.raises(RetryLaterError, match="not confirmed this node's time"):
         await device.check_in()
     assert (await harness.read_record(device)).due_time is None
+
+
+@pytest.mark.parametrize("error_days", [-FIRST_DAY, -0.3, 0.6, 2])
+@pytest.mark.parametrize("first_reachable", ["abc", "ab", "a"])
+async def test_wrong_clock_of_the_initializing_node_does_not_move_the_days(
+    harness, error_days, first_reachable
+):
+    machines, metadata = Machines(), harness.context.metadata
+    machines.errors["a"], reachable = error_days * DAY, first_reachable
+    clock = Clock(int(machines.read_clocks("a").wall_time // DAY))
+    await metadata.transact({}, {CLOCK_KEY: encode_value(clock), HEAD_KEY: encode_value(Head())})
+
+    async def read_clocks():
+        return {name: machines.read_clocks(name) if name in reachable else None for name in "abc"}
+
+    driver = WallClockDriver(harness.context, read_clocks)
+    await driver._update_record()
+    reachable = "abc"
+    clock = await driver._update_record()
+    assert (clock.day, get_day_end(clock)) == (FIRST_DAY, (FIRST_DAY + 1) * DAY)
+    assert find_node_time(clock, "a", machines.read_clocks("a")) == machines.time
+
+
+@pytest.mark.parametrize("error_days", [-400.3, -0.3, 0.6])
+def test_first_day_ends_at_midnight_if_two_clocks_disagreed_at_its_start(error_days):
+    machines = Machines()
+    machines.clock, machines.unreachable = Clock(0), "c"
+    machines.set_error("a", error_days * DAY)
+    machines.unreachable = ""
+    machines.synchronize()
+    assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
 
 
 def test_window_ends_at_the_deadline_or_the_whole_hour():

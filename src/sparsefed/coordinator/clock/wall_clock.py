@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import statistics
 from collections.abc import Awaitable, Callable, Mapping
+from time import monotonic
 
 import structlog
 from msgspec.structs import replace
@@ -24,6 +26,8 @@ from sparsefed.storage.watches import Watch
 
 _POLL_SECONDS = 1.0
 _REGISTRATION_POLL_SECONDS = 0.2
+# Nodes without a vote may start much later, so a new cluster waits only this long for a majority.
+_FIRST_AGREEMENT_TIMEOUT_SECONDS = 5.0
 _REACHED_TIME_INTERVAL_SECONDS = 10.0
 _MINIMUM_OUTAGE_SECONDS = 30.0
 _MAXIMUM_RECOVERY_COUNT = 16
@@ -48,6 +52,7 @@ class WallClockDriver:
         self._context = context
         self._read_clocks = read_clocks
         self._known_clock: Clock | None = None
+        self._agreement_deadline = math.inf
 
     async def synchronize_clock(self) -> None:
         readings, clock = await self._read_clocks(), self._known_clock
@@ -83,12 +88,23 @@ class WallClockDriver:
     async def _update_record(self) -> Clock:
         view = await read_view(self._context)
         # The readings must be later than the record, which another leader may have written.
-        clock = compute_clock(view.clock, await self._read_clocks())
+        clock, readings = view.clock, await self._read_clocks()
+        if clock.boots or view.head.deadline is not None:
+            clock = compute_clock(clock, readings)
+        elif self._can_start_clock(readings):
+            # The stored day is from the wall clock of the one node that initialized the cluster.
+            clock = compute_clock(Clock(day=0), readings)
         is_written = clock != view.clock and await write_clock(self._context, view, clock)
         if is_written and (seconds := clock.utc_offset - view.clock.utc_offset):
             _logger.warning("wall_clocks_jumped", seconds=round(seconds, 1))
         self._known_clock = clock if is_written else view.clock
         return self._known_clock
+
+    def _can_start_clock(self, readings: ClockReadings) -> bool:
+        deadline = monotonic() + _FIRST_AGREEMENT_TIMEOUT_SECONDS
+        self._agreement_deadline = min(self._agreement_deadline, deadline)
+        has_timed_out = monotonic() >= self._agreement_deadline and any(readings.values())
+        return has_timed_out or _has_agreeing_majority(readings)
 
 
 def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
@@ -108,6 +124,8 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
             clock = replace(clock, reboot_utc_offset=clock.utc_offset)
     else:  # A new cluster has no budget that could be renewed, and must start near UTC.
         now = _find_time_after_reboot(clock, wall_times, len(wall_times) // 2 + 1)
+        if max(wall_times) > now + TOLERANCE_SECONDS and not _has_agreeing_majority(readings):
+            clock = replace(clock, reboot_utc_offset=clock.utc_offset)  # `now` may be too early.
     boots = {name: boot for name, boot in clock.boots.items() if name in readings}
     for name, time in times.items():
         if time is None or abs(time - now) > TOLERANCE_SECONDS:
@@ -128,6 +146,12 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
     if _has_correction_ended(clock, now, readings):
         return replace(clock, reboot_utc_offset=None)
     return clock
+
+
+def _has_agreeing_majority(readings: ClockReadings) -> bool:
+    times = sorted(reading.wall_time for reading in readings.values() if reading)
+    spans = zip(times, times[len(readings) // 2 :], strict=False)
+    return any(last - first <= TOLERANCE_SECONDS for first, last in spans)
 
 
 def _has_measured_downtime(clock: Clock, readings: ClockReadings) -> bool:
