@@ -12,7 +12,9 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.history import HISTORY_FILE_NAME, _HistoryRecord
 from sparsefed.device.agent import Agent
+from sparsefed.device.state.state_files import read_state, write_state
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.surge.flag import Surges
@@ -279,6 +281,10 @@ def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path, is_declar
     device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",) * is_declared_at_first)
     for time in range(START_TIME - 600 * 60, START_TIME + 1, 60):
         device.write_sample(time, time - FIRMWARE_TIME if is_declared_at_first else 60)
+    if not is_declared_at_first:  # Nor did 0.3.0 store the read options.
+        device.host.save_state()
+        record, frames = read_state(device.storage, HISTORY_FILE_NAME, _HistoryRecord)
+        write_state(device.storage, HISTORY_FILE_NAME, _HistoryRecord(record.columns), list(frames))
     device.options = ReadOptions(counter_columns=("load",))
     for _ in range(2):
         device.host.save_state()

@@ -2,11 +2,11 @@
 
 The state file is a log of rows in the order of their arrival, with the columns of every model that
 has used it. A row expires only by both its date and the number of later rows, so a wrong clock
-cannot erase it.
+cannot erase it. A column that was read with other options is kept under another name, and not used.
 """
 
 import logging
-from collections.abc import Sequence
+import zlib
 from dataclasses import dataclass, replace
 from itertools import compress
 
@@ -20,6 +20,7 @@ from sparsefed.protocol.binary import DecodeError
 from sparsefed.telemetry import time_grid
 from sparsefed.telemetry.follower import FOLLOWED_SECONDS
 from sparsefed.telemetry.measurements import Telemetry
+from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions
 from sparsefed.telemetry.tables import find_column
 from sparsefed.units import SECONDS_PER_HOUR
 
@@ -30,6 +31,7 @@ _COMPACTION_FACTOR = 1.25
 # Resampling changes old rows slightly when the grid moves. That is no reason to write them again.
 _RELATIVE_TOLERANCE = 0.02
 _INTERVAL_ROW_COUNT = 100
+_NAME_SEPARATOR = "\0"  # No header has it.
 
 _StoredRows = NDArray[np.void]
 
@@ -41,17 +43,21 @@ class _HistoryRecord:
     columns: tuple[str, ...]
     counter_seconds: float = 0.0
     """The interval that each stored increase of a counter is scaled to, or 0 if it is unknown."""
+    option_checksums: tuple[int, ...] = ()
+    """By column, of the options that it was read with. Release 0.3.0 has stored none."""
 
 
 class TelemetryHistory:
     """The stored rows of `columns`. A storage error is logged, and the next call tries again."""
 
     def __init__(
-        self, storage: StateStorage, columns: tuple[str, ...], counter_columns: Sequence[str] = ()
+        self,
+        storage: StateStorage,
+        columns: tuple[str, ...],
+        options: ReadOptions = DEFAULT_READ_OPTIONS,
     ) -> None:
-        self._storage = storage
-        counter_indices = {find_column(columns, name) for name in counter_columns}
-        self._is_counter = np.array([index in counter_indices for index in range(len(columns))])
+        self._storage, self._options = storage, options
+        self._is_counter = np.array([_is_counter(options, name) for name in columns])
         self._counter_seconds = 0.0
         self._columns = self._stored_columns = columns
         self._rows: _StoredRows = np.empty(0, _create_row_type(len(columns)))
@@ -134,9 +140,23 @@ class TelemetryHistory:
         else:
             rows = _merge_equal_times(rows)
             rows = rows[_find_current_rows(rows["time"])]
-            record = _HistoryRecord(self._stored_columns, self._counter_seconds)
-            write_state(self._storage, HISTORY_FILE_NAME, record, [rows.tobytes()])
+            write_state(self._storage, HISTORY_FILE_NAME, self._create_record(), [rows.tobytes()])
         self._rows, self._can_append, self._has_failed = rows, True, False
+
+    def _create_record(self) -> _HistoryRecord:
+        checksums = tuple(
+            int(name.partition(_NAME_SEPARATOR)[2] or _compute_checksum(self._options, name))
+            for name in self._stored_columns
+        )
+        return _HistoryRecord(self._stored_columns, self._counter_seconds, checksums)
+
+    def _rename_columns(self, record: _HistoryRecord) -> tuple[str, ...]:
+        """Append its checksum to the name of each column that was read with other options."""
+        names = [name.partition(_NAME_SEPARATOR)[0] for name in record.columns]
+        for index, checksum in enumerate(record.option_checksums):
+            if checksum != _compute_checksum(self._options, names[index]):
+                names[index] += f"{_NAME_SEPARATOR}{checksum}"
+        return tuple(names) if record.option_checksums else record.columns
 
     def _has_file(self) -> bool:
         if file := self._storage.open(HISTORY_FILE_NAME):
@@ -161,19 +181,37 @@ class TelemetryHistory:
         if record is not None:
             rows = np.frombuffer(data, _create_row_type(len(record.columns)))
             # Another model's column stays until its last value has expired.
-            names = compress(record.columns, ~np.isnan(rows["values"]).all(axis=0))
+            file_columns = self._rename_columns(record)
+            names = compress(file_columns, ~np.isnan(rows["values"]).all(axis=0))
             self._stored_columns = columns = tuple(dict.fromkeys([*names, *self._columns]))
-            self._rows = _create_rows(rows["time"], rows["values"], record.columns, columns)
+            self._rows = _create_rows(rows["time"], rows["values"], file_columns, columns)
             self._counter_seconds = record.counter_seconds
             if self._is_counter.any() and not self._counter_seconds:  # As 0.3.0 has stored it.
                 self._counter_seconds = self.estimate_interval() or 0.0
-            is_unchanged = record == _HistoryRecord(columns, self._counter_seconds)
-            self._can_append = is_intact and is_unchanged
+            self._can_append = is_intact and record == self._create_record()
 
     def _report_failure(self, error: OSError) -> None:
         if not self._has_failed:
             _logger.error("the state file %r failed: %s", HISTORY_FILE_NAME, error)
         self._has_failed = True
+
+
+def _is_counter(options: ReadOptions, column: str) -> bool:
+    return any(find_column([column], name) == 0 for name in options.counter_columns)
+
+
+def _compute_checksum(options: ReadOptions, column: str) -> int:
+    """Cover the options that decide the times and the values of `column`. This is a file format."""
+    values = (
+        _is_counter(options, column),
+        sorted(options.row_filter),
+        options.decimal_separator,
+        options.timestamp_column,
+        options.timestamp_format,
+        options.date_order,
+        options.time_zone,
+    )
+    return zlib.crc32(ascii(values).encode())
 
 
 def _create_row_type(column_count: int) -> np.dtype[np.void]:

@@ -61,7 +61,7 @@ class TelemetrySource:
         self._path = path
         self._fault_log = fault_log
         self._follower = TelemetryFollower(path, columns, read_options, HISTORY_ROW_COUNT)
-        self._history = TelemetryHistory(storage, columns, read_options.counter_columns)
+        self._history = TelemetryHistory(storage, columns, read_options)
         self.freshness = FreshnessMonitor(host)
         self._follower.known_interval = self._history.estimate_interval()
         self._follower.known_time = self._history.get_last_time()
