@@ -5,6 +5,7 @@ import mmap
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractAsyncContextManager
+from functools import cached_property
 from pathlib import Path
 
 import grpc
@@ -90,6 +91,11 @@ class Node:
         self.state = NodeState.from_buffer(mmap.mmap(-1, ctypes.sizeof(NodeState)))
         if self.runs_etcd:
             self.state.etcd_unready_reason = b"etcd is starting"
+
+    @cached_property
+    def first_secret(self) -> bytes:
+        """The supervisor reads it, so an edit of cluster.secret changes no running node."""
+        return self.cluster_config.load_secrets().list_secrets()[0]
 
     @property
     def runs_etcd(self) -> bool:

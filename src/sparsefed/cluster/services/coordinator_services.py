@@ -18,6 +18,7 @@ from sparsefed.cluster.node.current_model import (
     reload_if_replaced,
     watch_model,
 )
+from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials
 from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, RECOVERED_PHASES, Event, Phase
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
@@ -56,7 +57,7 @@ from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
 from sparsefed.process.threads import set_thread_count
-from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
 _RETRY_SECONDS = 0.05
 _OPTIMIZER_THREAD_COUNT = 4  # With more, contention for the GIL makes a step slower.
@@ -105,18 +106,20 @@ async def run_controller(node: Node) -> None:
         leader = Leader(context, clock)
         interface = _create_interface(node, stores, context)
         application = create_operator_application(context, leader, interface)
+        credentials = _encrypt_credentials(node, stores.metadata)
         certificates, initialized = NodeCertificates(node, stores.metadata), asyncio.Event()
         application.middlewares.append(_create_startup_middleware(node, initialized))
         application.add_routes([*clock_routes, *certificates.list_routes()])
         if isinstance(stores, ReplicatedStores):
             application.add_routes(MembershipChanges(node, stores).list_routes())
         async with node.serve(application, "operator", node.config.operator_port):
-            await _initialize_cluster(node, context, interface, certificates)
+            await _initialize_cluster(node, context, interface, certificates, credentials)
             initialized.set()
             await node.life_cycle.wait_for_phase(*RECOVERED_PHASES)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
                 tasks.create_task(maintain_revocation_files(node.cluster_config, context.metadata))
+                tasks.create_task(credentials.encrypt_after_upgrade())
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
@@ -127,6 +130,7 @@ async def _initialize_cluster(
     context: CoordinatorContext,
     interface: NodeInterface,
     certificates: NodeCertificates,
+    credentials: EncryptedCredentials,
 ) -> None:
     config = node.cluster_config
 
@@ -139,7 +143,7 @@ async def _initialize_cluster(
     while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
             await certificates.drop_revoked_authorities()
-            await check_secret(node, context.metadata)
+            await check_secret(node, credentials)
             await store_saved_revocations(config, context.metadata)
             await record_first_configuration(context.metadata, interface)
             if not any(await context.metadata.read([HEAD_KEY])):
@@ -178,13 +182,17 @@ def _create_clock_driver(
     return driver, list_simulation_routes(driver.barrier)
 
 
+def _encrypt_credentials(node: Node, metadata: MetadataStore) -> EncryptedCredentials:
+    return EncryptedCredentials(metadata, node.first_secret, node.cluster_config.uses_etcd)
+
+
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:
     manifest, model_version = load_current_model(node)
     return CoordinatorContext(
         node_name=node.name,
         manifest=manifest,
         model_version=model_version,
-        metadata=stores.metadata,
+        metadata=_encrypt_credentials(node, stores.metadata),
         blobs=stores.blobs,
         cache_directory=node.cache_directory,
         is_node_slow=lambda: node.is_slow() or bool(node.state.is_blob_quorum_missing),
@@ -205,7 +213,7 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
     return NodeInterface(
         name=node.name,
         read_configuration_state=partial(
-            read_configuration_state, stores.metadata, read_certificate_stage(config)
+            read_configuration_state, context.metadata, read_certificate_stage(config)
         ),
         list_device_addresses=list_device_addresses,
         device_authority_certificate=config.get_authority_path("device").read_text("utf-8"),

@@ -57,7 +57,7 @@ def _check_credentials(node: Node) -> None:
         if (mode := stat.S_IMODE(path.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
             raise InputError(f"{path} holds a secret but has mode {mode:o}; it must be 600")
     config.load_operator_token()
-    config.load_secret()
+    _ = node.first_secret  # The node's processes inherit it.
     config.load_authority("device")
     config.load_authority("peer")
     for listener in get_args(Listener):

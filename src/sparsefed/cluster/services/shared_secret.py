@@ -12,6 +12,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService, create_operator_client
+from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
 from sparsefed.cluster.node.peers import call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.coordinator.state.cluster_secrets import have_same_history, merge_secrets
@@ -26,7 +27,7 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.errors import InputError
 from sparsefed.operations.access.tokens import compute_cluster_tag, get_cluster_tag, get_issue_time
 from sparsefed.operations.json_bodies import create_json_response
-from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
+from sparsefed.storage.metadata import MetadataUnavailableError
 
 _CREDENTIALS_PATH = "/v1/shared-credentials"
 _RETRY_SECONDS = 0.5
@@ -50,16 +51,19 @@ def create_secret_route(node: Node) -> web.RouteDef:
     return web.get(_CREDENTIALS_PATH, handle_request)
 
 
-async def check_secret(node: Node, metadata: MetadataStore) -> None:
+async def check_secret(node: Node, metadata: EncryptedCredentials) -> None:
     """Store the credentials if they are absent. Raise FatalNodeError for another cluster's secret.
 
     A rotation that only the files have, because the disk is an old copy, is stored too.
     """
     own = _load_credentials(node)
     while True:
-        token, secrets, digest = await metadata.read(
-            [OPERATOR_TOKEN_KEY, SECRETS_KEY, SECRET_DIGEST_KEY]
-        )
+        try:
+            token, secrets, digest = await metadata.read(
+                [OPERATOR_TOKEN_KEY, SECRETS_KEY, SECRET_DIGEST_KEY]
+            )
+        except ForeignSecretError:
+            _refuse_secret(node)
         if digest and digest.value != _compute_secret_digest(own.secrets):
             _refuse_secret(node)
         first = own if token and secrets else await _fetch_newest_credentials(node, own)
@@ -73,6 +77,8 @@ async def check_secret(node: Node, metadata: MetadataStore) -> None:
         node.state.token_reason = b""
         if token and secrets and newest == stored:
             return
+        if not secrets:
+            await metadata.wait_for_members()
         await metadata.transact(
             {
                 OPERATOR_TOKEN_KEY: token.revision if token else 0,
