@@ -123,6 +123,7 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
     exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
+    if replace(settings, **exempt) != previous or settings.quorum != previous.quorum:
         check_sites_after_change(view.sites, manifest, view.control, control)
     return control
 
