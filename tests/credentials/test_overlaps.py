@@ -119,3 +119,18 @@ async def test_rotation_past_the_maximum_is_refused(tmp_path, monkeypatch):
         await cluster_secrets.rotate_secret(context, b"third", 0)
 
     await context.metadata.close()
+
+
+@pytest.mark.parametrize("is_exposed", [False, True])
+def test_repeated_request_of_a_rotation_reopens_no_secret(cluster, is_exposed):
+    def send_rotation(rotation):
+        return cluster.client.request("PUT", CLUSTER_SECRET_PATH, rotation, ClusterSecrets).retired
+
+    send_rotation(SecretRotation(secrets.token_bytes(32), 3600, is_exposed=True))
+    rotation = SecretRotation(secrets.token_bytes(32), 86_400, is_exposed=is_exposed)
+    earlier, last = send_rotation(rotation)
+
+    repeated_earlier, repeated_last = send_rotation(rotation)
+
+    assert repeated_earlier == earlier
+    assert (last.requires_key, repeated_last.requires_key) == (is_exposed, is_exposed)

@@ -110,6 +110,7 @@ def _rotate_cluster_secret(config: ClusterConfig, arguments: argparse.Namespace)
         config.load_secret() if arguments.overlap_only else secrets.token_bytes(32),
         arguments.overlap_days * SECONDS_PER_DAY,
         includes_all_secrets=arguments.all_secrets,
+        is_overlap_only=arguments.overlap_only,
     )
     _apply_secret_rotation(config, rotation)
 

@@ -71,6 +71,7 @@ async def rotate_secret(
     is_exposed: bool = False,
     includes_all_secrets: bool = False,
     admits_keyless_devices: bool = False,
+    is_overlap_only: bool = False,
 ) -> ClusterSecrets:
     """Make `secret` the current one, and end its predecessor's overlap after `overlap_seconds`.
 
@@ -87,9 +88,16 @@ async def rotate_secret(
             raise InputError("a later rotation has replaced this cluster.secret; copy a node's")
         retired = list(limit_overlaps(stored, [expiry_time] * stored.generation).retired)
         if secret == stored.current:
-            _reset_overlaps(retired, expiry_time, includes_all_secrets)
+            if not retired:
+                raise InputError("the cluster secret has never been rotated, so it has no overlap")
+            # Also for the repeat of a rotation, which equals `--overlap-only` of release 0.3.0.
+            retired[-1] = replace(retired[-1], expiry_time=expiry_time)
+            if is_overlap_only:
+                _reset_overlaps(retired, expiry_time, includes_all_secrets)
             if includes_all_secrets:
                 stored = replace(stored, restored_generation=0)
+        elif is_overlap_only:
+            raise InputError("this cluster.secret is not the cluster's; copy a node's")
         elif stored.generation >= MAXIMUM_ROTATION_COUNT:
             raise InputError(
                 f"the cluster secret has had the maximum of {MAXIMUM_ROTATION_COUNT:,} rotations"
@@ -110,8 +118,6 @@ def _reset_overlaps(
     retired: list[RetiredSecret], expiry_time: float, includes_all_secrets: bool
 ) -> None:
     """A device that was away during several rotations has the secret from before the first."""
-    if not retired:
-        raise InputError("the cluster secret has never been rotated, so it has no overlap")
     for index, item in reversed(list(enumerate(retired))):
         is_exposed = item.is_exposed and not includes_all_secrets
         retired[index] = replace(

@@ -32,6 +32,8 @@ class SecretRotation(msgspec.Struct, frozen=True):
     is_exposed: bool = False
     """For `RetiredSecret.is_exposed` of the secret that the rotation retires."""
     includes_all_secrets: bool = False
-    """With the current `secret`: every retired one gets the overlap, for every device."""
+    """With `is_overlap_only`: every retired one gets the overlap, for every device."""
     admits_keyless_devices: bool = False
     """With `is_exposed`: the negation of `RetiredSecret.requires_key`."""
+    is_overlap_only: bool = False
+    """Distinguishes `--overlap-only` from a repeated rotation, whose `secret` is current too."""

@@ -53,6 +53,7 @@ class AccessRoutes:
                 body.is_exposed,
                 body.includes_all_secrets,
                 body.admits_keyless_devices,
+                body.is_overlap_only,
             )
         _logger.info(
             "cluster_secret_rotated",
