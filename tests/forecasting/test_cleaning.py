@@ -191,6 +191,8 @@ def test_smooth_gauge_of_any_sign_is_no_fault(offset):
     ),
 )
 @example(index=74, faults=[(6, "kilobits", 0, 188)])  # A weekend.
+@example(index=75, faults=[(10, "kilobits", 0, 85)])  # A Sunday, which is far below any workday.
+@example(index=38, faults=[(4, "kilobits", 0, 51)])  # A workday with high peaks.
 def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(index, faults):
     telemetry, expected = create_telemetry(index, 28), create_telemetry(index, 28).values
     for slot, name, column, offset in faults:
@@ -205,6 +207,15 @@ def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(ind
     assert count_wrong_values(values[:, 0], expected[:, 0]) <= 12
     assert (np.nanmax(np.abs(values), axis=0) <= 100 * expected.max(axis=0)).all()
     assert np.mean((values == expected)[faulty_values == expected]) > 0.9
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-weekend-in-another-unit.md")
+def test_day_in_bits_is_removed_beside_a_counter_with_resets():
+    telemetry, expected = create_telemetry(54, 28), create_telemetry(54, 28).values
+    for start, name in ((2_987, "bits"), (4_616, "counter_with_resets")):
+        inject_fault(telemetry.values, name, slice(start, start + ROWS_PER_DAY), 0)
+    values = clean_telemetry(telemetry).telemetry.values
+    assert count_wrong_values(values[:, 0], expected[:, 0]) <= 12
 
 
 @settings(max_examples=200)

@@ -56,26 +56,44 @@ def find_unit_change(
         stop = stop if is_long(rows[stop:]) or is_extreme[stop:].any() else len(rows)
         if not is_long(np.delete(rows, slice(start, stop))):
             continue
-        parts = span_logs, np.delete(logs, slice(start, stop))
-        inside, outside = (select_quantiles(part, _QUANTILES) for part in parts)
+        inside = select_quantiles(span_logs, _QUANTILES)
         [newest] = select_quantiles(logs[-_MINIMUM_VALUE_COUNT:], [0.5])
         has_span_level = inside[1] - _LEVEL_MARGIN < newest < inside[-1] + _LEVEL_MARGIN
         if is_dense and has_span_level and start == 0:
             continue  # The first unit has returned, so the rows in between are the span.
-        shifts = sign * (inside - outside)
-        shift = float(shifts[1] if is_dense else shifts.mean())
-        spread_losses = shifts[-2:] - shifts[1]
-        if len(parts[sign < 0]) > _WEEKEND_DAY_COUNT * rows_per_day:
-            spread_losses = np.abs(spread_losses)
-        volatilities = [np.abs(np.diff(part)).mean() for part in parts]
-        if (
-            shifts[int(is_dense) :].min() > _MINIMUM_QUANTILE_SHIFT
-            and shift > _MINIMUM_SHIFT
-            and (spread_losses.max() < _MAXIMUM_SPREAD_LOSS or not is_dense)
-            and max(volatilities) < _MAXIMUM_VOLATILITY_RATIO * min(volatilities)
-        ):
+        other_logs = np.delete(logs, slice(start, stop))
+        shift = _measure_unit_shift(span_logs, other_logs, sign, rows_per_day, is_dense)
+        if shift is None and is_dense and start > 0 and stop < len(rows):
+            # A weekend lacks the peaks of the other days, so it is compared with other weekends.
+            phases = rows % (7 * rows_per_day)
+            is_matched = np.isin(np.delete(phases, slice(start, stop)), phases[start:stop])
+            if is_matched.sum() >= len(span_logs):
+                other_logs = other_logs[is_matched]
+                shift = _measure_unit_shift(span_logs, other_logs, sign, rows_per_day, is_dense)
+        if shift is not None:
             return (start, stop), math.exp(sign * _round_to_unit(shift, is_dense))
     return None
+
+
+def _measure_unit_shift(
+    span_logs: Floats, other_logs: Floats, sign: int, rows_per_day: int, is_dense: bool
+) -> float | None:
+    """Return by how much `sign * span_logs` is higher, or None if traffic can explain that."""
+    parts = span_logs, other_logs
+    inside, outside = (select_quantiles(part, _QUANTILES) for part in parts)
+    shifts = sign * (inside - outside)
+    shift = float(shifts[1] if is_dense else shifts.mean())
+    spread_losses = shifts[-2:] - shifts[1]
+    if len(parts[sign < 0]) > _WEEKEND_DAY_COUNT * rows_per_day:
+        spread_losses = np.abs(spread_losses)
+    volatilities = [np.abs(np.diff(part)).mean() for part in parts]
+    is_unit = (
+        shifts[int(is_dense) :].min() > _MINIMUM_QUANTILE_SHIFT
+        and shift > _MINIMUM_SHIFT
+        and (spread_losses.max() < _MAXIMUM_SPREAD_LOSS or not is_dense)
+        and max(volatilities) < _MAXIMUM_VOLATILITY_RATIO * min(volatilities)
+    )
+    return shift if is_unit else None
 
 
 def _find_highest_span(logs: Floats, penalty: float) -> Span:

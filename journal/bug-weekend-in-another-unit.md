@@ -1,0 +1,21 @@
+# A day in another unit stayed in the fits if it was a weekend
+
+**Found by** a model that recounted the cleaner's property test on 8,000 random mixtures of faults. 84 broke a bound, and
+83 of those also with 0.3.0; an earlier cleaner had 11. In 10 of them, the error in the last 500 rows was 11 to 55%
+higher than with the clean file. Each of those had a day in kbit/s.
+
+**Cause.** A unit must move every quantile by a factor of 20 against all other rows. A Sunday's upper quantiles are about
+50 times below a workday's, so a factor of 1,000 left less than 20.
+
+**Fix.** A span that has ended is also compared with the same hours of the other weeks, by the same rule. No constant
+changed. 42 mixtures now break a bound, none of them new, and their error is at most 6.5% higher (median 0.7%).
+
+**Cost.** A second comparison for a rejected span. The cleaned rows of the 200 files of `wifi` and `cesnet` are unchanged,
+at 8 times each.
+
+**Open.** Most of the 42 keep a few dozen rows of a day of zeros or Gbit/s. In 9, two large faults of one column hide each
+other, and values stay over 1,000 times too high: a day in bit/s raises the peak that a counter must exceed, and the counter
+is the highest span, which is no unit. No fix was tried for those. The forecasts stay within the 6.5%.
+
+**Tests.** The examples of `test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact`, and, expected to
+fail, `test_day_in_bits_is_removed_beside_a_counter_with_resets`.
