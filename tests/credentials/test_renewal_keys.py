@@ -8,7 +8,7 @@ from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
 from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
-from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, SecretExchange
+from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, SecretExchange, compute_digest
 from tests.support.devices.credential_agents import (
     RenewingAgent,
     exchange_secret,
@@ -170,3 +170,14 @@ def test_key_that_cannot_be_saved_is_not_used(monkeypatch):
 
     key = file.load_renewal_key()
     assert key == RenewalFile(storage, b"secret", Observer()).load_renewal_key() != b""
+
+
+def test_device_with_another_model_registers_its_key(cluster):
+    (device,) = cluster.enroll([("ap", "Oslo", 512)])
+    key = bytes(RENEWAL_KEY_BYTES)
+    reply = device.check_in(fingerprint=1, renewal_key_digest=compute_digest(key))
+    assert reply.identity is not None
+
+    expose_secret(cluster)
+
+    assert send_message(device.credential, SecretExchange(b"nonce", key)) == 200

@@ -11,7 +11,11 @@ from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, Requ
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher
-from sparsefed.coordinator.gateway.check_in import decide_check_in, refuse_identity
+from sparsefed.coordinator.gateway.check_in import (
+    decide_check_in,
+    refuse_identity,
+    register_renewal_key,
+)
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.epoch_cache import EpochCache, VersionEntry
 from sparsefed.coordinator.gateway.pacing import Pacer
@@ -128,6 +132,7 @@ class Admission:
             is_retry = attempt_index > 0 or check_in.pending is not None
             read = await self._read_after_publish(sender, clock, is_retry)
             decision = await self._decide_check_in(read, check_in)
+            decision = register_renewal_key(decision, read.record, check_in.renewal_key_digest)
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
         raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")

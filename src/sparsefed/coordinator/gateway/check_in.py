@@ -61,12 +61,13 @@ async def decide_check_in(
     has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
     if decision.record is None and (has_lost_meter or report != record.surge_report):
         decision = decision._replace(record=metered)
-    return _register_renewal_key(decision, record, check_in.renewal_key_digest)
+    return decision
 
 
-def _register_renewal_key(
+def register_renewal_key(
     decision: Decision, record: DeviceRecord, digest: bytes | None
 ) -> Decision:
+    """Add the key of a check-in to any decision, also for a device that cannot train."""
     if digest is None or len(digest) != DIGEST_BYTES:
         return decision
     if digest != record.renewal_key_digest:
