@@ -11,6 +11,7 @@ from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
+from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import LARGE_BATCH_SIZE
 from sparsefed.operations.revocations import decode_pages
 from sparsefed.protocol.credentials import compute_factory_key_digest
@@ -335,3 +336,20 @@ def test_restore_revokes_a_later_unit_by_its_factory_key(cluster, tmp_path):
 
     assert "skipped: 1" in provision_unit(cluster, "stolen", KEY)
     assert list_valid_devices(cluster) == {"kept": None}
+
+
+def test_reuse_of_a_key_is_reported_after_a_lost_response(cluster, monkeypatch):
+    send_enrollment = OperatorClient.send_enrollment
+
+    def send_twice(client, request):
+        send_enrollment(client, request)
+        return send_enrollment(client, request)
+
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("revoke", "--device=a")
+    monkeypatch.setattr(OperatorClient, "send_enrollment", send_twice)
+
+    assert "c has the factory key of a revoked unit" in provision_unit(cluster, "c", KEY)
+    assert provision_unit(cluster, "c", KEY) == ""
+    cluster.read_output("revoke", "--device=c")
+    assert "was revoked, and is now valid" in replace_unit(cluster, "a", KEY)

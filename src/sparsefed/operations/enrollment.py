@@ -101,7 +101,7 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     """Of the sites that have their own budget."""
     accepts_large_batches: bool = False
     reused_key_ids: list[str] = []
-    """The devices that the request has given the factory key of a revoked one."""
+    """The devices that the request gives the factory key of a revoked one."""
 
 
 class _EnrollmentResult(NamedTuple):
@@ -204,7 +204,7 @@ class Registrar:
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
         if request.is_dry_run:
-            return _EnrollmentResult({}, [])
+            return _EnrollmentResult({}, batch.reused_key_ids)
         batch.puts |= create_revocation_puts(batch.replaced_records | batch.skipped_records)
         if batch.indexed_numbers:
             device_count = sum(view.control.device_counts.values())

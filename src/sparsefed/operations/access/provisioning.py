@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
@@ -70,11 +71,16 @@ def provision_devices(
 
     requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
     client.check_enrollments(requests)
+    # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
+    checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
+    expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
     reused_key_ids = []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
     for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
         device_count += len(response.secrets)
-        reused_key_ids += response.reused_key_ids
+        reused_key_ids += sorted(
+            (expected_ids & response.secrets.keys()).union(response.reused_key_ids)
+        )
     return ProvisioningResult(device_count, reused_key_ids)
 
 
