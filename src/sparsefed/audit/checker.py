@@ -129,6 +129,9 @@ def _audit_epoch(
     """Check all of the epoch `cluster`, but count only what the next one, `restored`, has kept."""
     description = shards[0].description
     has_all_uploads = sum(shard.is_closed for shard in shards) == description.shard_count
+    if count := cluster.other_device_count:
+        has_all_uploads = False
+        result.gaps.append(f"{count} devices outside the run have had updates acknowledged")
     epochs = [epoch for shard in shards if (epoch := shard.epochs.get(cluster.epoch_id))]
     announced_versions = {version for epoch in epochs for version in epoch.announced_versions}
     observed_shells = {

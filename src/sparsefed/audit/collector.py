@@ -1,6 +1,6 @@
 """Adds the coordinator's claims to a history, through the operator API."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import numpy as np
 
@@ -32,8 +32,13 @@ def collect_verdicts(writer: HistoryWriter, client: OperatorClient) -> None:
             writer.record_claim(claim)
 
 
-def collect_cluster_state(writer: HistoryWriter, client: OperatorClient) -> None:
-    """Record the versions and the staged updates. Call it once all shards' devices have stopped."""
+def collect_cluster_state(
+    writer: HistoryWriter, client: OperatorClient, device_ids: Collection[str] = ()
+) -> None:
+    """Record the versions and the staged updates. Call it once all shards' devices have stopped.
+
+    `device_ids` are those of all shards, if the cluster may have others.
+    """
     while True:
         records = client.list_versions()
         head_version = records[-1].version if records else 0
@@ -51,8 +56,21 @@ def collect_cluster_state(writer: HistoryWriter, client: OperatorClient) -> None
             break
     versions = tuple(map(_create_claim, records))
     epoch = client.request("GET", "/v1/epoch", None, Epoch)
+    other_count = _count_other_devices(client, device_ids)
     writer.record_claim(
-        events.ClusterObserved(versions, downloads, staged, epoch.epoch_id, epoch.first_version)
+        events.ClusterObserved(
+            versions, downloads, staged, epoch.epoch_id, epoch.first_version, other_count
+        )
+    )
+
+
+def _count_other_devices(client: OperatorClient, device_ids: Collection[str]) -> int:
+    if not 0 < len(device_ids) < (device_count := client.get_status().device_count):
+        return 0
+    own_ids = set(device_ids)
+    return sum(
+        record.device_id not in own_ids and record.acknowledged_version is not None
+        for record in client.get_device_records(range(device_count))
     )
 
 

@@ -167,6 +167,8 @@ class ClusterObserved(_Array, tag=9):
     epoch_id: int = 0
     first_version: int = 0
     """The versions up to this one are from the previous epoch."""
+    other_device_count: int = 0
+    """The devices outside the run that have had an update acknowledged."""
 
 
 class HistoryClosed(_Array, tag=10):

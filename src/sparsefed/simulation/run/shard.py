@@ -209,7 +209,7 @@ class Shard:
             )
 
     def _observe_cluster(self) -> results.ClusterSummary:
-        collect_cluster_state(self._history, self._client)
+        collect_cluster_state(self._history, self._client, self._setup.telemetry.device_ids)
         records = self._client.list_versions()
         versions = [
             results.VersionSummary(self._setup.get_day(record.time), sum(record.moves.sizes))
