@@ -18,3 +18,6 @@ now gets the order with the shorter steps.
 **Cost.** 4 bytes for each row in memory.
 
 **Tests.** `tests/telemetry/test_replaced_files.py`.
+
+**Second case.** Rotated files that were newest first had the same cause: with a gap between them, `evaluate` dropped the
+newest file. Each is now reversed by itself (`test_rotated_file_precedes_the_current_one`).

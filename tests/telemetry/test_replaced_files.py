@@ -10,6 +10,7 @@ import pytest
 
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.reader import read_rotated_telemetry
 
 ZONE = "Europe/Berlin"
 ORDINARY_TIME = datetime(2026, 6, 10, tzinfo=UTC).timestamp()
@@ -82,3 +83,26 @@ def test_new_file_with_an_old_clock_does_not_revise_the_history(path, follower):
     follower.poll()
     write_export(path, rows[100:])
     np.testing.assert_array_equal(follower.poll().values[:, 0], LOADS[:101])
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("start_time", [ORDINARY_TIME, BEFORE_REPEATED_HOUR - 300 * 190])
+@pytest.mark.parametrize("gap_row_count", [0, 5])
+def test_rotated_file_precedes_the_current_one(path, direction, start_time, gap_row_count):
+    rows = list(zip(start_time + 300 * np.arange(260), LOADS, strict=False))
+    write_export(path.with_suffix(".csv.1"), rows[: 200 - gap_row_count][::direction])
+    write_export(path, rows[200:][::direction])
+    expected, options = LOADS[:260].copy(), ReadOptions(time_zone=ZONE)
+    expected[200 - gap_row_count : 200] = np.nan
+    with closing(TelemetryFollower(path, ["load"], options)) as follower:
+        for telemetry in (follower.start(), read_rotated_telemetry(path, ["load"], options)):
+            assert telemetry.start_time == start_time
+            np.testing.assert_array_equal(telemetry.values[:, 0], expected)
+
+
+def test_reversed_file_of_each_hour_has_its_pass_of_the_repeated_hour(path):
+    rows = list(zip(BEFORE_REPEATED_HOUR - 2_400 + 300 * np.arange(48), LOADS, strict=False))
+    for hour, suffix in enumerate([".csv.3", ".csv.2", ".csv.1", ".csv"]):
+        write_export(path.with_suffix(suffix), rows[12 * hour : 12 * hour + 12][::-1])
+    telemetry = read_rotated_telemetry(path, ["load"], ReadOptions(time_zone=ZONE))
+    np.testing.assert_array_equal(telemetry.values[:, 0], LOADS[:48])

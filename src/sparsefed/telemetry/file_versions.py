@@ -9,15 +9,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry.chronology import is_newest_first
-from sparsefed.telemetry.sample_parser import Samples
+from sparsefed.telemetry.sample_parser import SampleParser, Samples
 
 JOINED_FILE_INDEX = -1
 """The `file_index` of samples that are in the order of measurement, with final times."""
 
 _SHORT_FILE_ROW_COUNT = 12
 
-_TimeResolver = Callable[[NDArray[np.float64]], None]
-"""Corrects the times of one file in place."""
+_TimeResolver = Callable[[NDArray[np.float64], Samples], None]
+"""Corrects the times of one file in place, given the joined samples before it."""
+
+
+def reverse_newest_first(parser: SampleParser, first_row: int = 0) -> bool:
+    """Reverse the finished file that starts at `first_row` if it is newest first, and say so."""
+    if not parser.batches:
+        return False
+    file = parser.merge_batches()[first_row:]
+    if is_reversed := len(file) > 2 and is_newest_first(file["time"]):
+        file[:] = file[::-1].copy()
+    return is_reversed
 
 
 def get_direction(file: Samples, resolve_times: _TimeResolver) -> int:
@@ -27,7 +37,7 @@ def get_direction(file: Samples, resolve_times: _TimeResolver) -> int:
         return direction
 
     def measure_steps(step: int) -> float:
-        resolve_times(times := file["time"][::step].copy())
+        resolve_times(times := file["time"][::step].copy(), file[:0])
         return round(float(np.abs(np.diff(times)).sum()))
 
     # In a short file, the one step of a repeated hour can outvote the others.
@@ -45,14 +55,14 @@ def join_replaced_files(samples: Samples, resolve_times: _TimeResolver) -> tuple
     for file in replaced_files:
         if file["file_index"][0] != JOINED_FILE_INDEX:
             file = file[:: get_direction(file, resolve_times)]
-            resolve_times(file["time"])
+            resolve_times(file["time"], joined)
             file["file_index"] = JOINED_FILE_INDEX
         if len(joined):
             file = np.concatenate([_drop_revised_rows(joined, file, file["time"]), file])
         joined = file
     if len(joined):
         file = last_file[:: get_direction(last_file, resolve_times)]
-        resolve_times(times := file["time"].copy())
+        resolve_times(times := file["time"].copy(), joined)
         joined = _drop_revised_rows(joined, file, times)
     return joined, last_file
 

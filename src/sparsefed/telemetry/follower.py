@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from sparsefed.errors import InputError
 from sparsefed.telemetry.chronology import is_newest_first
 from sparsefed.telemetry.faults import FileFault, FileFaults
+from sparsefed.telemetry.file_versions import reverse_newest_first
 from sparsefed.telemetry.line_follower import LineFollower
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions, format_fault
@@ -58,6 +59,7 @@ class TelemetryFollower:
         self._has_new_lines = self._has_polled_lines = False
         with suppress(OSError), closing(LineFollower(Path(f"{path}.1"))) as rotated_lines:
             self._read_lines(rotated_lines)
+        self._parser.file_index += reverse_newest_first(self._parser)
         self._clear_line_faults()
         if self._parser.diagnostics.faults:  # The format may have been corrected since.
             self._parser = SampleParser(columns, options)

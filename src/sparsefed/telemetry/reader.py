@@ -7,6 +7,7 @@ from pathlib import Path
 from sparsefed.errors import InputError
 from sparsefed.telemetry import tables
 from sparsefed.telemetry.faults import FileFault
+from sparsefed.telemetry.file_versions import reverse_newest_first
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions, format_fault
 from sparsefed.telemetry.resampling import MAXIMUM_VALUE_COUNT, TelemetryFile
@@ -61,6 +62,7 @@ def _read_last_file(path: Path, parser: SampleParser, options: ReadOptions) -> T
 def _parse_file(path: Path, parser: SampleParser) -> None:
     """Give `parser` the lines of `path`, up to the first fault that no later line can resolve."""
     line_number, diagnostics = 1, parser.diagnostics
+    first_row = sum(map(len, parser.batches))
     for text in tables.read_blocks(path):
         lines = tables.split_lines(text)
         if text[-1] != "\n":
@@ -74,7 +76,8 @@ def _parse_file(path: Path, parser: SampleParser) -> None:
         if sum(map(len, parser.batches)) * len(parser.columns) > MAXIMUM_VALUE_COUNT:
             raise InputError(f"{path} has more than {MAXIMUM_VALUE_COUNT:,} values; split it")
         if parser.header is None or diagnostics.faults.keys() - {FileFault.AMBIGUOUS}:
-            return
+            break
+    reverse_newest_first(parser, first_row)
 
 
 def _is_partial_line(line: str, header: tables.Header) -> bool:

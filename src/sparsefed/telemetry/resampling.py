@@ -89,13 +89,14 @@ class TelemetryFile(Diagnostics):
             self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
             if zone != "UTC":
                 samples = samples.copy()
-                resolve_times(samples["time"][_count_joined_rows(samples) :])
+                resolve_times(samples["time"][_count_joined_rows(samples) :], joined)
         return samples
 
     def _resolve_times(
-        self, parser: SampleParser, known_time: float, times: NDArray[np.float64]
+        self, parser: SampleParser, known_time: float, times: NDArray[np.float64], joined: Samples
     ) -> None:
         if parser.timestamps.has_local_times and (zone := self._options.time_zone) != "UTC":
+            known_time = joined["time"][-1:].max(initial=known_time)
             chronology.resolve_repeated_hour(times, load_time_zone(zone), known_time)
 
     def _orient_last_file(self, samples: Samples) -> Samples:

@@ -46,7 +46,7 @@ class SampleParser:
         self.diagnostics = Diagnostics()
         self.batches: list[Samples] = []
         self.file_index = 0
-        """A follower increases it whenever its file starts again."""
+        """Increases with each file that does not simply continue the previous one."""
         self.header: Header | None = None
         self._bound_header: Header | None = None
         self._is_below_header = False  # No row has followed the header or its last repetition.
