@@ -213,6 +213,26 @@ def test_reopened_agent_has_freed_the_previous_host(command):
     assert run_command(sys.executable, "-c", REOPENING_SCRIPT, *arguments) == "True\n"
 
 
+FIRST_BOOT_SCRIPT = """
+import sys
+from sparsefed.cli import device
+from sparsefed.cli.main import main
+
+tiers = []
+device.limit_heap_growth = tiers.append
+device.ForecastHost = lambda *_, **__: sys.exit(print(tiers, file=sys.__stdout__, flush=True))
+main(sys.argv[1:])
+"""
+
+
+def test_heap_is_limited_before_the_host_of_a_first_boot(cluster, tmp_path, telemetry_path):
+    options = "--image-directory", tmp_path / "image", "--config", cluster.config.directory
+    run_command(*SPARSEFED, "provision", *options)
+    (tmp_path / "image" / "factory.key").write_text("k" * 32)
+    arguments = "device", tmp_path / "image", "--telemetry", telemetry_path
+    assert run_command(sys.executable, "-c", FIRST_BOOT_SCRIPT, *arguments) == "[128]\n"
+
+
 def test_second_agent_on_one_directory_is_refused(command):
     with start_process(*command) as device:
         read_line_until(device)

@@ -86,6 +86,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     def create_host(agent: Agent) -> ForecastHost | FailedStartHost:
         nonlocal has_started
+        limit_heap_growth(agent.credential.tier)
         collect_garbage()  # The previous host and its agent have reference cycles.
         try:
             host = ForecastHost(
@@ -115,7 +116,6 @@ def _run_device(
     proxy: Proxy | None,
 ) -> None:
     with open_agent(directory, create_host=create_host, proxy=proxy) as agent:
-        limit_heap_growth(agent.credential.tier)
         host = create_host(agent)
         if isinstance(host, FailedStartHost):
             run_agent(agent, host, host, proxy)
