@@ -1,8 +1,12 @@
 """A firmware upgrade installs the files of another model than the one in force."""
 
+import shutil
+
 import pytest
 
+from sparsefed import open_agent
 from sparsefed.model.manifest import Manifest, TensorSpec
+from tests.support.devices.device_processes import enroll_device
 from tests.support.devices.replacing_agent import (
     LARGER,
     SAME_SIZE,
@@ -35,3 +39,22 @@ def test_residual_survives_the_files_of_another_model(tmp_path, manifest, last_e
         assert agent.active_versions == sorted(agent.active_versions)
         agent.check_export(cluster)
         check_applied_once(cluster, [agent])
+
+
+def test_copied_enrollment_does_not_adopt_the_state_of_the_old_model(tmp_path, caplog):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        agent = ReplacingAgent(cluster, "ap")
+        for _ in range(2):
+            agent.train_once()
+        replace_manifest(cluster, SAME_SIZE)
+        directory = enroll_device(cluster, tmp_path / "again" / "ap", 512)
+        shutil.copytree(directory, agent.directory, dirs_exist_ok=True, ignore=lambda *_: {"meter"})
+
+        with open_agent(agent.directory) as reopened:
+            assert not reopened.model.is_usable
+        assert "not the cluster's" not in caplog.text
+        agent.train_once()
+
+        assert agent.retirement_count == 1
+        assert agent.active_versions == sorted(agent.active_versions)
+        agent.check_export(cluster)

@@ -9,8 +9,8 @@ from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 
 EPOCH_FILE_NAME = "epoch"
-# A second copy of the offset, which no reply can restore. The files of a repeated enrollment
-# replace `epoch`.
+# A second copy of the offset and of the state's model digest, which no reply can restore. The files
+# of a repeated enrollment replace `epoch`.
 _OFFSET_FILE_NAME = "version-offset"
 ENROLLED_MODEL_FILE_NAME = "enrolled-model"
 """An `EpochRecord` from a repeated enrollment, in a directory in which an agent has run."""
@@ -33,6 +33,7 @@ class EpochRecord:
 @dataclass(frozen=True, slots=True)
 class _OffsetRecord:
     version_offset: int = 0
+    model_digest: bytes | None = None
 
 
 def write_first_epoch(
@@ -47,6 +48,7 @@ class EpochStore:
         self.record = EpochRecord()
         self.is_loaded = False
         self._offset_copy = _OffsetRecord()
+        self._enrolled_digest: bytes | None = None
         self._storage = storage
         self._observer = observer
 
@@ -57,6 +59,10 @@ class EpochStore:
         record = load_record(self._storage, EPOCH_FILE_NAME, EpochRecord, self._observer)
         copy = load_record(self._storage, _OFFSET_FILE_NAME, _OffsetRecord, self._observer)
         record, self._offset_copy = record or self.record, copy or self._offset_copy
+        if record == EpochRecord(record.model_digest) and self._offset_copy.model_digest:
+            # An enrollment's file names the cluster's model, but the state may be of another one.
+            self._enrolled_digest = record.model_digest
+            record = EpochRecord(self._offset_copy.model_digest)
         version_offset = max(record.version_offset, self._offset_copy.version_offset)
         self.record = dataclasses.replace(record, version_offset=version_offset)
         self.is_loaded = True
@@ -65,6 +71,8 @@ class EpochStore:
 
     def is_enrolled_model(self, model_digest: bytes) -> bool:
         """Return whether a repeated enrollment has installed the files with `model_digest`."""
+        if model_digest == self._enrolled_digest:
+            return True
         with contextlib.suppress(OSError):
             name = ENROLLED_MODEL_FILE_NAME
             record = load_record(self._storage, name, EpochRecord, self._observer)
@@ -96,14 +104,16 @@ class EpochStore:
             # It takes effect even if it cannot be saved: every contact repeats it.
             self.record = dataclasses.replace(self.record, model_digest=model_digest)
             self._save_record(self.record)
+            self.save_offset_copy()
 
     def set_version_offset(self, version_offset: int) -> None:
         self._save_record(dataclasses.replace(self.record, version_offset=version_offset))
         self.save_offset_copy()
 
     def save_offset_copy(self) -> None:
-        """Write the second copy of the version offset, unless it is current."""
-        if (copy := _OffsetRecord(self.record.version_offset)) != self._offset_copy:
+        """Write the second copy of the version offset and the digest, unless it is current."""
+        copy = _OffsetRecord(self.record.version_offset, self.record.model_digest)
+        if copy != self._offset_copy:
             write_state(self._storage, _OFFSET_FILE_NAME, copy)
             self._offset_copy = copy
 
