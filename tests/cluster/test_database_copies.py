@@ -4,7 +4,7 @@ import asyncio
 import os
 import re
 import signal
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 
 import pytest
 from aetcd.rpc import kv_pb2, rpc_pb2
@@ -222,21 +222,17 @@ async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_p
         check_database_file(node.data_directory / "etcd")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a read accepts any two members, even if one has an unverified copy of the other's file",
-)
-@pytest.mark.usefixtures("without_record_checks")
-async def test_source_and_its_unverified_copy_do_not_confirm_a_read(tmp_path):
-    with create_local_cluster(tmp_path) as cluster:
+@asynccontextmanager
+async def copy_database(directory, damage_source):
+    """Yield a cluster in which node2 has a copy of node0's file, and neither node compares it."""
+    with create_local_cluster(directory) as cluster:
         source, intact_node, lagging_node = cluster.nodes.values()
         async with connect_etcd(cluster) as client:
             lagging_node.pause()
             await truncate_etcd_log(cluster)
             await write_and_delete_key(cluster, client)
             source.drain()
-            hide_deletion(source)
+            damage_source(source)
             source.start()
             wait_until(lambda: "etcd_restart" in source.log_path.read_text())
             intact_node.pause()  # The source cannot compare its database before it is paused.
@@ -246,12 +242,85 @@ async def test_source_and_its_unverified_copy_do_not_confirm_a_read(tmp_path):
                 await make_leader(cluster, client, source.name)
                 resume_and_wait_for_copy(lagging_node)
                 await Member(cluster, client, lagging_node.name).read_record(KEY)
-                intact_node.kill()
+                yield cluster
 
-                for _ in range(10):
-                    with suppress(MetadataUnavailableError):
-                        if await EtcdStore(client).read([KEY]) != [None]:
-                            pytest.fail("the deleted key was read")
+
+async def read_from_source_and_copy(cluster):
+    async with connect_etcd(cluster) as client:
+        client.demote_endpoint(Member(cluster, client, "node1").endpoint)
+        return await EtcdStore(client).read([KEY])
+
+
+@pytest.mark.usefixtures("without_record_checks")
+async def test_live_third_voter_contradicts_a_source_and_its_copy(tmp_path):
+    async with copy_database(tmp_path, hide_deletion) as cluster:
+        with pytest.raises(MetadataUnavailableError, match="contradicts"):
+            await read_from_source_and_copy(cluster)
+
+        for node in cluster.nodes.values():
+            node.resume()
+
+        async with connect_etcd(cluster) as client:
+            await wait_for_records(cluster, client, None)
+        assert "node1" not in list_corrupt_names(cluster)
+
+
+async def compare_deleted_key(cluster):
+    """Send a transaction whose comparison holds only on the source and its copy."""
+    async with connect_etcd(cluster) as client:
+        member = Member(cluster, client, "node0")
+        comparisons = {KEY: (await member.read_record(KEY)).mod_revision}
+        client.demote_endpoint(Member(cluster, client, "node1").endpoint)
+        with pytest.raises(MetadataUnavailableError, match="contradicts"):
+            await member.store.transact(comparisons, {"test/other": b"lost"})
+
+
+@pytest.mark.usefixtures("without_record_checks")
+async def test_source_and_its_copy_do_not_confirm_a_transaction(tmp_path):
+    async with copy_database(tmp_path, hide_deletion) as cluster:
+        await compare_deleted_key(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a voter that is behind cannot tell its own skipped write from another's extra one",
+)
+@pytest.mark.usefixtures("without_record_checks")
+async def test_intact_voter_is_kept_after_a_source_and_its_copy_apply_an_extra_write(tmp_path):
+    async with copy_database(tmp_path, hide_deletion) as cluster:
+        await compare_deleted_key(cluster)
+
+        for node in cluster.nodes.values():
+            node.resume()
+
+        wait_until(lambda: list_corrupt_names(cluster))
+        assert "node1" not in list_corrupt_names(cluster)
+
+
+async def test_intact_source_and_its_copy_serve_without_the_third_voter(tmp_path):
+    async with copy_database(tmp_path, lambda _: None) as cluster, connect_etcd(cluster) as client:
+        cluster.nodes["node1"].pause()
+
+        await write_value(client, KEY, b"acknowledged")
+
+        assert await read_value(client, KEY) == b"acknowledged"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="without the third voter, a damaged source and its copy look like intact ones",
+)
+@pytest.mark.usefixtures("without_record_checks")
+async def test_source_and_its_unverified_copy_do_not_confirm_a_read(tmp_path):
+    async with copy_database(tmp_path, hide_deletion) as cluster:
+        cluster.nodes["node1"].kill()
+
+        for _ in range(10):
+            with suppress(MetadataUnavailableError):
+                if await read_from_source_and_copy(cluster) != [None]:
+                    pytest.fail("the deleted key was read")
 
 
 def check_each_flip_is_found(data, spans, directory):

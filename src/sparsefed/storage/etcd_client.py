@@ -6,11 +6,13 @@ gRPC's own load balancing does not do that: it keeps sending to a paused member.
 import asyncio
 import os
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
 
+from sparsefed.storage.etcd_copies import CopyTracker, VerificationQuery
 from sparsefed.storage.hedging import collect_results, discard_outcome
 from sparsefed.storage.metadata import FailoverError, MetadataUnavailableError
 
@@ -22,6 +24,7 @@ SLOW_QUORUM_EXTRA_SECONDS = 12.0
 ATTEMPTS_PER_MEMBER = 3
 LATE_RESPONSE_SECONDS = 0.05
 SLOW_LATE_RESPONSE_SECONDS = 3.0
+RECOVERY_PROBE_SECONDS = 0.5
 PROBE_REQUEST = rpc_pb2.RangeRequest(key=b"\0")
 
 CHANNEL_OPTIONS = (
@@ -81,14 +84,17 @@ class EtcdClient:
         self,
         get_addresses: Callable[[], Sequence[str]],
         credentials: grpc.ChannelCredentials,
+        query_verification: VerificationQuery,
         is_quorum_slow: Callable[[], bool] = bool,
     ) -> None:
+        self.copies = CopyTracker(query_verification)
         self._is_quorum_slow = is_quorum_slow
         self._get_addresses = get_addresses
         self._credentials = credentials
         self._endpoints: dict[str, EtcdEndpoint] = {}
         self._needs_probe = True
         self._shared_probe: asyncio.Task[EtcdEndpoint] | None = None
+        self._recovery_probes: dict[EtcdEndpoint, asyncio.Task[None]] = {}
         self._raft_term = 0
         self._highest_revision = 0
         self.accepts_sole_voter = False
@@ -144,6 +150,31 @@ class EtcdClient:
         self._needs_probe = False
         self._raft_term = max(self._raft_term, answers[0].response.header.raft_term)
         return answers[:member_count]
+
+    async def read_live_members(
+        self, method: str, request: Any, timeout_seconds: float, excluded: Collection[EtcdEndpoint]
+    ) -> list[Answer]:
+        """Return the answers of all members that are not in `excluded`, as far as they answer.
+
+        The response is None if the member lacks the revision of `request`. A member that fails is
+        skipped until it has answered a probe, so it delays reads only once.
+        """
+        timeout_seconds, answers = self._extend_timeout(timeout_seconds), []
+
+        async def read_member(endpoint: EtcdEndpoint) -> None:
+            try:
+                response = await _read_across_elections(endpoint, method, request, timeout_seconds)
+                answers.append(Answer(endpoint, response))
+            except MetadataUnavailableError as error:
+                if "future revision" in str(error):
+                    answers.append(Answer(endpoint, None))
+                elif endpoint not in self._recovery_probes:
+                    probe = asyncio.create_task(self._wait_for_recovery(endpoint))
+                    self._recovery_probes[endpoint] = probe
+
+        endpoints = set(self.list_endpoints()).difference(excluded, self._recovery_probes)
+        await asyncio.gather(*map(read_member, endpoints))
+        return answers
 
     async def write(self, method: str, request: Any) -> Any:
         """Send a call exactly once. After MetadataUnavailableError its outcome is unknown."""
@@ -212,6 +243,9 @@ class EtcdClient:
     async def aclose(self) -> None:
         if self._shared_probe:
             self._shared_probe.cancel()
+        for probe in self._recovery_probes.values():
+            probe.cancel()
+        self.copies.close()
         for endpoint in self._endpoints.values():
             await endpoint.channel.close()
 
@@ -224,6 +258,14 @@ class EtcdClient:
             self._shared_probe = asyncio.create_task(self.probe_quorum())
             self._shared_probe.add_done_callback(discard_outcome)
         return await asyncio.shield(self._shared_probe)
+
+    async def _wait_for_recovery(self, endpoint: EtcdEndpoint) -> None:
+        while endpoint in self._endpoints.values():
+            with suppress(MetadataUnavailableError):
+                await endpoint.call("Range", PROBE_REQUEST, RECOVERY_PROBE_SECONDS)
+                break
+            await asyncio.sleep(RECOVERY_PROBE_SECONDS)
+        del self._recovery_probes[endpoint]
 
     async def _wait_for_failover(self, endpoint: EtcdEndpoint, raft_term: int) -> None:
         """Return once a write sent to `endpoint` in `raft_term` is probably lost.

@@ -2,18 +2,22 @@
 
 etcd's database file has no checksums, and each member evaluates reads and comparisons on its own
 copy. A flipped bit can thus hide a key, expose an old revision or change a transaction's outcome
-on one member. So every result needs two members, which any quorum has.
+on one member. So every result needs two members, which any quorum has. Unless both are known to
+have verified files, one may have a copy of the other's, so the other live voters must agree too.
 """
 
+import asyncio
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.checksummed_store import ChecksummedStore
-from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, Answer, EtcdClient
+from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, Answer, EtcdClient
+from sparsefed.storage.etcd_copies import Headers
 from sparsefed.storage.etcd_deletions import DELETED_RANGES_KEY, encode_deleted_ranges
 from sparsefed.storage.etcd_watch import report_etcd_changes
+from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     ChangeHandler,
@@ -26,6 +30,8 @@ from sparsefed.storage.metadata import (
 )
 
 RANGE_TIMEOUT_SECONDS = 6.0
+# Of a read's timeout. The wait for a third voter that has just failed must not end the lease.
+_THIRD_VOTER_TIMEOUT_SHARE = 0.5
 
 # The entries of each range of a request.
 Ranges = list[list[Entry]]
@@ -109,6 +115,9 @@ class EtcdBackend:
         older, newer = sorted(answers, key=lambda answer: answer.response.header.revision)
         ranges = _decode_ranges(newer)
         if older.response.responses == newer.response.responses or _decode_ranges(older) == ranges:
+            await self._check_witnesses(
+                [newer, older], request, ranges.__eq__, None, timeout_seconds
+            )
             self._client.record_revision(older.response.header.revision)
         else:  # Usually, a transaction was committed between the two reads.
             await self._confirm_answer(newer, request, ranges.__eq__, None, timeout_seconds)
@@ -128,9 +137,7 @@ class EtcdBackend:
         a quorum and none of them agrees.
         """
         client, header = self._client, answer.response.header
-        request = rpc_pb2.TxnRequest(success=request.success)
-        for operation in request.success:
-            operation.request_range.revision = revision or header.revision
+        request = _set_read_revision(request, revision or header.revision)
         excluded = [answer.endpoint]
         try:
             while True:
@@ -146,7 +153,81 @@ class EtcdBackend:
             ) from None
         for endpoint in excluded[1:]:
             client.demote_endpoint(endpoint)
+        await self._check_witnesses(
+            [answer, witness], request, is_consistent, revision, timeout_seconds
+        )
         client.record_revision(min(header.revision, witness.response.header.revision))
+
+    async def _check_witnesses(
+        self,
+        answers: Sequence[Answer],
+        request: Any,
+        is_consistent: Callable[[Ranges], bool],
+        revision: int | None,
+        timeout_seconds: float,
+    ) -> None:
+        """Raise FailoverError if `answers` may have one source, and another voter contradicts them.
+
+        The other arguments are those of `_confirm_answer` for the first of `answers`.
+        """
+        copies, headers = self._client.copies, _get_headers(answers)
+        if copies.are_known_independent(headers):
+            return
+        request = _set_read_revision(request, revision or answers[0].response.header.revision)
+        # Either result suffices, so one silent node or member delays no read.
+        independence = asyncio.create_task(copies.are_independent(headers))
+        comparison = asyncio.create_task(
+            self._compare_other_voters(answers, request, is_consistent, timeout_seconds)
+        )
+        try:
+            await asyncio.wait([independence, comparison], return_when=asyncio.FIRST_COMPLETED)
+            if not (independence.done() and independence.result()):
+                await comparison
+        finally:
+            for task in (independence, comparison):
+                task.add_done_callback(discard_outcome)
+                task.cancel()
+
+    async def _compare_other_voters(
+        self,
+        answers: Sequence[Answer],
+        request: Any,
+        is_consistent: Callable[[Ranges], bool],
+        timeout_seconds: float,
+    ) -> None:
+        client, endpoints = self._client, [answer.endpoint for answer in answers]
+        seconds = _THIRD_VOTER_TIMEOUT_SHARE * timeout_seconds
+        others = await client.read_live_members("Txn", request, seconds, endpoints)
+        supporters = [
+            other for other in others if other.response and is_consistent(_decode_ranges(other))
+        ]
+        # A file that has skipped a write can be right at its own revision, which stays behind.
+        revision = max(answer.response.header.revision for answer in answers)
+        if any(other.response.header.revision > revision for other in supporters):
+            excluded = set(client.list_endpoints()).difference(endpoints)
+            [probe] = await client.read_members("Range", PROBE_REQUEST, excluded=excluded)
+            revision = probe.response.header.revision
+            supporters = [item for item in supporters if item.response.header.revision <= revision]
+        headers = _get_headers([*answers, *supporters])
+        if len(supporters) < len(others) and not await client.copies.are_independent(headers):
+            for answer in (*answers, *supporters):
+                client.demote_endpoint(answer.endpoint)
+            raise FailoverError(
+                f"another etcd member contradicts {' and '.join(headers)}, "
+                "whose databases may be copies of one"
+            )
+
+
+def _get_headers(answers: Iterable[Answer]) -> Headers:
+    return {answer.endpoint.address: answer.response.header for answer in answers}
+
+
+def _set_read_revision(request: Any, revision: int) -> Any:
+    """Return a copy of `request` that reads at `revision`."""
+    request = rpc_pb2.TxnRequest(success=request.success)
+    for operation in request.success:
+        operation.request_range.revision = revision
+    return request
 
 
 def _create_read_request(keys: Iterable[str]) -> Any:

@@ -9,11 +9,10 @@ from aiohttp import web
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd.data_directory import is_database_verified
 from sparsefed.cluster.etcd.log_scrub import find_damage
-from sparsefed.cluster.node.peers import call_peer
+from sparsefed.cluster.node.peers import VERIFIED_PATH, call_peer, fetch_verification
 from sparsefed.cluster.node.runtime import Node, VoterSource
 from sparsefed.operations.json_bodies import create_json_response
 
-_VERIFIED_PATH = "/v1/database/verified"
 _CHECK_PATH = "/v1/database/check"
 _CHECK_TIMEOUT_SECONDS = 300.0
 
@@ -33,17 +32,14 @@ class DatabaseWitnesses:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
-            web.get(_VERIFIED_PATH, self._handle_verified),
+            web.get(VERIFIED_PATH, self._handle_verified),
             web.get(_CHECK_PATH, self._handle_check),
         ]
 
     async def list_verified_addresses(self) -> Collection[str]:
-        voters, service = self._get_voters_by_address(), PeerService.COLD_START
+        voters = self._get_voters_by_address()
         answers = await asyncio.gather(
-            *(
-                call_peer(self._session, node, service, _VERIFIED_PATH, bool)
-                for node in voters.values()
-            )
+            *(fetch_verification(self._session, node) for node in voters.values())
         )
         return {address for address, answer in zip(voters, answers, strict=True) if answer}
 
@@ -52,7 +48,7 @@ class DatabaseWitnesses:
             return False
         service, seconds = PeerService.COLD_START, _CHECK_TIMEOUT_SECONDS
         # The short request first, so that a paused node does not hold up the caller's scrub.
-        if await call_peer(self._session, node, service, _VERIFIED_PATH, bool) is None:
+        if await fetch_verification(self._session, node) is None:
             return False
         return bool(await call_peer(self._session, node, service, _CHECK_PATH, bool, None, seconds))
 

@@ -12,6 +12,7 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, P
 from sparsefed.cluster.config.tls import create_peer_client_context
 
 TIMEOUT_SECONDS = 1.0
+VERIFIED_PATH = "/v1/database/verified"
 
 Response = TypeVar("Response")
 
@@ -50,6 +51,11 @@ async def call_peer(
         return None
     except (aiohttp.ClientError, OSError):
         return None
+
+
+async def fetch_verification(session: aiohttp.ClientSession, voter: NodeConfig) -> bool | None:
+    """Return whether the etcd database of `voter` is verified, or None without an answer."""
+    return await call_peer(session, voter, PeerService.COLD_START, VERIFIED_PATH, bool)
 
 
 @cache

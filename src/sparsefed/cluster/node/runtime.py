@@ -4,8 +4,8 @@ import ctypes
 import mmap
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager
-from functools import cached_property
+from contextlib import AbstractAsyncContextManager, suppress
+from functools import cached_property, partial
 from pathlib import Path
 
 import grpc
@@ -16,6 +16,7 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, Nod
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
 from sparsefed.cluster.node.life_cycle import Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
+from sparsefed.cluster.node.peers import create_peer_session, fetch_verification
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
@@ -205,6 +206,7 @@ class Node:
         return EtcdClient(
             lambda: addresses or self._list_etcd_addresses(source()),
             credentials,
+            partial(self._query_verification, source),
             self.is_quorum_slow,
         )
 
@@ -221,6 +223,15 @@ class Node:
         application.add_routes(routes)
         port = self.config.get_peer_listen_port(PeerService.COLD_START)
         return self.serve(application, "peer", port)
+
+    async def _query_verification(self, list_voters: VoterSource, address: str) -> bool:
+        """Queries are so rare that a connection would time out between two of them."""
+        for voter in list_voters():
+            if voter.get_peer_address(PeerService.ETCD_CLIENT) == address:
+                with suppress(OSError):  # The certificate's file is unreadable.
+                    async with create_peer_session(self.cluster_config, self.name) as session:
+                        return bool(await fetch_verification(session, voter))
+        return False
 
     def _list_voters(self) -> list[NodeConfig]:
         """The cache is current once the node has registered."""
