@@ -1,12 +1,15 @@
-"""Training while non-voters are stopped."""
+"""Training and removals while non-voters are stopped."""
 
+import json
 import os
 import signal
 
 import pytest
 
+from sparsefed.cluster.etcd.administration import remove_node
 from tests.cluster.test_partial_sums import count_events
-from tests.support.polling import wait_until
+from tests.support.etcd import create_local_cluster, kill_nodes
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.scripted_fleet import run_fleet
 
 # A slow write is hedged to node1. One segment without that copy is enough.
@@ -35,3 +38,14 @@ def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
         )
         if not fleet.client.list_versions():
             pytest.fail("the leader logged leader_makes_no_progress instead of publishing")
+
+
+def test_dead_non_voter_is_removed_while_two_others_are_stopped(tmp_path):
+    with create_local_cluster(tmp_path, 6, voter_count=3) as cluster:
+        path = cluster.nodes["node0"].data_directory / "membership.json"
+        wait_until(lambda: json.loads(path.read_bytes()).get("release"))
+        kill_nodes(cluster, "node3", "node4", "node5")
+
+        config = remove_node(cluster.config, "node3", TIMEOUT_SECONDS, print)
+
+        assert [node.name for node in config.nodes if not node.voter] == ["node4", "node5"]

@@ -21,6 +21,7 @@ from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
 from sparsefed.cluster.services.etcd_voters import list_voting_names
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
+from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.errors import InputError
 from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 from sparsefed.operations.change_guard import ChangeGuard, guard_change
@@ -159,7 +160,10 @@ class MembershipChanges:
     async def _list_unrepaired_names(self, membership: Membership) -> list[str]:
         """Return the nodes to wait for. Those that are down are skipped, if they are tolerated."""
         revisions = await self._fetch_repaired_revisions(membership)
-        if list(revisions.values()).count(None) <= membership.tolerated_loss_count:
+        down_names = {name for name, item in revisions.items() if item is None}
+        if membership.release >= RELEASE_0_3_1:  # The voters alone then keep enough copies.
+            down_names &= {voter.name for voter in membership.voters}
+        if len(down_names) <= membership.tolerated_loss_count:
             revisions = {name: item for name, item in revisions.items() if item is not None}
         return [name for name, item in revisions.items() if (item or 0) < membership.revision]
 
