@@ -18,7 +18,11 @@ from sparsefed.cluster.etcd.database_file import (
 )
 from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.storage.etcd_store import EtcdStore
-from sparsefed.storage.metadata import MetadataUnavailableError, get_key_range
+from sparsefed.storage.metadata import (
+    MAXIMUM_OPERATION_COUNT,
+    MetadataUnavailableError,
+    get_key_range,
+)
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.corruption import flip_bits, truncate_etcd_log
 from tests.support.etcd import (
@@ -30,7 +34,7 @@ from tests.support.etcd import (
     write_value,
 )
 from tests.support.injection import inject_patch
-from tests.support.patches.node_patches import skip_record_checks
+from tests.support.patches.node_patches import set_operation_limit, skip_record_checks
 from tests.support.polling import wait_until
 
 KEY = "test/key"
@@ -211,15 +215,53 @@ async def test_flipped_deletion_is_repaired_while_the_third_voter_rejoins(tmp_pa
         assert list_corrupt_names(cluster) == {"node0"}
 
 
-async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_path):
+async def delete_in_largest_transaction(cluster, client):
+    puts = {f"filler/{index}": b"" for index in range(MAXIMUM_OPERATION_COUNT - 1)}
+    await write_value(client, KEY, b"deleted")
+    await retry_until_available(lambda: EtcdStore(client).transact({}, puts, [get_key_range(KEY)]))
+    await commit_database(cluster, client)
+
+
+async def delete_like_release_0_3_0(cluster, client):
+    request = rpc_pb2.DeleteRangeRequest(key=KEY.encode())
+    await write_value(client, KEY, b"deleted")
+    await retry_until_available(lambda: client.write("DeleteRange", request))
+    await commit_database(cluster, client)
+
+
+@pytest.mark.parametrize(
+    "delete_key",
+    [
+        write_and_delete_key,
+        delete_in_largest_transaction,
+        pytest.param(
+            delete_like_release_0_3_0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="the flipped file equals an intact one in which the other key was deleted",
+            ),
+        ),
+    ],
+)
+async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_path, delete_key):
     with create_local_cluster(tmp_path) as cluster:
         async with connect_etcd(cluster) as client:
             await write_value(client, KEY[:-1] + chr(ord(KEY[-1]) ^ 1), b"acknowledged")
-            await write_and_delete_key(cluster, client)
+            await delete_key(cluster, client)
     hide_deletion(node := cluster.nodes["node0"])
 
     with pytest.raises(CorruptDatabaseError):
         check_database_file(node.data_directory / "etcd")
+
+
+async def test_members_of_release_0_3_0_accept_the_largest_transaction(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, set_operation_limit, MAXIMUM_OPERATION_COUNT)
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client:
+            await delete_in_largest_transaction(cluster, client)
+
+            assert await read_value(client, KEY) is None
 
 
 @asynccontextmanager

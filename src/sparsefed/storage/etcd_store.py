@@ -19,7 +19,6 @@ from sparsefed.storage.etcd_deletions import DELETED_RANGES_KEY, encode_deleted_
 from sparsefed.storage.etcd_watch import report_etcd_changes
 from sparsefed.storage.hedging import discard_outcome
 from sparsefed.storage.metadata import (
-    MAXIMUM_OPERATION_COUNT,
     ChangeHandler,
     Entry,
     FailoverError,
@@ -67,8 +66,22 @@ class EtcdBackend:
         delete_ranges: Sequence[KeyRange] = (),
     ) -> int | None:
         check_transaction(comparisons, puts, delete_ranges)
-        if delete_ranges and len(puts) + len(delete_ranges) < MAXIMUM_OPERATION_COUNT:
-            puts = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges), **puts}
+        if delete_ranges:
+            record = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges)}
+            try:
+                return await self._write(comparisons, {**record, **puts}, delete_ranges)
+            except MetadataUnavailableError as error:
+                # The limit of a member before 0.3.1 excludes the record. It has proposed nothing.
+                if "too many operations" not in str(error):
+                    raise
+        return await self._write(comparisons, puts, delete_ranges)
+
+    async def _write(
+        self,
+        comparisons: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[KeyRange],
+    ) -> int | None:
         request = _create_write_request(comparisons, puts, delete_ranges)
         answer = await self._client.write_member("Txn", request)
         revision: int = answer.response.header.revision

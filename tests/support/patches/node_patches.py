@@ -5,11 +5,12 @@ import os
 import sys
 from pathlib import Path
 
+import psutil
 from aiohttp.web_protocol import RequestHandler
 
 from sparsefed.cluster.etcd import database_records, members, monitor, report_exchange, versions
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
-from sparsefed.network import tls_stream
+from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -36,6 +37,25 @@ def capture_requests(directory):
 
 def set_snapshot_interval(entry_count):
     FIXED_OPTIONS["snapshot-count"] = entry_count
+
+
+def set_operation_limit(operation_count):
+    FIXED_OPTIONS["max-txn-ops"] = operation_count
+
+
+def delay_member_handshakes(seconds):
+    """Slow down each new connection to a member service, as a long or busy link does."""
+    serve_connections = http_server.serve_connections
+
+    def serve_with_delay(server_socket, serve):
+        async def serve_later(*arguments):
+            await asyncio.sleep(seconds)
+            await serve(*arguments)
+
+        is_member = psutil.Process().name().endswith("member")
+        return serve_connections(server_socket, serve_later if is_member else serve)
+
+    http_server.serve_connections = serve_with_delay
 
 
 def delay_verification(path):

@@ -39,7 +39,7 @@ PR_SET_TIMERSLACK = 29  # From linux/prctl.h.
 
 FIXED_OPTIONS = {
     "pre-vote": "true",
-    "max-txn-ops": MAXIMUM_OPERATION_COUNT,
+    "max-txn-ops": MAXIMUM_OPERATION_COUNT + 1,  # One more for the record of deleted ranges.
     "max-request-bytes": 10 * 2**20,
     # Entries stay in memory until the next snapshot, and each may be a large batch.
     "snapshot-count": 1000,
