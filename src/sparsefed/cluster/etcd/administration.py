@@ -30,7 +30,7 @@ from sparsefed.cluster.node.membership import (
     Membership,
     RemovalStatus,
 )
-from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.rotation.certificates import issue_current_certificates, register_authorities
 from sparsefed.errors import InputError
 from sparsefed.operations.connection import UnknownRouteError
@@ -125,7 +125,15 @@ async def start_without_voters(config: ClusterConfig, missing_names: Collection[
     async with create_peer_session(config, _find_local_node_name(config)) as session:
 
         async def call_voter(node: NodeConfig, path: str, body: object = None) -> Report | None:
-            return await call_peer(session, node, PeerService.COLD_START, path, Report, body)
+            return await call_peer(
+                session,
+                node,
+                PeerService.COLD_START,
+                path,
+                Report,
+                body,
+                CONNECTION_TIMEOUT_SECONDS,
+            )
 
         # cluster.toml differs from the voters' membership after an interrupted change.
         reports = await asyncio.gather(*(call_voter(node, REPORT_PATH) for node in config.nodes))

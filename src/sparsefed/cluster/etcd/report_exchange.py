@@ -29,7 +29,12 @@ from sparsefed.cluster.etcd.reports import (
 )
 from sparsefed.cluster.etcd.stop_records import RecordTransfer, StopRecords
 from sparsefed.cluster.etcd.versions import get_local_version
-from sparsefed.cluster.node.peers import TIMEOUT_SECONDS, Response, call_peer
+from sparsefed.cluster.node.peers import (
+    CONNECTION_TIMEOUT_SECONDS,
+    TIMEOUT_SECONDS,
+    Response,
+    call_peer,
+)
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 
@@ -127,7 +132,16 @@ class ReportExchange:
 
     async def _check_witness(self, node: NodeConfig) -> None:
         reports, service = self.voter_reports.values(), PeerService.COLD_START
-        record = await call_peer(self._session, node, service, WITNESS_PATH, WitnessRecord)
+        # Each agreement asks only once, and on a new connection.
+        record = await call_peer(
+            self._session,
+            node,
+            service,
+            WITNESS_PATH,
+            WitnessRecord,
+            None,
+            CONNECTION_TIMEOUT_SECONDS,
+        )
         if record and all(map(record.is_newer_than, reports)):
             raise HistoryConflictError(f"{node.name} has seen later data than any voter has")
 

@@ -1,5 +1,6 @@
 """Small JSON requests between nodes, over mutual TLS."""
 
+import asyncio
 from functools import cache
 from typing import TypeVar
 
@@ -10,11 +11,16 @@ from aiohttp import hdrs
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import create_peer_client_context
+from sparsefed.storage.hedging import discard_outcome
 
 TIMEOUT_SECONDS = 1.0
+# A new connection takes three round trips, and the TLS handshake needs a busy peer's CPU twice.
+CONNECTION_TIMEOUT_SECONDS = 4.0
 VERIFIED_PATH = "/v1/database/verified"
 
 Response = TypeVar("Response")
+
+_running_requests: set[asyncio.Task[object]] = set()
 
 
 def create_peer_session(config: ClusterConfig, node_name: str) -> aiohttp.ClientSession:
@@ -36,11 +42,36 @@ async def call_peer(
     body: object = None,
     timeout_seconds: float = TIMEOUT_SECONDS,
 ) -> Response | None:
-    """Send a GET, or a PUT of `body`. Return None if the node does not answer in time."""
+    """Send a GET, or a PUT of `body`. Return None if the node does not answer in time.
+
+    A late GET continues, because its cancellation would close the connection, and the next call
+    would be as slow. Its response is discarded.
+    """
+    url = get_origin(node, service) + path
+    if body is not None or timeout_seconds >= CONNECTION_TIMEOUT_SECONDS:
+        return await _send_request(session, node, url, response_type, body, timeout_seconds)
+    request = asyncio.create_task(
+        _send_request(session, node, url, response_type, None, CONNECTION_TIMEOUT_SECONDS)
+    )
+    _running_requests.add(request)
+    request.add_done_callback(_running_requests.remove)
+    request.add_done_callback(discard_outcome)
+    await asyncio.wait([request], timeout=timeout_seconds)
+    return request.result() if request.done() else None
+
+
+async def _send_request(
+    session: aiohttp.ClientSession,
+    node: NodeConfig,
+    url: str,
+    response_type: type[Response],
+    body: object,
+    timeout_seconds: float,
+) -> Response | None:
     try:
         async with session.request(
             hdrs.METH_GET if body is None else hdrs.METH_PUT,
-            get_origin(node, service) + path,
+            url,
             data=None if body is None else msgspec.json.encode(body),
             timeout=aiohttp.ClientTimeout(timeout_seconds),
             raise_for_status=True,
@@ -53,9 +84,12 @@ async def call_peer(
         return None
 
 
-async def fetch_verification(session: aiohttp.ClientSession, voter: NodeConfig) -> bool | None:
+async def fetch_verification(
+    session: aiohttp.ClientSession, voter: NodeConfig, timeout_seconds: float = TIMEOUT_SECONDS
+) -> bool | None:
     """Return whether the etcd database of `voter` is verified, or None without an answer."""
-    return await call_peer(session, voter, PeerService.COLD_START, VERIFIED_PATH, bool)
+    service = PeerService.COLD_START
+    return await call_peer(session, voter, service, VERIFIED_PATH, bool, None, timeout_seconds)
 
 
 @cache

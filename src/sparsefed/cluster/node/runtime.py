@@ -16,7 +16,11 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, Nod
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
 from sparsefed.cluster.node.life_cycle import Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
-from sparsefed.cluster.node.peers import create_peer_session, fetch_verification
+from sparsefed.cluster.node.peers import (
+    CONNECTION_TIMEOUT_SECONDS,
+    create_peer_session,
+    fetch_verification,
+)
 from sparsefed.network.http_server import serve_http
 from sparsefed.network.listening import create_server_socket
 from sparsefed.operations.authentication import PUBLIC_PATHS
@@ -230,7 +234,8 @@ class Node:
             if voter.get_peer_address(PeerService.ETCD_CLIENT) == address:
                 with suppress(OSError):  # The certificate's file is unreadable.
                     async with create_peer_session(self.cluster_config, self.name) as session:
-                        return bool(await fetch_verification(session, voter))
+                        seconds = CONNECTION_TIMEOUT_SECONDS
+                        return bool(await fetch_verification(session, voter, seconds))
         return False
 
     def _list_voters(self) -> list[NodeConfig]:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService, create_operator_client
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
-from sparsefed.cluster.node.peers import call_peer, create_peer_session
+from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.coordinator.state.cluster_secrets import have_same_history, merge_secrets
 from sparsefed.coordinator.state.records import (
@@ -144,10 +144,11 @@ async def _fetch_voter_credentials(node: Node, own: _Credentials) -> list[_Crede
         async def fetch_credentials(voter: NodeConfig) -> _Credentials | None:
             if voter.name == node.name:
                 return own
-            service = PeerService.COLD_START
-            if answer := await call_peer(session, voter, service, _CREDENTIALS_PATH, _Credentials):
-                return answer
-            return await asyncio.to_thread(_probe_token, node, voter, own)
+            service, seconds = PeerService.COLD_START, CONNECTION_TIMEOUT_SECONDS
+            answer = await call_peer(
+                session, voter, service, _CREDENTIALS_PATH, _Credentials, None, seconds
+            )
+            return answer or await asyncio.to_thread(_probe_token, node, voter, own)
 
         return await asyncio.gather(*map(fetch_credentials, node.membership.load().voters))
 
