@@ -1,9 +1,11 @@
 import asyncio
 import dataclasses
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.fleet import scanner as scanner_module
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
@@ -66,6 +68,22 @@ async def test_leader_does_not_wait_for_a_slow_scan_of_bounded_pages(context, mo
         await asyncio.sleep(0.01)
     assert scan.summary.total.device_count == len(DEVICE_IDS)
     assert key_ranges == [(get_device_key(0), get_device_key(1024))]
+
+
+async def test_old_result_of_a_long_scan_is_not_renewed_by_another_scan(context, monkeypatch):
+    now = [0.0]
+    monkeypatch.setattr(scanner_module, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    scanner, view = FleetScanner(context), await read_view(context)
+    with monkeypatch.context() as patch:
+        patch.setattr(scanner_module, "_POLL_WAIT_SECONDS", 0)
+        real_clock = replace(view.clock, window=None)
+        assert await scanner.poll_scan(dataclasses.replace(view, clock=real_clock)) is None
+    await scanner.scan(view)  # Waits for the polled one.
+
+    now[0] += 3600
+    await scanner.scan(view)
+
+    assert (await scanner.poll_scan(view)).view is view
 
 
 async def test_devices_are_read_in_the_requested_order(context):

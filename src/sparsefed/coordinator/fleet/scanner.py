@@ -23,6 +23,7 @@ class FleetScanner:
         self._context = context
         self._lock = asyncio.Lock()
         self._polled_task: asyncio.Task[FleetScan] | None = None
+        self._polled_end_time = 0.0
         self._searched_version = self._rollback_version = self._reset_version = 0
         self.latest: FleetScan | None = None
         self.start_time = self.end_time = 0.0
@@ -31,9 +32,9 @@ class FleetScanner:
     async def poll_scan(self, view: ClusterView) -> FleetScan | None:
         """Like `scan`, but a long scan continues in the background, and a later call returns it."""
         task = self._polled_task
-        has_expired = time.monotonic() > self.end_time + _POLL_EXPIRY_SECONDS
+        has_expired = time.monotonic() > self._polled_end_time + _POLL_EXPIRY_SECONDS
         if task is None or (task.done() and not task.exception() and has_expired):
-            task = self._polled_task = asyncio.create_task(self.scan(view))
+            task = self._polled_task = asyncio.create_task(self._run_polled_scan(view))
             # A simulated clock waits for the leader, so that a run does not depend on real time.
             await asyncio.wait([task], timeout=None if view.clock.window else _POLL_WAIT_SECONDS)
         if not task.done():
@@ -57,6 +58,11 @@ class FleetScanner:
                     scan.add_device(decode_value(DeviceRecord, entry.value))
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
+
+    async def _run_polled_scan(self, view: ClusterView) -> FleetScan:
+        scan = await self.scan(view)
+        self._polled_end_time = self.end_time  # Other scans advance `end_time` too.
+        return scan
 
     async def _find_rollback_version(self, head: Head) -> int:
         """Return the version of the newest rollback, or 0."""
