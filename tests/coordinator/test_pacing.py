@@ -47,6 +47,19 @@ async def run_round(harness, error_percent, seconds):
     return shell_counts, (await harness.read_view()).control.plan
 
 
+async def test_outer_shells_are_trained_in_the_rounds_that_publish_them(harness):
+    """The leader counts the rounds from the last replacement of the model."""
+    head = replace((await harness.read_view()).head, resumed_age=1)
+    await harness.context.metadata.transact({}, {HEAD_KEY: encode_value(head)})
+    plan = (await harness.read_view()).control.plan
+    assert plan.count_trained_shells(head.model_age) != plan.count_trained_shells(head.version)
+
+    replies = [await device.check_in() for device in harness.devices]
+
+    counts = {reply.assignment.shell_count for reply in replies if reply.action == Action.TRAIN}
+    assert counts == {plan.count_trained_shells(head.model_age)}
+
+
 async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(harness):
     plan = (await harness.read_view()).control.plan
     rounds = []

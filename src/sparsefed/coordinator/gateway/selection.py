@@ -120,7 +120,7 @@ def _is_joining_new_schedule(context: RequestContext, record: DeviceRecord) -> b
 
 def create_assignment(context: RequestContext, shell_count: int) -> Assignment:
     plan = context.view.control.plan
-    shell_count = min(shell_count, plan.count_trained_shells(context.view.head.version))
+    shell_count = min(shell_count, plan.count_trained_shells(context.view.head.model_age))
     shell = plan.shells[shell_count - 1]
     return Assignment(
         shell_count=shell_count,
