@@ -1,3 +1,4 @@
+import dataclasses
 from functools import cache
 from itertools import pairwise
 
@@ -8,12 +9,12 @@ import pytest
 from sparsefed.aggregation.optimizer import GAP_DECAY, apply_sums, create_state, reset_optimizer
 from sparsefed.aggregation.publication import select_moves
 from sparsefed.budget.planner import create_plan
-from sparsefed.budget.recipe import PRESETS, Recipe, ServerOptimizer
+from sparsefed.budget.recipe import PRESETS, Downlink, Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_dense
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.model.fixed_point import to_fixed_point
-from sparsefed.model.manifest import Manifest, TensorSpec
+from sparsefed.model.manifest import MAXIMUM_INDEX_LIMIT, Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
 
 FLEET = {128: 16_000, 256: 14_000, 512: 10_000}
@@ -216,3 +217,16 @@ def test_step_stays_finite_without_second_moment_decay():
         sums[bias_index] = value
         apply_sums(state, manifest, recipe, version, sums, [1])
     assert abs(state.master[bias_index]) < 2
+
+
+def test_exact_downlink_moves_between_the_largest_indices():
+    """float32 rounds this limit up, and a move of 2**31 cannot be encoded."""
+    manifest, plan = create_setup()
+    manifest = dataclasses.replace(manifest, index_limit=MAXIMUM_INDEX_LIMIT)
+    recipe = msgspec.structs.replace(plan.recipe, downlink=Downlink.EXACT)
+    state, plan = create_state(manifest), msgspec.structs.replace(plan, recipe=recipe)
+
+    for index in (MAXIMUM_INDEX_LIMIT, -MAXIMUM_INDEX_LIMIT):
+        state.master[0] = index
+        publish_moves(state, manifest, plan)
+        assert state.lattice[0] == index

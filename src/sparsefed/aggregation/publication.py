@@ -45,7 +45,10 @@ def select_moves(state: ModelState, manifest: Manifest, plan: Plan, version: int
             case Downlink.TERNARY:
                 payloads.append(_encode_ternary(gaps, lattice, move_limit, manifest, shell))
             case Downlink.EXACT:
-                payloads.append(encode_dense(np.rint(gaps).astype(np.int32)))
+                # Above 2**24, float32 can round an index beyond the limit.
+                limit = manifest.index_limit
+                indices = np.clip(lattice + np.rint(gaps).astype(np.int64), -limit, limit)
+                payloads.append(encode_dense((indices - lattice).astype(np.int32)))
     return payloads
 
 
