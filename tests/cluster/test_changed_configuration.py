@@ -49,6 +49,29 @@ def test_edited_node_list_is_refused(tmp_path, node_count, edit_nodes, expected)
     check_version_is_kept(cluster)
 
 
+@pytest.mark.parametrize(
+    ("name", "has_data"), [("node0", True), ("node0", False), ("node3", False)]
+)
+def test_edited_peer_port_is_refused(tmp_path, name, has_data):
+    """The node would be ready, although no other node can reach it."""
+    with create_local_cluster(tmp_path / "cluster", 4) as cluster:
+        node, config = cluster.nodes[name], cluster.config
+        node.drain() if has_data else node.wipe_disk()
+        copy = tmp_path / "copy"  # The running nodes would rewrite the shared cluster.toml.
+        shutil.copytree(config.directory, copy, ignore=shutil.ignore_patterns("data", "logs"))
+        (copy / "data").symlink_to(config.directory / "data")
+        edited = replace(config.get_node(name), peer_port=create_local_node(name).peer_port)
+        nodes = tuple(edited if item.name == name else item for item in config.nodes)
+        save_config(replace(config, directory=copy, nodes=nodes))
+
+        node.config_directory = copy
+        assert f"changes the host or peer_port of {name}" in read_exit_error(node)
+
+        node.config_directory = config.directory
+        node.start()
+        cluster.wait_until_ready()
+
+
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_replaced_secret_is_refused(tmp_path, node_count):
     with create_local_cluster(tmp_path, node_count) as cluster:

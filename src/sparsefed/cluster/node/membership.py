@@ -6,7 +6,7 @@ from typing import Literal, Self
 import msgspec
 import structlog
 
-from sparsefed.cluster.config.cluster_config import NodeConfig
+from sparsefed.cluster.config.cluster_config import CONFIG_FILE_NAME, NodeConfig
 from sparsefed.cluster.node.checksummed_json import (
     CorruptFileError,
     read_checksummed_json,
@@ -56,6 +56,21 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def tolerated_loss_count(self) -> int:
         return (sum(node.voter for node in self.remaining_nodes) - 1) // 2
+
+
+def describe_refused_edit(node: NodeConfig, membership: Membership) -> str | None:
+    """Return why the entry `node` of cluster.toml does not fit `membership`, if it does not."""
+    member = next((item for item in membership.nodes if item.name == node.name), node)
+    if member.voter != node.voter:
+        change = f"whether {node.name} is a voter"
+    elif member.blob_address != node.blob_address:
+        change = f"the host or peer_port of {node.name} from {member.host} and {member.peer_port}"
+    else:
+        return None
+    return (
+        f"{CONFIG_FILE_NAME} changes {change}. Undo the edit, and use "
+        "'sparsefed cluster remove-node' and 'add-node' with an empty data directory"
+    )
 
 
 class RemovalStatus(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ import msgspec
 import structlog
 
 from sparsefed.cluster.node.life_cycle import Event
-from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.membership import Membership, describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
@@ -27,6 +27,8 @@ async def _apply_membership(node: Node, metadata: MetadataStore, registered: asy
     membership = await node.membership.refresh(metadata)
     if node.name in membership.leaving_names:
         node.state.incarnation = 0
+    elif problem := describe_refused_edit(node.config, membership):
+        node.stop_with_error(problem)  # The start could not check this on an empty disk.
     elif any(member.name == node.name for member in membership.nodes):
         await _register_incarnation(node, metadata)
         if node.state.incarnation:

@@ -13,6 +13,7 @@ from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.cluster.config.tls import create_server_context
 from sparsefed.cluster.etcd.versions import check_etcd_version
 from sparsefed.cluster.node.disk_identity import claim_data_directory
+from sparsefed.cluster.node.membership import describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.errors import InputError
@@ -71,7 +72,7 @@ def _check_credentials(node: Node) -> None:
 def _check_topology(node: Node) -> None:
     """Refuse an edit of [[nodes]] after which the node would ignore its stored metadata."""
     config = node.cluster_config
-    stored_nodes = node.membership.load().nodes  # Raises InputError for a later release's file.
+    membership = node.membership.load()  # Raises InputError for a later release's file.
     other_store_paths = (
         [node.sqlite_path] if config.uses_etcd else [node.etcd_directory, node.membership.path]
     )
@@ -83,11 +84,8 @@ def _check_topology(node: Node) -> None:
                 f"{len(config.nodes)}. Undo the edit. To change between one node and several, "
                 "use 'sparsefed backup' and 'sparsefed restore'"
             )
-    if any(item.name == node.name and item.voter != node.config.voter for item in stored_nodes):
-        raise InputError(
-            f"{CONFIG_FILE_NAME} changes whether {node.name} is a voter. Undo the edit, and use "
-            "'sparsefed cluster remove-node' and 'add-node' with an empty data directory"
-        )
+    if problem := describe_refused_edit(node.config, membership):
+        raise InputError(problem)
 
 
 def _check_ports(node: Node) -> None:
