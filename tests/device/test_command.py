@@ -182,9 +182,11 @@ def test_replacement_does_not_end_an_agent_whose_file_has_lost_a_column(
         target = TELEMETRY.select_columns(TELEMETRY.columns[:1])
         write_telemetry_file(telemetry_path.with_name("next.csv"), target).replace(telemetry_path)
         options = ["--seed", 7, "--allow-below-quorum", "--config", cluster.config.directory]
+        offset_path = telemetry_path.with_name("ap") / "state" / "version-offset"
+        wait_until(offset_path.exists)
+        first_content = offset_path.read_bytes()
         run_command(*SPARSEFED, "replace-model", *options)
-        model_path = telemetry_path.with_name("ap") / "state" / "version-offset"
-        wait_until(model_path.exists)  # The reopened agent writes it.
+        wait_until(lambda: offset_path.read_bytes() != first_content)  # The reopened agent's.
         timestamp = format_timestamp(TELEMETRY.end_time + TELEMETRY.interval_seconds)
         with telemetry_path.open("a") as file:
             print(timestamp, 5, sep=",", file=file)
@@ -218,9 +220,12 @@ import sys
 from sparsefed.cli import device
 from sparsefed.cli.main import main
 
+def print_tiers(*_, **__):
+    print(tiers)
+    sys.exit(0)
+
 tiers = []
-device.limit_heap_growth = tiers.append
-device.ForecastHost = lambda *_, **__: sys.exit(print(tiers, file=sys.__stdout__, flush=True))
+device.limit_heap_growth, device.ForecastHost.__init__ = tiers.append, print_tiers
 main(sys.argv[1:])
 """
 
