@@ -19,6 +19,7 @@ from sparsefed.operations.access.tokens import (
     read_callers,
 )
 from sparsefed.operations.node import NodeInterface
+from sparsefed.operations.viewer_queue import ViewerQueue
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 from sparsefed.storage.watches import repeat_on_change
 
@@ -52,6 +53,7 @@ class Authenticator:
         self._node = node
         self._callers: dict[bytes, Caller] = {}
         self._stored_callers = SharedRead(self._read_callers)
+        self._viewer_queue = ViewerQueue()
 
     async def watch_tokens(self) -> None:
         """Keep the tokens current that monitoring may use after the loss of the quorum."""
@@ -64,6 +66,8 @@ class Authenticator:
             return await handler(request)
         caller = await self._identify_caller(request)
         if _is_open_to_viewers(request):
+            if _is_dashboard(request) or (caller.role == "viewer" and request.path != METRICS_PATH):
+                return await self._viewer_queue.handle_request(request, handler)
             return await handler(request)
         status: int = HTTPStatus.INTERNAL_SERVER_ERROR
         with structlog.contextvars.bound_contextvars(token_name=caller.name):
