@@ -61,6 +61,13 @@ async def test_node_without_a_time_zone_serves_versions_and_leads(harness):
     assert scan.summary.total.activities == {"outside_hours": 3}
 
 
+def test_placeholder_time_zone_is_refused_but_a_stored_one_still_works():
+    site = SiteSettings(training_hours="01:00-02:00", time_zone="Factory")
+    with pytest.raises(InputError, match="'Factory' is not an IANA time zone"):
+        site.check_hours()
+    assert site.find_training_window(0) == (3600, 7200)
+
+
 def test_only_time_zones_that_every_node_has_are_accepted(tmp_path):
     (tmp_path / "Local").write_bytes(b"TZif" + bytes(35) + b"\1\0\0\0\4" + bytes(6) + b"UTC\0")
     zoneinfo.reset_tzpath([str(tmp_path)])

@@ -25,6 +25,7 @@ _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|2
 # device that can pay for no more than a day's versions would never catch up.
 _DOWNLOAD_HEADROOM_FACTOR = 1.5
 _MODEL_AGE_DAYS = 365  # A first download grows with the logarithm of the age from then on.
+_PLACEHOLDER_ZONE = "Factory"  # It means that the time zone is unknown, and acts as UTC.
 _POSIX_ZONE_PREFIX = "posix/"  # Some systems have a second copy of each zone there.
 
 _logger = structlog.get_logger()
@@ -45,6 +46,7 @@ class SiteSettings(
         """Raise InputError unless `find_training_window` can use the values on every node."""
         if self.time_zone is not None:
             names = importlib.resources.files("tzdata").joinpath("zones").read_text("ascii").split()
+            names = [name for name in names if name != _PLACEHOLDER_ZONE]
             if self.time_zone.removeprefix(_POSIX_ZONE_PREFIX) not in names:
                 raise InputError(
                     f"time_zone {self.time_zone[:100]!r} is not an IANA time zone of the package "
