@@ -1,3 +1,4 @@
+import dataclasses
 import math
 from collections import Counter
 
@@ -275,3 +276,29 @@ async def test_norm_bound_that_admits_no_update_is_refused(fleet):
     settings = replace(FIXED_PACE, recipe=replace(FIXED_PACE.recipe, norm_bound=1e-300))
     with pytest.raises(InputError, match="norm_bound 1e-300 rounds to 0"):
         await change_settings(fleet.harness.context, lambda _: settings)
+
+
+async def test_outage_of_the_cluster_does_not_make_training_wait(fleet):
+    harness = fleet.harness
+    await fleet.defer_first_check_ins()
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
+    start_time = (await harness.read_view()).time
+    end_time = start_time + 20 * plan.round_seconds
+    await harness.set_time(end_time)
+    view = await harness.read_view()
+    view = dataclasses.replace(view, clock=replace(view.clock, outage=(start_time, end_time)))
+
+    monitor = ParticipationMonitor(harness.context, FleetScanner(harness.context))
+    await monitor.update_plan(view, harness.publisher, end_time)
+
+    assert (await harness.read_view()).control.plan == plan
+
+
+async def test_wait_ends_when_a_round_reaches_the_raised_quorum(tmp_path):
+    settings = replace(FIXED_PACE, daily_bytes=10**9, cohort_size=20, round_seconds=600)
+    fleet = ScheduledFleet(await CoordinatorHarness.create(tmp_path, (128,) * 20, settings))
+    await fleet.run_rounds(20, 3)
+    assert (await fleet.run_rounds(0, 3))[0].quorum == 10
+    plan, _ = await fleet.run_rounds(19, 2)
+    await fleet.harness.context.metadata.close()
+    assert plan.quorum == 8

@@ -43,17 +43,22 @@ def _compute_decayed_count(peak: ParticipationPeak, now: float) -> float:
 
 
 def update_peak(
-    peak: ParticipationPeak, contributor_count: int, present_count: int, now: float
+    peak: ParticipationPeak,
+    contributor_count: int,
+    present_count: int,
+    now: float,
+    backing_off_count: int = 0,
 ) -> ParticipationPeak:
     """Return `peak` itself unless it has changed enough to be stored again.
 
     `contributor_count` devices have trained the model and are neither revoked nor quarantined.
-    `present_count` of them take part at the time `now`.
+    `present_count` of them take part at the time `now`. `backing_off_count` more are absent only
+    because of the cluster's own outage, so they neither start nor end the wait.
     """
     decayed_count = _compute_decayed_count(peak, now)
     count = min(max(decayed_count, present_count), contributor_count, _MAXIMUM_PEAK_COUNT)
     required_count = math.ceil(_REQUIRED_SHARE * count)
-    if present_count >= required_count:
+    if present_count + (0 if peak.required_count else backing_off_count) >= required_count:
         required_count = 0
     is_near = decayed_count <= count <= _TOLERATED_GROWTH_FACTOR * decayed_count
     if is_near and required_count == peak.required_count:

@@ -63,7 +63,9 @@ class WallClockDriver:
 
     def get_round_time(self, view: ClusterView) -> RoundTime | None:
         self._known_clock = view.clock
-        return RoundTime(view.time) if view.has_exact_time else None
+        # Until an outage is recorded, the devices that it has delayed would count as absent.
+        is_recorded = view.time < view.clock.reached_time + _MINIMUM_OUTAGE_SECONDS
+        return RoundTime(view.time) if view.has_exact_time and is_recorded else None
 
     async def wait_for_time(self, view: ClusterView, watch: Watch, poll_seconds: float) -> None:
         plan, now = view.control.plan, find_cluster_time(view.clock, self._context.node_name)

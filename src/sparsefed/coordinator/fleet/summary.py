@@ -308,6 +308,9 @@ class FleetScan:
         count = self._contributor_counts.total()
         return count, count - sum(self._contributor_counts[activity] for activity in excluded)
 
+    def count_backing_off_contributors(self) -> int:
+        return self._contributor_counts[Activity.BACKING_OFF]
+
     def count_remaining_contributors(self, view: ClusterView, time: float) -> int:
         """Count the participating contributors that cannot have left by the later `time`.
 

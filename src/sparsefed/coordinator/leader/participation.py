@@ -7,9 +7,15 @@ from itertools import pairwise
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.budget.participation import can_peak_grow, compute_required_count, update_peak
+from sparsefed.budget.participation import (
+    ParticipationPeak,
+    can_peak_grow,
+    compute_required_count,
+    update_peak,
+)
 from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -99,7 +105,7 @@ class ParticipationMonitor:
             scan = await self._fleet.poll_scan(dataclasses.replace(view, time=now))
             if scan is None:
                 return False
-            lowered = update_peak(peak, *scan.count_contributors(requires_update=False), now)
+            lowered = _compute_peak(peak, scan, now)
             if lowered.required_count:
                 await self._write_plan(view, replace(control, participation_peak=lowered), now)
                 return True
@@ -136,7 +142,7 @@ class ParticipationMonitor:
         self._next_peak_scan_time = max(
             schedule.get_slot_start(slot + 1), now + _INTERVAL_SECONDS_PER_DEVICE * enrolled_count
         )
-        raised = update_peak(peak, *scan.count_contributors(requires_update=False), now)
+        raised = _compute_peak(peak, scan, now)
         if raised == peak or raised.required_count != peak.required_count:
             return False
         await self._write_plan(view, replace(control, participation_peak=raised), now)
@@ -157,6 +163,7 @@ class ParticipationMonitor:
             count_updates(await publisher.read_segments(head.version)),
         )
         is_expected = plan.quorum <= update_count <= _SURPLUS_FACTOR * plan.cohort_size
+        is_expected &= not control.participation_peak.required_count  # The devices may be back.
         regular_seconds = _REGULAR_INTERVAL_ROUND_COUNT * plan.round_seconds
         return not is_expected or elapsed_seconds >= regular_seconds
 
@@ -172,8 +179,7 @@ class ParticipationMonitor:
             for tier in counts:
                 activities = scan.summary.tiers[tier].activities
                 counts[tier] += sum(activities.get(item, 0) for item in _SILENT_ACTIVITIES)
-        contributor_count, present_count = scan.count_contributors(requires_update)
-        peak = update_peak(view.control.participation_peak, contributor_count, present_count, now)
+        peak = _compute_peak(view.control.participation_peak, scan, now, requires_update)
         return replace(
             view.control,
             participant_counts=choose_participant_counts(view.control, counts),
@@ -229,6 +235,13 @@ def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[
     if is_near(control.participant_counts or control.device_counts, _TOLERATED_SHARE):
         return control.participant_counts
     return counts
+
+
+def _compute_peak(
+    peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
+) -> ParticipationPeak:
+    counts = scan.count_contributors(requires_update)
+    return update_peak(peak, *counts, now, scan.count_backing_off_contributors())
 
 
 async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
