@@ -19,14 +19,6 @@ retransmissions even if they never come: up to a quarter of a budget of 100,000 
 gained 10.9%, against 3,035 and 11.2% with 0.3.0. That is one run each, and includes the other fixes of that hour.
 `examples/wifi` gained 8.9% with 7,021 updates, against 8.7% with 7,603 on 0.3.0 (one run each, with the default seed).
 
-**Open.** A load balancer, a proxy and a node of 0.3.0 do not limit their retransmissions, which the reserve covers only from
-400,000 bytes. Below 24,000 bytes, the slack is less than three full segments. In 12 runs with random faults at each budget,
-none exceeded 30,000 or 100,000 bytes, but 5 exceeded 9,230, by up to 20%. Full slack would take half of that budget and
-its second daily contact. In one trial, segments of a third of the slack passed the test below that is expected to fail, and
-9,230 bytes still paid for daily training. That is not yet a fix: the planner, the download limit and the meter's estimates all
-assume full segments, so the further headers would use up the slack.
-With an MTU of 1,280 and a cut uplink, three runs each stayed within 30,000 and 100,000 bytes (at most 26,360 and 82,368). IPv6
-is not measured. Twelve further runs with a cut at 9,230 bytes gave 9,223 to 9,355, so the expected failure tries twelve cuts.
+Small budgets, IPv6, load balancers and proxies: [their own entry](bug-retransmissions-of-any-peer.md).
 
-**Tests.** `test_interface_counters_stay_within_a_spent_budget`, and, expected to fail,
-`test_smallest_budget_holds_if_the_uplink_fails_in_a_download`.
+**Test.** `test_interface_counters_stay_within_a_spent_budget`.

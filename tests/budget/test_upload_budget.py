@@ -2,17 +2,26 @@
 
 import pytest
 
+from sparsefed.budget import planner
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.manifest import Manifest, TensorSpec
+from sparsefed.units import SECONDS_PER_DAY
 from tests.support.devices.device_coordinator import ThreadedCoordinator
-from tests.support.devices.device_doubles import VirtualDevice, count_acknowledgements, run_devices
+from tests.support.devices.device_doubles import (
+    VirtualDevice,
+    count_acknowledgements,
+    replace_credential,
+    run_devices,
+)
+from tests.support.relays import Relay
 
 MANIFEST = Manifest((TensorSpec("weight", (450, 1_000), initial_scale=0.1),), widths=(1.0,))
 SMALLEST_DAILY_BYTES = 9_074
+SMALL_MANIFEST = Manifest((TensorSpec("weight", (124, 124), initial_scale=0.1),), widths=(1.0,))
 REFUSAL = r"daily_bytes 9,073 does not pay for one contact"
 
 
@@ -30,3 +39,38 @@ def test_smallest_accepted_budget_trains(tmp_path):
         assert count_acknowledgements(device) == 1
         with pytest.raises(InputError, match=REFUSAL):
             apply_settings(MANIFEST, coordinator.view, too_small)
+
+
+@pytest.mark.parametrize("has_load_balancer", [False, True])
+@pytest.mark.parametrize(
+    ("manifest", "daily_bytes"),
+    [(SMALL_MANIFEST, 4_500), (SMALL_MANIFEST, 7_000), (MANIFEST, 9_074), (MANIFEST, 14_000)],
+)
+def test_small_budget_of_an_earlier_release_trains_every_day(
+    tmp_path, monkeypatch, manifest, daily_bytes, has_load_balancer
+):
+    monkeypatch.setattr(planner, "MINIMUM_DAILY_BYTES", 0)
+    with (
+        ThreadedCoordinator(
+            tmp_path, manifest, Settings(daily_bytes=daily_bytes), [512]
+        ) as coordinator,
+        Relay(coordinator.credentials[0].addresses[0]) as load_balancer,
+    ):
+        device = VirtualDevice(coordinator, coordinator.credentials[0])
+        if has_load_balancer:
+            replace_credential(device, addresses=(load_balancer.address,))
+        run_devices([device], coordinator.time + 4 * SECONDS_PER_DAY)
+        device.close()
+    assert count_acknowledgements(device) >= 4
+    assert device.observer.failures == []
+    device.observer.assert_mass_reconciles(device.agent.updates)
+
+
+def test_new_budget_below_the_minimum_is_refused(tmp_path):
+    with pytest.raises(InputError, match="the minimum is 7,000"):
+        create_cluster(
+            tmp_path,
+            [create_local_node("node")],
+            SMALL_MANIFEST,
+            settings=Settings(daily_bytes=6_999),
+        )

@@ -83,6 +83,7 @@ def measure_day(
     mtu=1_500,
     has_ipv6=False,
     has_load_balancer=False,
+    has_short_backoff=False,
 ):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
@@ -90,6 +91,8 @@ def measure_day(
         table = [generator.random() for _ in range(2_700)]
         manifest = dataclasses.replace(MANIFEST, attributes={"table": table})
     gateway_end = device_link.create_interface(GATEWAY_ADDRESS, mtu, has_ipv6)
+    if has_short_backoff:
+        device_link.limit_retransmission_timeout()
     host = device_link.IPV6_ADDRESSES[GATEWAY_ADDRESS] if has_ipv6 else GATEWAY_ADDRESS
     with contextlib.ExitStack() as stack:
         coordinator = ThreadedCoordinator(directory, manifest, SETTINGS, [512] * 2, host)
@@ -113,7 +116,7 @@ def measure_day(
             portal = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
             replace_credential(device, addresses=(portal.address,))
         if has_load_balancer:
-            load_balancer = stack.enter_context(Relay(credential.addresses[0], GATEWAY_ADDRESS))
+            load_balancer = stack.enter_context(Relay(credential.addresses[0], host))
             replace_credential(device, addresses=(load_balancer.address,))
         ends = [
             gateway_end,
@@ -179,26 +182,48 @@ def assert_budget_holds(tmp_path, faults, daily_bytes, **options):
         assert max(sizes) <= daily_bytes
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the budget cannot spare three retransmissions"
-)
 def test_smallest_budget_holds_if_the_uplink_fails_in_a_download(tmp_path):
-    # One acknowledgement can decide a single run, so the budget must hold in each of several.
-    for start_bytes in (2_800, *range(1_700, 2_800, 100)):
-        directory = tmp_path / str(start_bytes)
-        directory.mkdir()
-        faults = [LinkFault(start_bytes, False, True, 3.5)]
-        interface_bytes, _ = run_in_thread(measure_day, directory, faults, 0.0, "download", 9_230)
-        assert interface_bytes <= 9_230
+    start_bytes = (*range(1_700, 2_900, 100), 4_200, 5_700)
+    assert_budget_holds(tmp_path, [LinkFault(n, False, True, 3.5) for n in start_bytes], 9_230)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway assumes IPv4 headers")
+def test_minimum_budget_holds_if_the_uplink_fails(tmp_path):
+    assert_budget_holds(tmp_path, [LinkFault(n, False, True, 3.5) for n in (700, 3_150)], 7_000)
+
+
 def test_small_budget_holds_with_ipv6(tmp_path):
     faults = [LinkFault(n, False, is_cut, 3.5) for n in (4_150, 5_050) for is_cut in (False, True)]
     assert_budget_holds(tmp_path, faults, 9_230, has_ipv6=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gateways limit retransmissions")
 def test_small_budget_holds_behind_a_load_balancer(tmp_path):
     faults = [LinkFault(n, False, True, 15.0) for n in (4_200, 5_000)]
     assert_budget_holds(tmp_path, faults, 9_230, has_load_balancer=True)
+
+
+def assert_budget_holds_through_all_retransmissions(tmp_path, start_bytes, daily_bytes, **options):
+    """Cut the uplink until the kernel of a load balancer has given up."""
+    faults = [LinkFault(n, False, True, 17.0) for n in start_bytes]
+    options |= {"has_load_balancer": True, "has_short_backoff": True}
+    assert_budget_holds(tmp_path, faults, daily_bytes, **options)
+
+
+@pytest.mark.parametrize(
+    ("daily_bytes", "start_bytes", "has_ipv6"),
+    [
+        (14_000, (700, 5_500), False),
+        (14_000, (700, 4_500), True),
+        (100_000, (66_000, 90_000), False),
+    ],
+)
+def test_budget_holds_through_all_retransmissions(tmp_path, daily_bytes, start_bytes, has_ipv6):
+    assert_budget_holds_through_all_retransmissions(
+        tmp_path, start_bytes, daily_bytes, has_ipv6=has_ipv6
+    )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="16 retransmissions leave no room for a contact"
+)
+def test_smallest_budget_holds_through_all_retransmissions(tmp_path):
+    assert_budget_holds_through_all_retransmissions(tmp_path, (3_600, 4_200), 9_230)

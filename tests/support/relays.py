@@ -14,8 +14,10 @@ class Relay(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
     def __init__(self, target=None, host="127.0.0.1"):
+        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
         super().__init__((host, 0), None)
-        self.address = f"{host}:{self.server_address[1]}"
+        port = self.server_address[1]
+        self.address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         self.target = target
         self.connection_count = self.relayed_bytes = 0
         self.is_paused = False
@@ -33,7 +35,8 @@ class Relay(socketserver.ThreadingTCPServer):
         self.connection_count += 1
         with suppress(OSError):
             if target := self.read_target(request):
-                with socket.create_connection(target.rsplit(":", 1)) as upstream:
+                host, port = target.rsplit(":", 1)
+                with socket.create_connection((host.strip("[]"), port)) as upstream:
                     self._copy_bytes({request: upstream, upstream: request})
 
     def read_target(self, connection):

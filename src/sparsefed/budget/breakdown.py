@@ -5,6 +5,7 @@ import msgspec
 from sparsefed.budget.costs import (
     compute_contact_bytes,
     compute_mean_upload_bytes,
+    compute_payload_expansion,
     estimate_download_bytes,
 )
 from sparsefed.budget.plan import Plan
@@ -43,11 +44,14 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
         shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
     )
     download_bytes = period * sum(shell.version_bytes for shell in shells)
-    scheduled_bytes = contacts * compute_contact_bytes(upload_bytes + download_bytes)
+    expansion = compute_payload_expansion(plan.daily_bytes)
+    scheduled_bytes = contacts * compute_contact_bytes(upload_bytes + download_bytes, expansion)
 
     # While a device catches up, it keeps training at the narrowest width if it has a wider one.
     narrow_payload = shells[0].upload_bytes + period * shells[0].version_bytes
-    narrow_bytes = contacts * compute_contact_bytes(narrow_payload) if shell_count > 1 else 0
+    narrow_bytes = (
+        contacts * compute_contact_bytes(narrow_payload, expansion) if shell_count > 1 else 0
+    )
 
     def estimate_catch_up_days(stale_days: float) -> float:
         version_count = stale_days * plan.rounds_per_day
@@ -57,7 +61,7 @@ def compute_breakdown(manifest: Manifest, plan: Plan, tier: int) -> TierBreakdow
             )
             for index, shell in enumerate(shells)
         )
-        return compute_contact_bytes(backlog_bytes) / (plan.daily_bytes - narrow_bytes)
+        return compute_contact_bytes(backlog_bytes, expansion) / (plan.daily_bytes - narrow_bytes)
 
     return TierBreakdown(
         device_count=plan.tiers[tier].device_count,

@@ -5,11 +5,16 @@ import math
 from sparsefed.budget.recipe import Downlink
 from sparsefed.compression.sizes import estimate_difference_bytes
 from sparsefed.model.manifest import Manifest
+from sparsefed.protocol.slack import FULL_SEGMENT_BYTES, compute_segment_bytes
 
 CONTACT_OVERHEAD_BYTES = 2_400
 """TCP, TLS, HTTP and control messages of one check-in, download, upload and verdict."""
 PAYLOAD_EXPANSION = 1.07
-"""Wire bytes per payload byte, with TLS records, TCP/IP headers and acknowledgements."""
+"""Wire bytes per payload byte in full segments, with TLS records, headers and acknowledgements."""
+_SEGMENT_OVERHEAD_BYTES = 132
+"""The headers of a segment and of its acknowledgement."""
+_SEGMENTED_CONTROL_BYTES = 1_000
+"""The handshake and the messages that smaller segments split."""
 RESERVE_SHARE = 0.07
 """The share of the budget that the schedule leaves for retries and catch-up."""
 _MAGNITUDE_BITS = 4.5
@@ -21,9 +26,16 @@ def compute_scheduled_bytes(daily_bytes: int) -> float:
     return daily_bytes * (1 - RESERVE_SHARE)
 
 
-def compute_contact_bytes(payload_bytes: float) -> float:
+def compute_payload_expansion(daily_bytes: int) -> float:
+    """Return the wire bytes per payload byte, with the segment size for `daily_bytes`."""
+    extra_segments_per_byte = 1 / compute_segment_bytes(daily_bytes) - 1 / FULL_SEGMENT_BYTES
+    return PAYLOAD_EXPANSION + _SEGMENT_OVERHEAD_BYTES * extra_segments_per_byte
+
+
+def compute_contact_bytes(payload_bytes: float, expansion: float = PAYLOAD_EXPANSION) -> float:
     """Return the wire bytes of one contact that moves `payload_bytes`."""
-    return CONTACT_OVERHEAD_BYTES + PAYLOAD_EXPANSION * payload_bytes
+    header_bytes = (expansion - PAYLOAD_EXPANSION) * _SEGMENTED_CONTROL_BYTES
+    return CONTACT_OVERHEAD_BYTES + header_bytes + expansion * payload_bytes
 
 
 def compute_mean_upload_bytes(narrow_bytes: int, wide_bytes: int, wide_round_share: float) -> float:

@@ -12,6 +12,7 @@ from sparsefed.budget.costs import (
     PAYLOAD_EXPANSION,
     compute_contact_bytes,
     compute_mean_upload_bytes,
+    compute_payload_expansion,
     compute_scheduled_bytes,
     estimate_download_bytes,
     get_shell_size,
@@ -43,7 +44,7 @@ from sparsefed.compression.update import bound_update_bytes
 from sparsefed.errors import InputError
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.manifest import Manifest
-from sparsefed.protocol.slack import compute_margin_bytes
+from sparsefed.protocol.slack import MINIMUM_DAILY_BYTES, compute_margin_bytes
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -159,6 +160,11 @@ def check_upload_budget(plan: Plan) -> None:
             f"{contact_bytes:,} bytes with the largest upload of the narrowest slice + "
             f"{margin_bytes:,} of the wire meter's margin = {contact_bytes + margin_bytes:,}"
         )
+    if plan.daily_bytes < MINIMUM_DAILY_BYTES:
+        raise InputError(
+            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with the "
+            f"retransmissions after a link failure; the minimum is {MINIMUM_DAILY_BYTES:,}"
+        )
 
 
 class _Planner:
@@ -175,6 +181,7 @@ class _Planner:
         self.daily_bytes = settings.daily_bytes or get_default_daily_bytes(manifest.parameter_count)
         if not get_mode(settings.preset).has_budget:
             self.daily_bytes = MAXIMUM_DAILY_BYTES
+        self._payload_expansion = compute_payload_expansion(self.daily_bytes)
         self.device_counts = {tier: device_counts.get(tier, 0) for tier in TIERS}
         self.shell_counts = {
             tier: min(get_shell_count(tier, manifest), self.recipe.maximum_shell_count)
@@ -251,13 +258,17 @@ class _Planner:
                 / period
             )
 
-        byte_limit = self._get_downlink_bytes(shell) / PAYLOAD_EXPANSION / round_count
-        byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds, self.daily_bytes)
-        move_limit = _MOVE_RESOLUTION * bisect.bisect(
-            range(1, round(size / _MOVE_RESOLUTION) + 1),
-            byte_limit,
-            key=lambda count: estimate_version_bytes(count * _MOVE_RESOLUTION),
-        )
+        def find_move_limit(expansion: float) -> float:
+            byte_limit = self._get_downlink_bytes(shell) / expansion / round_count
+            byte_limit *= compute_downlink_factor(self._pace, self.fast_seconds, self.daily_bytes)
+            return _MOVE_RESOLUTION * bisect.bisect(
+                range(1, round(size / _MOVE_RESOLUTION) + 1),
+                byte_limit,
+                key=lambda count: estimate_version_bytes(count * _MOVE_RESOLUTION),
+            )
+
+        # The headers of smaller segments must not freeze a shell. The reserve then pays for them.
+        move_limit = find_move_limit(self._payload_expansion) or find_move_limit(PAYLOAD_EXPANSION)
         return ShellPlan(
             move_limit=size if self.recipe.downlink == Downlink.EXACT else move_limit,
             version_bytes=estimate_version_bytes(move_limit),
@@ -297,9 +308,8 @@ class _Planner:
         expected_bytes = self.recipe.upload_size_share * upload_bytes
         contact_bytes = max(compute_contact_bytes(expected_bytes), PAYLOAD_EXPANSION * upload_bytes)
         scheduled_bytes = compute_scheduled_bytes(self.daily_bytes)
-        # Unused bytes do not carry over, so a fraction of a contact cannot be spent.
-        contact_count = (scheduled_bytes - downlink_bytes) // contact_bytes
-        if contact_count < 1 and not pace.is_first_day:
+        # If only the headers of smaller segments do not fit, the device sends a smaller update.
+        if scheduled_bytes - downlink_bytes < contact_bytes and not pace.is_first_day:
             reserve_bytes = self.daily_bytes - scheduled_bytes
             raise InputError(
                 f"daily_bytes {self.daily_bytes:,} does not pay for one contact a day in the "
@@ -308,6 +318,9 @@ class _Planner:
                 f"{downlink_bytes:,.0f} of downloads + {reserve_bytes:,.0f} of reserve = "
                 f"{contact_bytes + downlink_bytes + reserve_bytes:,.0f}"
             )
+        wire_bytes = compute_contact_bytes(expected_bytes, self._payload_expansion)
+        # Unused bytes do not carry over, so a fraction of a contact cannot be spent.
+        contact_count = (scheduled_bytes - downlink_bytes) // max(wire_bytes, contact_bytes)
         return max(contact_count, 1)  # The reserve pays for the first day's larger update.
 
     def _compute_cohort_size(self, round_count: float) -> float:

@@ -11,13 +11,21 @@ from datetime import datetime, time, timedelta, tzinfo
 import msgspec
 import structlog
 
-from sparsefed.budget.costs import compute_contact_bytes, estimate_download_bytes
+from sparsefed.budget.costs import (
+    compute_contact_bytes,
+    compute_payload_expansion,
+    estimate_download_bytes,
+)
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.plan import RETAINED_VERSION_COUNT, Plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
-from sparsefed.protocol.slack import compute_download_slack_bytes, compute_margin_bytes
+from sparsefed.protocol.slack import (
+    MINIMUM_DAILY_BYTES,
+    compute_download_slack_bytes,
+    compute_margin_bytes,
+)
 from sparsefed.telemetry.read_options import load_time_zone
 
 _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|24:00)", re.ASCII)
@@ -112,13 +120,13 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         retained_day_count = max(RETAINED_VERSION_COUNT / plan.rounds_per_day, 1)
         download_bytes = max(download_bytes, first_download_bytes / retained_day_count)
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
-    response_bytes = compute_contact_bytes(download_bytes)
 
     def is_sufficient(size: int) -> bool:
+        response_bytes = compute_contact_bytes(download_bytes, compute_payload_expansion(size))
         has_slack = size - compute_download_slack_bytes(size) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
-    return bisect.bisect_left(range(plan.daily_bytes), True, key=is_sufficient)
+    return bisect.bisect_left(range(plan.daily_bytes), True, MINIMUM_DAILY_BYTES, key=is_sufficient)
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:

@@ -154,10 +154,14 @@ class WireMeter:
         carried_bytes += compute_recovery_bytes(self.daily_bytes)
         return self._state.dated_bytes + carried_bytes, carried_bytes
 
-    def get_wait_seconds(self, size: int) -> float:
-        """Return the time until an exchange of `size` wire bytes may start; 0 if it may now."""
+    def get_wait_seconds(self, size: int, slack_bytes: int = 0) -> float:
+        """Return the time until an exchange of `size` wire bytes may start; 0 if it may now.
+
+        It must leave `slack_bytes`, and at least the margin.
+        """
         now = self._get_uptime()
-        required_bytes = size + self._get_margin_bytes(now)
+        margin_bytes = self._get_margin_bytes(now)
+        required_bytes = size + (max(margin_bytes, slack_bytes) if margin_bytes else 0)
         if (missing_bytes := required_bytes - self._get_available_bytes(now)) <= 0:
             return 0.0
         expiries = [usage.expiry for usage in self._state.undated]

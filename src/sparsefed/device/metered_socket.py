@@ -11,16 +11,21 @@ from typing import Any, NamedTuple
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 from sparsefed.protocol.slack import (
+    FULL_SEGMENT_BYTES,
     compute_download_slack_bytes,
     compute_margin_bytes,
+    compute_retransmission_bytes,
+    compute_segment_bytes,
     count_retransmissions,
+    is_gateway_window,
 )
 
-_MAXIMUM_SEGMENT_BYTES = 1_460
 _TIMESTAMP_OPTION_BYTES = 12
-_SEGMENT_PAYLOAD_BYTES = _MAXIMUM_SEGMENT_BYTES - _TIMESTAMP_OPTION_BYTES
 # Ethernet, IP, and TCP with timestamps.
 _PACKET_HEADER_BYTES = {socket.AF_INET: 14 + 20 + 32, socket.AF_INET6: 14 + 40 + 32}
+_IPV4_HEADER_BYTES = _PACKET_HEADER_BYTES[socket.AF_INET]
+_IPV6_BUDGET_DIVISOR = 10
+_MAXIMUM_IPV6_BYTES = 2_000
 _SYN_OPTION_BYTES = 8
 _SACK_OPTION_BYTES = 20
 # The two SYN segments, and the first request with its acknowledgement.
@@ -32,7 +37,7 @@ _LOSS_SURCHARGE_DIVISOR = 14
 _MINIMUM_HANDSHAKE_BUFFER_BYTES = 3_072
 _MINIMUM_BUFFER_BYTES = 16_384
 _MAXIMUM_BUFFER_BYTES = 65_536
-_SEND_CHUNK_BYTES = 16 * _SEGMENT_PAYLOAD_BYTES
+_SEND_CHUNK_BYTES = 16 * FULL_SEGMENT_BYTES
 # Below the kernel's minimum retransmission timeout, so that the meter sees each retransmission.
 _POLL_SECONDS = 0.1
 _CONNECT_TIMEOUT_SECONDS = 5.0
@@ -70,15 +75,18 @@ class _Counters(NamedTuple):
     bytes_sent: int
     bytes_retrans: int
     rcv_ooopack: int
+    snd_wnd: int
 
 
-_TCP_INFO = struct.Struct("=B15xI4xI36xIII52xQII8xI36xI4xQQ8xI")
+_TCP_INFO = struct.Struct("=B15xI4xI36xIII52xQII8xI36xI4xQQ8xII")
 
 
-def estimate_wire_bytes(size: int) -> int:
+def estimate_wire_bytes(
+    size: int, segment_bytes: int, header_bytes: int = _IPV4_HEADER_BYTES
+) -> int:
     """Return the wire bytes of `size` bytes of TCP payload, with delayed acknowledgements."""
-    segment_count = _count_segments(size, _SEGMENT_PAYLOAD_BYTES)
-    return size + (segment_count + (segment_count + 1) // 2) * _PACKET_HEADER_BYTES[socket.AF_INET]
+    segment_count = _count_segments(size, segment_bytes)
+    return size + (segment_count + (segment_count + 1) // 2) * header_bytes
 
 
 def _count_segments(size: int, segment_bytes: int) -> int:
@@ -97,6 +105,7 @@ class MeteredSocket:
         meter: WireMeter,
         timeouts: Timeouts,
         host: Host,
+        is_gateway: bool,
     ) -> None:
         info_size = len(raw_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
         if info_size < _TCP_INFO.size:
@@ -110,6 +119,9 @@ class MeteredSocket:
         self._host = host
         self._request_uptime = host.get_uptime()
         self._header_bytes = _PACKET_HEADER_BYTES[raw_socket.family]
+        self._segment_bytes = self._choose_segment_bytes()
+        self.is_gateway = is_gateway
+        """Whether the TCP peer limits its retransmissions. A prediction until `connect`."""
         self._buffer_bytes = min(
             max(meter.daily_bytes // 8, _MINIMUM_BUFFER_BYTES), _MAXIMUM_BUFFER_BYTES
         )
@@ -119,21 +131,26 @@ class MeteredSocket:
         self._response_end: int | None = 0
         self._largest_window_bytes = 0
 
-    def connect(self, address: Any, wire_bytes: int, response_bytes: int) -> None:
+    @property
+    def _slack_bytes(self) -> int:
+        return compute_retransmission_bytes(self._meter.daily_bytes, self.is_gateway)
+
+    def _choose_segment_bytes(self) -> int:
+        extra_header_bytes = self._header_bytes - _IPV4_HEADER_BYTES
+        return compute_segment_bytes(self._meter.daily_bytes) - extra_header_bytes
+
+    def connect(self, address: Any, wire_bytes: int) -> None:
         """Connect, after reserving `wire_bytes` for the exchange that must follow.
 
-        A gateway's first response has at most `response_bytes`, whatever is left. A proxy or a
-        captive portal may send any amount, so the window is narrow until `widen_window`.
+        A proxy or a captive portal may send any amount, so the window is narrow until
+        `widen_window`.
         """
-        first_bytes = self._estimate_stray_bytes(response_bytes)
-        first_bytes += self._estimate_retransmitted_bytes(response_bytes)
-        # The smallest budgets must still pay for a contact.
-        first_bytes = min(first_bytes, self._meter.daily_bytes // 3)
-        self._meter.require_bytes(_OPENING_WIRE_BYTES, first_bytes)
         receive_bytes = self._compute_affordable_buffer_bytes()
-        self._meter.reserve(wire_bytes, estimate_wire_bytes(self._buffer_bytes))
+        self._meter.reserve(
+            wire_bytes, self._estimate_wire_bytes(self._buffer_bytes), self._slack_bytes
+        )
         for level, option, value in (
-            (socket.IPPROTO_TCP, socket.TCP_MAXSEG, _MAXIMUM_SEGMENT_BYTES),
+            (socket.IPPROTO_TCP, socket.TCP_MAXSEG, self._segment_bytes + _TIMESTAMP_OPTION_BYTES),
             (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
             # The acknowledgement of the SYN-ACK then travels with the first data.
             (socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0),
@@ -146,15 +163,16 @@ class MeteredSocket:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         self._socket.settimeout(min(self.timeouts.minimum_seconds, _CONNECT_TIMEOUT_SECONDS))
         self._socket.connect(address)
+        self.is_gateway = is_gateway_window(self._read_counters().snd_wnd)
         self._socket.settimeout(_POLL_SECONDS)
         self.start_request()
 
     def _compute_affordable_buffer_bytes(self) -> int:
         """Return the receive buffer that a peer can fill within what is left of the budget."""
         wire_bytes = self._meter.get_remaining_bytes() - _OPENING_WIRE_BYTES
-        wire_bytes -= compute_download_slack_bytes(self._meter.daily_bytes)
-        size = wire_bytes * _SEGMENT_PAYLOAD_BYTES
-        size //= self._estimate_stray_bytes(_SEGMENT_PAYLOAD_BYTES)
+        wire_bytes -= compute_download_slack_bytes(self._meter.daily_bytes, self.is_gateway)
+        size = wire_bytes * self._segment_bytes
+        size //= self._estimate_stray_bytes(self._segment_bytes)
         return min(max(size, _MINIMUM_HANDSHAKE_BUFFER_BYTES), self._buffer_bytes)
 
     def widen_window(self) -> None:
@@ -165,8 +183,24 @@ class MeteredSocket:
                 socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, self._buffer_bytes // 2
             )
 
+    def count_overhead_bytes(self) -> int:
+        """Return what a contact needs beyond one with a gateway over IPv4.
+
+        IPv6's headers are counted for about one receive buffer: the meter ends a longer response in
+        time, after a part of it has been stored.
+        """
+        daily_bytes = self._meter.daily_bytes
+        size = max(self._slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
+        if self._header_bytes > _IPV4_HEADER_BYTES:
+            size += min(daily_bytes // _IPV6_BUDGET_DIVISOR, _MAXIMUM_IPV6_BYTES)
+        return size
+
     def is_established(self) -> bool:
         return self._read_counters().state == _TCP_ESTABLISHED
+
+    def fits_budget(self) -> bool:
+        """Return False if a lowered budget cannot pay for retransmissions of this segment size."""
+        return self._segment_bytes <= self._choose_segment_bytes()
 
     def start_request(self) -> None:
         """Restart the age with which the timeout grows."""
@@ -247,7 +281,7 @@ class MeteredSocket:
         A reset alone is cheaper, but no counter shows its loss and the retransmissions that follow.
         """
         counters = self._read_counters()
-        is_idle = self._count_in_flight_bytes(counters) <= _SEGMENT_PAYLOAD_BYTES
+        is_idle = self._count_in_flight_bytes(counters) <= self._segment_bytes
         if counters.unacked or not counters.segs_in or not is_idle:
             return False
         self.start_request()
@@ -256,7 +290,7 @@ class MeteredSocket:
             self._socket.shutdown(socket.SHUT_WR)
             for _ in range(round(seconds / _POLL_SECONDS)):
                 with suppress(TimeoutError):
-                    self._socket.recv(_SEGMENT_PAYLOAD_BYTES)
+                    self._socket.recv(self._segment_bytes)
                     break
                 if self._read_counters().state == _TCP_FIN_WAIT2:
                     break
@@ -282,18 +316,26 @@ class MeteredSocket:
         is_interrupted = counters.state == _TCP_CLOSE and response_bytes > 0
         size = self._estimate_stray_bytes(in_flight_bytes) if is_interrupted else 0
         if counters.bytes_retrans or counters.rcv_ooopack:
-            size += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, _SEGMENT_PAYLOAD_BYTES)
+            size += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, self._segment_bytes)
         return size
+
+    def can_afford_request(self, size: int, overhead_bytes: int) -> bool:
+        """Return whether `size` payload bytes fit now, even if each segment is acknowledged."""
+        wire_bytes = overhead_bytes + self._estimate_stray_bytes(size)
+        return wire_bytes + self._slack_bytes <= self._meter.get_remaining_bytes()
+
+    def _estimate_wire_bytes(self, size: int) -> int:
+        return estimate_wire_bytes(size, self._segment_bytes, self._header_bytes)
 
     def _estimate_stray_bytes(self, size: int) -> int:
         """Return the wire bytes of `size` payload bytes, if a reset answers each segment."""
-        segment_count = _count_segments(size, _SEGMENT_PAYLOAD_BYTES)
+        segment_count = _count_segments(size, self._segment_bytes)
         return size + segment_count * _CLOSING_PACKET_COUNT * self._header_bytes
 
     def _estimate_retransmitted_bytes(self, response_bytes: int) -> int:
         """Return the wire bytes with which a peer repeats the oldest segment of a response."""
-        segment_bytes = min(max(response_bytes, 1), _SEGMENT_PAYLOAD_BYTES)
-        count = count_retransmissions(self._meter.daily_bytes)
+        segment_bytes = min(max(response_bytes, 1), self._segment_bytes)
+        count = count_retransmissions(self._meter.daily_bytes, self.is_gateway)
         return count * self._estimate_stray_bytes(segment_bytes)
 
     def _wait_for(self, operation: Callable[[Any], Any], argument: Any, outgoing_bytes: int) -> Any:
@@ -325,19 +367,22 @@ class MeteredSocket:
 
     def _reserve_bytes(self, counters: _Counters, outgoing_bytes: int) -> None:
         required_bytes = self._count_wire_bytes(counters) - self._committed_bytes
-        required_bytes += estimate_wire_bytes(outgoing_bytes)
+        required_bytes += self._estimate_wire_bytes(outgoing_bytes)
         required_bytes += _CLOSING_PACKET_COUNT * self._header_bytes
         size = self._count_incoming_bytes(counters)
         # Every reservation includes at least half of the margin.
         covered_bytes = compute_margin_bytes(self._meter.daily_bytes) // 2
         retransmitted_bytes = max(self._estimate_retransmitted_bytes(size) - covered_bytes, 0)
         if self._response_end is None:
-            self._meter.reserve(required_bytes, estimate_wire_bytes(size) + retransmitted_bytes)
+            possible_bytes = self._estimate_wire_bytes(size) + retransmitted_bytes
+            self._meter.reserve(required_bytes, possible_bytes, self._slack_bytes)
             return
-        is_download = self._response_end - self._response_start > _SEGMENT_PAYLOAD_BYTES
+        is_download = self._response_end - self._response_start > self._segment_bytes
         slack_bytes = compute_download_slack_bytes(self._meter.daily_bytes) if is_download else 0
-        required_bytes += estimate_wire_bytes(size)
-        self._meter.reserve(required_bytes, retransmitted_bytes, slack_bytes)
+        required_bytes += self._estimate_wire_bytes(size)
+        self._meter.reserve(
+            required_bytes, retransmitted_bytes, max(slack_bytes, self._slack_bytes)
+        )
 
     def _count_in_flight_bytes(self, counters: _Counters) -> int:
         """Return the most payload that the peer can have sent beyond what has arrived."""
@@ -372,7 +417,7 @@ class MeteredSocket:
             sack_count += counters.segs_in - counters.data_segs_in
         return (
             counters.bytes_sent
-            + estimate_wire_bytes(queued_bytes)
+            + self._estimate_wire_bytes(queued_bytes)
             + counters.bytes_received
             + duplicate_bytes
             + (counters.segs_out + counters.segs_in) * self._header_bytes
@@ -381,7 +426,7 @@ class MeteredSocket:
         )
 
     def _get_segment_bytes(self, counters: _Counters | None = None) -> int:
-        return (counters or self._read_counters()).snd_mss or _SEGMENT_PAYLOAD_BYTES
+        return (counters or self._read_counters()).snd_mss or self._segment_bytes
 
     def _read_counters(self) -> _Counters:
         data = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

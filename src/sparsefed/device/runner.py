@@ -1,11 +1,13 @@
 """Drives an agent over a transport, on real devices and in the simulator alike."""
 
+import bisect
 import dataclasses
 import math
 import random
 from collections.abc import Generator, Iterator
 from http import HTTPStatus
 
+from sparsefed.compression.update import bound_update_bytes
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import CREDENTIAL_WIRE_BYTES
 from sparsefed.device.enrollment.model_replacement import (
@@ -35,12 +37,14 @@ from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import (
     Action,
+    Assignment,
     CheckIn,
     Part,
     Reason,
     Reply,
     UpdateHeader,
 )
+from sparsefed.protocol.slack import compute_segment_bytes
 from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_EXCHANGE_COUNT = 16
@@ -122,8 +126,8 @@ class Runner:
                 yield self._host.get_uptime() + BUSY_POLL_SECONDS
             is_renewal_due = self._renewal is not None and self._renewal.is_due
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
-            wire_bytes += self._transport.count_routing_bytes(self._host.get_uptime())
-            if wait_seconds := self.meter.get_wait_seconds(wire_bytes):
+            now = self._host.get_uptime()
+            if wait_seconds := self._transport.compute_wait_seconds(self.meter, wire_bytes, now):
                 self._agent.observer.record_budget_wait(wait_seconds)
                 self._schedule.wait_for_budget(wait_seconds)
                 continue
@@ -154,7 +158,7 @@ class Runner:
         self._schedule.wait_for_regular_contact()
 
     def _train_assignment(self, reply: Reply) -> Generator[float, None, bool]:
-        """Return False if the assignment could not start before its deadline."""
+        """Return False if the assignment could not start before its deadline, or be paid for."""
         if reply.assignment is None or not self._agent.is_ready_for(reply):
             return False
         upload_bytes = reply.assignment.upload_bytes + CHECK_IN_WIRE_BYTES
@@ -162,23 +166,41 @@ class Runner:
         self._transport.commit_bytes()
         yield self._host.get_uptime()
         timer = TrainingTimer(self._host, self._deadline, upload_seconds)
-        if not timer.has_time():
+        assignment = self._fit_assignment(reply.assignment)
+        if not timer.has_time() or not assignment.nonzero_count:
             return False
+        reply = dataclasses.replace(reply, assignment=assignment)
         self._agent.train(self._trainer, reply, timer.should_continue)
         yield self._host.get_uptime()
         return True
 
+    def _fit_assignment(self, assignment: Assignment) -> Assignment:
+        """Select no more values than the meter can pay for. The others stay in the residual."""
+
+        def is_unaffordable(nonzero_count: int) -> bool:
+            size = bound_update_bytes(
+                self._agent.manifest, assignment.shell_count, assignment.compression, nonzero_count
+            )
+            return not self._transport.can_afford_upload(size)
+
+        counts = range(1, assignment.nonzero_count + 1)
+        count = bisect.bisect_left(counts, True, key=is_unaffordable)
+        return dataclasses.replace(assignment, nonzero_count=count)
+
     def _send_check_in(self) -> Reply:
         self._transport.commit_bytes()
-        # The coordinator plans for the overhead of a direct connection.
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
-        spent_bytes, carried_bytes = self.meter.get_unavailable_bytes(tunnel_bytes)
-        message = self._agent.create_check_in(self.meter.day, spent_bytes, carried_bytes)
+        message = self._agent.create_check_in(self.meter.day, 0, 0)
         message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
         message = self._reporter.add_reports(message)
         if self._renewal is not None:
             message = self._renewal.add_key_digest(message)
         start = self._host.get_uptime()
+        self._prepare_connection(0)
+        # The coordinator plans for the overhead of a direct connection over IPv4.
+        overhead_bytes = tunnel_bytes + self._transport.count_overhead_bytes()
+        spent_bytes, carried_bytes = self.meter.get_unavailable_bytes(overhead_bytes)
+        message = dataclasses.replace(message, spent_bytes=spent_bytes, carried_bytes=carried_bytes)
         reply, response = self._exchange_message(message, b"")
         try:
             for part in reply.parts:
@@ -200,15 +222,15 @@ class Runner:
         header = self._agent.create_upload_header()
         if header is None:
             return None
-        return self._exchange_message(header, self._agent.updates.read_payload())[0]
+        payload = self._agent.updates.read_payload()
+        self._prepare_connection(len(payload))
+        return self._exchange_message(header, payload)[0]
 
     def _exchange_message(
         self, message: CheckIn | UpdateHeader, payload: bytes
     ) -> tuple[Reply, Response]:
         """Send `message`, and handle everything in its reply except the parts."""
-        agent, self._message = self._agent, None
-        self._prepare_connection(len(payload))
-        credential, self._message = agent.credential, message
+        agent, credential, self._message = self._agent, self._agent.credential, message
         body = framing.encode_request(credential.device_number, credential.secret, message)
         agent.observer.record_request(message, payload)
         response_bytes = None if isinstance(message, CheckIn) else _REPLY_BYTES
@@ -247,9 +269,11 @@ class Runner:
 
     def _prepare_connection(self, payload_bytes: int) -> None:
         """Connect if necessary. An exchange that cannot finish within the budget never starts."""
-        size = estimate_wire_bytes(payload_bytes)
+        self._message = None
+        size = estimate_wire_bytes(payload_bytes, compute_segment_bytes(self.meter.daily_bytes))
         if self._transport.is_connected():
-            self.meter.reserve(EXCHANGE_WIRE_BYTES + size)
+            slack_bytes = self._transport.count_slack_bytes(self.meter)
+            self.meter.reserve(EXCHANGE_WIRE_BYTES + size, slack_bytes=slack_bytes)
         else:
             self._transport.connect(self.meter, CHECK_IN_WIRE_BYTES + size, self._host)
 

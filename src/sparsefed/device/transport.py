@@ -16,6 +16,7 @@ from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 from sparsefed.protocol.framing import FIRST_INTERIM_SECONDS, RENEWAL_REQUIRED_STATUS
+from sparsefed.protocol.slack import compute_retransmission_bytes
 
 CHECK_IN_WIRE_BYTES = 2_000
 """A new connection, a check-in, a reply without parts, and the close."""
@@ -155,16 +156,37 @@ class Transport:
         self._timeouts = self._initial_timeouts = Timeouts(shortest_seconds, timeout_seconds)
         self._spare_address_count = 0
         """From a first failure until the next connection: the addresses that remain."""
+        self._is_gateway = proxy is None
         self._socket: MeteredSocket | None = None
         self._stream: _TlsStream | None = None
 
     def is_connected(self) -> bool:
-        return self._socket is not None and self._socket.is_established()
+        """Return whether the next request can use the current connection."""
+        connection = self._socket
+        return connection is not None and connection.is_established() and connection.fits_budget()
 
     def count_routing_bytes(self, uptime: float) -> int:
         """Return what the next connection costs beyond a direct one to an IP address."""
         endpoint = self._proxy.endpoint if self._proxy else self.router.find_endpoint(uptime)
         return self.tunnel_bytes + self.router.count_lookup_bytes(endpoint)
+
+    def compute_wait_seconds(self, meter: WireMeter, wire_bytes: int, uptime: float) -> float:
+        """Return the time until `meter` allows a new connection for an exchange of `wire_bytes`."""
+        wire_bytes += self.count_routing_bytes(uptime)
+        return meter.get_wait_seconds(wire_bytes, self.count_slack_bytes(meter))
+
+    def count_slack_bytes(self, meter: WireMeter) -> int:
+        """Return the bytes that the retransmissions of the current or last peer can take."""
+        return compute_retransmission_bytes(meter.daily_bytes, self._is_gateway)
+
+    def count_overhead_bytes(self) -> int:
+        """Return what the current connection needs beyond one with a gateway over IPv4."""
+        return self._socket.count_overhead_bytes() if self._socket else 0
+
+    def can_afford_upload(self, size: int) -> bool:
+        """Return whether the meter can pay for `size` payload bytes, after `commit_bytes`."""
+        overhead_bytes = EXCHANGE_WIRE_BYTES if self.is_connected() else CHECK_IN_WIRE_BYTES
+        return self._socket is None or self._socket.can_afford_request(size, overhead_bytes)
 
     def connect(self, meter: WireMeter, wire_bytes: int, host: Host) -> None:
         """Open a new connection if `wire_bytes` fit. `host` is polled before each blocking step."""
@@ -180,11 +202,13 @@ class Transport:
             timeouts = timeouts._replace(minimum_seconds=_SPARE_HANDSHAKE_SECONDS)
         self._spare_address_count = 0
         try:
-            self._socket = MeteredSocket(raw_socket, meter, timeouts, host)
+            self._socket = MeteredSocket(raw_socket, meter, timeouts, host, self._is_gateway)
         except OSError:
             raw_socket.close()
             raise
-        self._socket.connect(address, wire_bytes, _HANDSHAKE_RESPONSE_BYTES)
+        self._socket.connect(address, wire_bytes)
+        self._is_gateway = self._socket.is_gateway
+        meter.require_bytes(wire_bytes, self.count_slack_bytes(meter))
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)

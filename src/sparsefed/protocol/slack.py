@@ -1,19 +1,38 @@
 """The part of a daily budget that both sides leave for packets that the device cannot refuse.
 
-A gateway whose packets are not acknowledged retransmits one segment at doubling intervals. It stops
-after a count that depends on the budget, so that the device can reserve the bytes.
+A peer whose packets are not acknowledged retransmits one segment at doubling intervals. A gateway
+stops after a count that depends on the budget. Any other peer, such as a load balancer or a proxy,
+stops when its kernel does. The device limits their size with the maximum segment size that it
+announces, and never spends the bytes that they can take.
 """
 
 RETRANSMISSION_WIRE_BYTES = 1_600
 """A full segment, and the reset or acknowledgement that answers it."""
+FULL_SEGMENT_BYTES = 1_448
+"""The TCP payload of an IPv4 packet of 1,500 bytes with timestamps."""
+MINIMUM_DAILY_BYTES = 7_000
+"""Below this, the retransmissions of a handshake and a request alone can exceed the slack."""
+GATEWAY_WINDOW_BYTES = 56_000
+"""The TCP_WINDOW_CLAMP of a gateway that limits its retransmissions. Linux's default is larger."""
 
 _MAXIMUM_MARGIN_BYTES = 131_072
 _DAILY_BYTES_PER_RETRANSMISSION = 25_000
 _MINIMUM_RETRANSMISSION_COUNT = 3
-# A loss probe and Linux's default `tcp_retries2`, which a load balancer or a proxy may use.
+# A loss probe and Linux's default `tcp_retries2`.
 _MAXIMUM_RETRANSMISSION_COUNT = 16
 _MINIMUM_RETRANSMISSION_TIMEOUT_SECONDS = 0.2
-_MAXIMUM_DOWNLOAD_SLACK_DIVISOR = 5
+_RETRANSMISSION_HEADER_BYTES = RETRANSMISSION_WIRE_BYTES - FULL_SEGMENT_BYTES
+# The device repeats its FIN, and a gateway that has given up resets each delayed packet.
+_ABORT_BYTES = 700
+# The most retransmissions take a third of the budget, unless that needs even smaller segments,
+# whose headers would cost more than they save.
+_SLACK_DIVISOR = 3
+_MINIMUM_SEGMENT_BYTES = 240
+# A budget keeps 4,400 bytes for a contact. Each further 600 pay for a minimal retransmission and
+# for their share of a day's versions.
+_CONTACT_BYTES = 4_400
+_DAILY_BYTES_PER_MINIMAL_RETRANSMISSION = 600
+_SLACK_DIVISOR_BELOW_MINIMUM = 5
 
 
 def compute_margin_bytes(daily_bytes: int) -> int:
@@ -22,9 +41,17 @@ def compute_margin_bytes(daily_bytes: int) -> int:
     return min(max(daily_bytes // 32, one_segment), _MAXIMUM_MARGIN_BYTES)
 
 
-def count_retransmissions(daily_bytes: int) -> int:
-    """Return how often a gateway may repeat a segment for a device that has `daily_bytes`."""
-    count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
+def is_gateway_window(window_bytes: int) -> bool:
+    """Return whether a SYN-ACK's window is a gateway's, which Linux rounds down to segments."""
+    return 0 <= GATEWAY_WINDOW_BYTES - window_bytes < FULL_SEGMENT_BYTES
+
+
+def count_retransmissions(daily_bytes: int, is_gateway: bool = True) -> int:
+    """Return how many retransmissions of its peer a device with `daily_bytes` leaves room for."""
+    if is_gateway:
+        count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
+    else:
+        count = (daily_bytes - _CONTACT_BYTES) // _DAILY_BYTES_PER_MINIMAL_RETRANSMISSION
     return min(max(count, _MINIMUM_RETRANSMISSION_COUNT), _MAXIMUM_RETRANSMISSION_COUNT)
 
 
@@ -37,8 +64,25 @@ def compute_user_timeout_seconds(daily_bytes: int) -> float:
     return _MINIMUM_RETRANSMISSION_TIMEOUT_SECONDS * ((1 << count_retransmissions(daily_bytes)) - 3)
 
 
-def compute_download_slack_bytes(daily_bytes: int) -> int:
+def compute_segment_bytes(daily_bytes: int) -> int:
+    """Return the largest TCP payload of an IPv4 packet for a device that has `daily_bytes`."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:  # An earlier release's budget cannot pay for the headers.
+        return FULL_SEGMENT_BYTES
+    wire_bytes = daily_bytes // _SLACK_DIVISOR // _MAXIMUM_RETRANSMISSION_COUNT
+    size = wire_bytes - _RETRANSMISSION_HEADER_BYTES
+    return min(max(size, _MINIMUM_SEGMENT_BYTES), FULL_SEGMENT_BYTES)
+
+
+def compute_retransmission_bytes(daily_bytes: int, is_gateway: bool = True) -> int:
+    """Return the bytes that must be left after every step of a connection."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:
+        return daily_bytes // _SLACK_DIVISOR_BELOW_MINIMUM
+    wire_bytes = compute_segment_bytes(daily_bytes) + _RETRANSMISSION_HEADER_BYTES
+    gateway_bytes = count_retransmissions(daily_bytes) * wire_bytes + _ABORT_BYTES
+    return max(count_retransmissions(daily_bytes, is_gateway) * wire_bytes, gateway_bytes)
+
+
+def compute_download_slack_bytes(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return the bytes that must be left after a download, of which the margin is a part."""
-    size = count_retransmissions(daily_bytes) * RETRANSMISSION_WIRE_BYTES
-    size = min(size, daily_bytes // _MAXIMUM_DOWNLOAD_SLACK_DIVISOR)
+    size = compute_retransmission_bytes(daily_bytes, is_gateway)
     return max(size, compute_margin_bytes(daily_bytes))

@@ -69,6 +69,14 @@ def create_interface(address, mtu=1_500, has_ipv6=False):
     return descriptor
 
 
+def limit_retransmission_timeout():
+    """Make the calling thread's namespace send all its retransmissions in 15 s, not 15 minutes."""
+    path = Path("/proc/sys/net/ipv4/tcp_rto_max_ms")
+    if not path.exists():
+        pytest.skip("tcp_rto_max_ms needs Linux 6.15")
+    path.write_text("1000")
+
+
 def read_interface_bytes():
     """Return the kernel's count of bytes in both directions, in the calling thread's namespace."""
     lines = Path("/proc/thread-self/net/dev").read_text().splitlines()

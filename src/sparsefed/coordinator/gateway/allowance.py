@@ -2,9 +2,15 @@
 
 import math
 
-from sparsefed.budget.costs import PAYLOAD_EXPANSION, compute_mean_upload_bytes
+from sparsefed.budget.costs import (
+    CONTACT_OVERHEAD_BYTES,
+    PAYLOAD_EXPANSION,
+    compute_contact_bytes,
+    compute_mean_upload_bytes,
+    compute_payload_expansion,
+)
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.gateway.ledger import get_spent_bytes
+from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_spent_bytes
 from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
@@ -17,26 +23,33 @@ from sparsefed.units import SECONDS_PER_DAY
 # With the reply around it, this is one segment. The forecaster's manifest has about 850 bytes.
 _SMALL_MANIFEST_BYTES = 1_200
 _OFFER_FRAMING_BYTES = 350
+_OPTIONAL_UPLOAD_SHARE = 0.9
 
 
 def compute_wire_limit(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, reserve: float = 0.0
 ) -> int:
-    """Return the payload bytes that the device's wire meter allows in this contact."""
+    """Return the payload bytes that the device's wire meter allows in this contact.
+
+    The limit assumes full segments and no slack. A device fits its update to what it has left.
+    """
     plan = context.view.control.plan
     spent_bytes = get_spent_bytes(record.ledger, check_in)
     wire_bytes = plan.daily_bytes - spent_bytes - plan.contact_overhead_bytes
     return math.floor((wire_bytes - reserve) / PAYLOAD_EXPANSION)
 
 
-def compute_download_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:
-    """Return the bytes that a response may carry, so that their retransmissions fit too.
-
-    The check-in has counted the meter's margin. An upload may use the rest of the slack afterwards.
-    """
+def compute_download_limit(
+    context: RequestContext, record: DeviceRecord, check_in: CheckIn, reserve: float = 0.0
+) -> int:
+    """Return the payload bytes that fit with their headers and retransmissions; may be negative."""
     daily_bytes = context.view.control.plan.daily_bytes
-    reserve = compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
-    return max(compute_wire_limit(context, record, check_in, reserve), 0)
+    expansion = compute_payload_expansion(daily_bytes)
+    # The check-in has counted the meter's margin.
+    reserve += compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
+    reserve += compute_contact_bytes(0, expansion) - CONTACT_OVERHEAD_BYTES
+    limit = compute_wire_limit(context, record, check_in, reserve)
+    return math.floor(limit * (PAYLOAD_EXPANSION / expansion))
 
 
 def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:
@@ -48,7 +61,7 @@ def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in:
     daily_bytes = context.view.control.plan.daily_bytes
     packet_bytes = compute_margin_bytes(daily_bytes) // (count_retransmissions(daily_bytes) + 1)
     small_bytes = min(packet_bytes - _OFFER_FRAMING_BYTES, _SMALL_MANIFEST_BYTES)
-    return max(compute_download_limit(context, record, check_in), small_bytes)
+    return max(compute_download_limit(context, record, check_in), small_bytes, 0)
 
 
 def compute_payload_limits(
@@ -70,10 +83,11 @@ def compute_payload_limits(
         later_contact_count * _estimate_contact_bytes(context, record, shell) if shell else 0
         for shell in range(shell_count)
     ]
-    return [
-        min(ledger_bytes, compute_wire_limit(context, record, check_in, reserve))
-        for reserve in reserves
-    ]
+    limits = [compute_download_limit(context, record, check_in, reserve) for reserve in reserves]
+    if not record.ledger.charged_bytes and get_dated_bytes(record.ledger) < CONTACT_OVERHEAD_BYTES:
+        # No later day has more room than this first contact, so the device may omit values.
+        limits[0] += math.floor(_OPTIONAL_UPLOAD_SHARE * plan.shells[0].upload_bytes)
+    return [min(ledger_bytes, limit) for limit in limits]
 
 
 def _estimate_contact_bytes(

@@ -279,7 +279,7 @@ def _repeat_transfer(
     shells = check_in.shells[: context.get_shell_count(record)]
     # A repeat is free in the ledger, but the failed attempts have cost the device wire bytes.
     wire_limit = allowance.compute_wire_limit(context, record, check_in)
-    response_limit = allowance.compute_download_limit(context, record, check_in)
+    response_limit = max(allowance.compute_download_limit(context, record, check_in), 0)
     rejected = context.rejected
     parts, current_count = resume_download(head, rejected, shells, transfer.parts, response_limit)
     if parts:

@@ -21,6 +21,7 @@ from sparsefed.coordinator.gateway.http_connection import HttpConnection
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
 from sparsefed.network.tls_stream import TlsStream
+from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES
 
 MAXIMUM_CONNECTION_COUNT = 16_384
 # An agent has one request at a time. The older ones are those of connections that it has lost.
@@ -56,6 +57,8 @@ async def serve_devices(
 
     `on_activity` is called for each new connection and each authenticated request.
     """
+    # The window of the SYN-ACK tells a device that no load balancer or proxy is its TCP peer.
+    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, GATEWAY_WINDOW_BYTES)
     listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
     try:
         with accept_connections(

@@ -63,8 +63,9 @@ class FirstBoot:
             busy_deadline = schedule.get_busy_deadline()
             while host.is_busy() and host.get_uptime() < busy_deadline:
                 yield host.get_uptime() + BUSY_POLL_SECONDS
-            routing_bytes = self._transport.count_routing_bytes(host.get_uptime())
-            while wait_seconds := meter.get_wait_seconds(CREDENTIAL_WIRE_BYTES + routing_bytes):
+            while wait_seconds := self._transport.compute_wait_seconds(
+                meter, CREDENTIAL_WIRE_BYTES, host.get_uptime()
+            ):
                 yield host.get_uptime() + min(wait_seconds, _METER_SAVE_SECONDS)
                 meter.save()
             earlier_bytes = meter.get_spent_bytes()
