@@ -1,5 +1,6 @@
 """The JSON endpoints of the operator API. Every one is idempotent."""
 
+import asyncio
 import io
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
@@ -65,6 +66,8 @@ class OperatorHandlers:
         self._context = context
         self._node = node
         self._fleet = fleet
+        # Computing a lattice takes several times its size in memory.
+        self._lattice_lock = asyncio.Lock()
         self._registrar = Registrar(context)
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -240,9 +243,10 @@ class OperatorHandlers:
 
     async def get_lattice(self, request: web.Request) -> web.Response:
         version = int(request.match_info["version"])
-        check_version_is_retained((await read_view(self._context)).head, version)
         buffer = io.BytesIO()
-        np.save(buffer, await DifferenceStore(self._context).read_lattice(version))
+        async with self._lattice_lock:
+            check_version_is_retained((await read_view(self._context)).head, version)
+            np.save(buffer, await DifferenceStore(self._context).read_lattice(version))
         return web.Response(body=buffer.getvalue())
 
     async def list_staged_updates(self, request: web.Request) -> web.Response:
