@@ -13,6 +13,7 @@ from sparsefed.cluster.node.checksummed_json import (
     read_checksummed_json,
     write_checksummed_json,
 )
+from sparsefed.errors import InputError
 
 # Smaller changes are not worth a write.
 _TOLERANCE_SECONDS = 0.01
@@ -29,7 +30,7 @@ class Baselines:
         self._path = path
         self._seconds: dict[str, float] = {}
         self._write: asyncio.Task[None] | None = None
-        with suppress(CorruptFileError):
+        with suppress(CorruptFileError, InputError):
             if stored := read_checksummed_json(path, _StoredBaselines):
                 self._seconds = stored.seconds
 

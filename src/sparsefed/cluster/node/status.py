@@ -21,6 +21,8 @@ from sparsefed.version import UNREPORTED_VERSION, VERSION
 _MAXIMUM_ROUND_TRIP_SECONDS = 1.5
 # A request on a new connection takes three round trips, and a node may be 0.3 s away.
 _STATUS_TIMEOUT_SECONDS = 2.0
+# Longer than a reboot, so that the first machines to return do not become the majority.
+_STOPPED_NODE_SECONDS = 600.0
 
 
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -104,3 +106,27 @@ async def read_node_clocks(node: Node, stores: Stores) -> dict[str, ClockReading
         age = now - arrival_time
         readings[name] = ClockReading(status.boot_id, status.uptime + age, status.wall_time + age)
     return readings
+
+
+class NodeClockReader:
+    """Omits stopped nodes without a vote: the cluster runs without them, and so must its clock."""
+
+    def __init__(self, node: Node, stores: Stores) -> None:
+        self._node = node
+        self._stores = stores
+        self._failure_uptimes: dict[str, float] = {}
+        """For each unreachable node without a vote, this machine's uptime at its first failure."""
+
+    async def read_clocks(self) -> dict[str, ClockReading | None]:
+        readings = await read_node_clocks(self._node, self._stores)
+        uptime = read_local_clocks().uptime
+        self._failure_uptimes = {
+            member.name: self._failure_uptimes.get(member.name, uptime)
+            for member in self._node.membership.load().nodes
+            if not member.voter and readings.get(member.name) is None
+        }
+        return {
+            name: reading
+            for name, reading in readings.items()
+            if uptime < self._failure_uptimes.get(name, uptime) + _STOPPED_NODE_SECONDS
+        }

@@ -22,7 +22,7 @@ from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials
 from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, RECOVERED_PHASES, Event, Phase
 from sparsefed.cluster.node.merge_peers import RingMergePeers
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
-from sparsefed.cluster.node.status import list_nodes, read_node_clocks
+from sparsefed.cluster.node.status import NodeClockReader, list_nodes
 from sparsefed.cluster.node.stores import ReplicatedStores, Stores, open_stores, read_membership
 from sparsefed.cluster.rotation.certificate_route import NodeCertificates
 from sparsefed.cluster.rotation.configuration_state import (
@@ -177,7 +177,7 @@ def _create_clock_driver(
 ) -> tuple[ClockDriver, list[web.RouteDef]]:
     """Return the driver, and the operator routes that it needs."""
     if node.cluster_config.simulated_start_time is None:
-        return WallClockDriver(context, partial(read_node_clocks, node, stores)), []
+        return WallClockDriver(context, NodeClockReader(node, stores).read_clocks), []
     driver = SimulatedClockDriver(context)
     return driver, list_simulation_routes(driver.barrier)
 
