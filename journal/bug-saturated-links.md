@@ -24,3 +24,7 @@ Exempting a saturated link would not do: a partition under steady load also coun
 start again at each sample in which a probe waited throughout and the link still carried 70% of its peak. In a partition the
 traffic between the nodes ends, so it is found as early as before. If devices alone keep up that rate, it takes 2 s.
 Tests: `test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated`, `test_partition_under_load_isolates_a_node`.
+
+**What remains.** At 10 Mbit/s with 180 devices, every request got 200. At 5 Mbit/s with 300, on a busy machine, no node was slow or
+isolated in two runs, against two isolations in one run before. But the queues dropped 3 to 7% of the packets, and etcd then gave no
+answer for over 2 s. So 4 and 6% of the requests got 503, and the lease, which expires after 3 s, moved once or twice a run.
