@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 from contextlib import AsyncExitStack, closing
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -60,7 +61,9 @@ class BlobServer:
             frozenset(leaving_names),
             frozenset(server.name for server in servers[: 2 * tolerated_loss_count + 1]),
         )
-        self.store = ReplicatedBlobStore(self.name, self.local_node, lambda: placement)
+        self.store = ReplicatedBlobStore(
+            self.name, self.local_node, lambda: placement, AsyncMock(return_value=placement)
+        )
 
     async def repair(self, pointers, watermarks=None, verify_existing=False):
         async def list_live_blobs():

@@ -6,7 +6,7 @@ The write quorum consists of voters, so that every majority of the voters can re
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -68,11 +68,19 @@ class Placement:
 
 
 class ReplicatedBlobStore:
-    """A `BlobStore` on the nodes of `get_placement`, of which `node_name` is `local_node`."""
+    """A `BlobStore` on the nodes of `get_placement`, of which `node_name` is `local_node`.
+
+    `get_placement` may be out of date, so each write confirms its quorum with `read_placement`.
+    """
 
     def __init__(
-        self, node_name: str, local_node: LocalBlobNode, get_placement: Callable[[], Placement]
+        self,
+        node_name: str,
+        local_node: LocalBlobNode,
+        get_placement: Callable[[], Placement],
+        read_placement: Callable[[], Awaitable[Placement]],
     ) -> None:
+        self._read_placement = read_placement
         self._node_name = node_name
         self._local_node = local_node
         self._get_placement = get_placement
@@ -80,12 +88,23 @@ class ReplicatedBlobStore:
         self._writes: dict[str, dict[asyncio.Task[Replica], tuple[float, int]]] = defaultdict(dict)
 
     async def write(self, kind: str, version: int, data: BlobData) -> BlobPointer:
-        size = memoryview(data).nbytes
-        if size <= INLINE_DIGEST_BYTES:
+        if memoryview(data).nbytes <= INLINE_DIGEST_BYTES:
             key = create_blob_key(kind, version, data)
         else:
             key = await asyncio.to_thread(create_blob_key, kind, version, data)
-        placement = self._get_placement()
+        current_placement = asyncio.ensure_future(self._read_placement())
+        try:
+            pointer = await self._write_replicas(key, data, self._get_placement())
+            placement = await current_placement
+        finally:
+            current_placement.add_done_callback(discard_outcome)
+            current_placement.cancel()
+        if len(pointer.replicas) <= placement.tolerated_loss_count:
+            return await self._write_replicas(key, data, placement)
+        return pointer
+
+    async def _write_replicas(self, key: str, data: BlobData, placement: Placement) -> BlobPointer:
+        size = memoryview(data).nbytes
         quorum = placement.tolerated_loss_count + 1
         holders = placement.list_holders(self._node_name)
         writes: dict[str, asyncio.Task[Replica]] = {}

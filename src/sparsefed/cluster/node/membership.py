@@ -58,6 +58,13 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
         return (sum(node.voter for node in self.remaining_nodes) - 1) // 2
 
 
+async def read_stored_membership(metadata: MetadataStore) -> Membership:
+    (entry,) = await metadata.read([MEMBERSHIP_KEY])
+    if entry is None:
+        raise MetadataUnavailableError("the voters have not stored the membership yet")
+    return Membership.from_entry(entry)
+
+
 def describe_refused_edit(node: NodeConfig, membership: Membership) -> str | None:
     """Return why the entry `node` of cluster.toml does not fit `membership`, if it does not."""
     member = next((item for item in membership.nodes if item.name == node.name), node)
@@ -119,10 +126,7 @@ class MembershipCache:
     async def refresh(self, metadata: MetadataStore) -> Membership:
         """Return the current membership, and store it."""
         cached = self.load()
-        (entry,) = await metadata.read([MEMBERSHIP_KEY])
-        if entry is None:
-            raise MetadataUnavailableError("the voters have not stored the membership yet")
-        membership = Membership.from_entry(entry)
+        membership = await read_stored_membership(metadata)
         # The read is linearizable, so within one history it is at least as new as `cached`.
         if membership != cached and membership.revision <= cached.revision:
             self.save(membership)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import lru_cache, partial
 
 from sparsefed.cluster.config.tls import create_blob_context
-from sparsefed.cluster.node.membership import Membership
+from sparsefed.cluster.node.membership import Membership, read_stored_membership
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
@@ -92,8 +92,10 @@ def _create_replicated_stores(node: Node, blob_client: BlobClient) -> Replicated
     def get_placement() -> Placement:
         return create_placement(node.membership.load())
 
-    blobs = ReplicatedBlobStore(node.name, local_blobs, get_placement)
+    async def read_placement() -> Placement:
+        return create_placement(await read_stored_membership(metadata))
+
     client = node.create_etcd_client()
-    return ReplicatedStores(
-        EtcdStore(client), blobs, local_blobs, client, blob_client, get_placement
-    )
+    metadata = EtcdStore(client)
+    blobs = ReplicatedBlobStore(node.name, local_blobs, get_placement, read_placement)
+    return ReplicatedStores(metadata, blobs, local_blobs, client, blob_client, get_placement)

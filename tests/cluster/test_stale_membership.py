@@ -1,0 +1,36 @@
+"""A node whose copy of the membership is old still writes enough replicas."""
+
+from sparsefed.cluster.etcd.administration import add_node
+from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership
+from sparsefed.coordinator.state.records import SEGMENT_PREFIX, Segment, decode_value
+from sparsefed.local_cluster.launcher import create_local_node
+from sparsefed.operations.client import OperatorClient
+from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.metadata import get_prefix_end
+from tests.storage.test_etcd_integrity import pause_process
+from tests.support.etcd import connect_etcd, retry_until_available
+from tests.support.polling import wait_until
+from tests.support.scripted_fleet import run_fleet
+
+
+async def test_update_has_three_replicas_after_the_fifth_voter_is_added(tmp_path):
+    with run_fleet(tmp_path, 2, 2, node_count=3, real_round_seconds=3600) as fleet:
+        cluster, device = fleet.cluster, fleet.devices[0]
+        cluster.apply_config(add_node(cluster.config, create_local_node("node3")))
+        cluster.wait_until_ready()
+        config = cluster.config
+        device.address = config.get_node("node0").device_address
+        device.train()
+        addresses = [config.get_node("node1").operator_address]
+        credentials = config.load_authority("operator"), config.load_operator_token()
+
+        # Only the storage process refreshes the copy in the background.
+        with pause_process(cluster.nodes["node0"], "storage"):
+            with OperatorClient(addresses, *credentials) as client:
+                client.request("POST", ADD_NODE_PATH, create_local_node("node4"), Membership)
+            wait_until(device.try_upload)
+
+        async with connect_etcd(cluster) as client:
+            key_range = SEGMENT_PREFIX, get_prefix_end(SEGMENT_PREFIX)
+            [entry] = await retry_until_available(lambda: EtcdStore(client).read_range(*key_range))
+        assert len(decode_value(Segment, entry.value).blob.replicas) == 3
