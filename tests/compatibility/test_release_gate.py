@@ -20,7 +20,9 @@ MEMBERS = tuple(create_node_config(f"node{i}", "127.0.0.1", 1000 + 10 * i) for i
 def test_release_is_active_only_after_the_last_member_has_registered(tmp_path):
     async def register_node(name, metadata):
         cache = MembershipCache(tmp_path / f"{name}.json", MEMBERS)
-        node = SimpleNamespace(name=name, membership=cache, state=SimpleNamespace(incarnation=0))
+        [config] = [member for member in MEMBERS if member.name == name]
+        state = SimpleNamespace(incarnation=0)
+        node = SimpleNamespace(name=name, config=config, membership=cache, state=state)
         await _apply_membership(node, metadata, asyncio.Event())
         return await is_release_active(metadata, RELEASE_0_3)
 
