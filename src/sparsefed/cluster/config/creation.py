@@ -60,7 +60,9 @@ def create_cluster(
             **options,
         }
     )
-    check_upload_budget(create_plan(manifest, config.settings, {}))
+    plan = create_plan(manifest, config.settings, {})
+    if credential_source is None:  # A moved cluster gets its settings from the backup.
+        check_upload_budget(plan)
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
