@@ -11,7 +11,7 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock
+from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock, ConfigurationState
 from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
@@ -66,8 +66,15 @@ class RestoreResult(NamedTuple):
     """Those that were revoked because of the argument `revocations`."""
 
 
-def create_backup(client: OperatorClient, path: Path) -> ClusterView:
-    """Write everything that the cluster has acknowledged to `path`, and return that state."""
+def create_backup(
+    client: OperatorClient,
+    path: Path,
+    check_directory: Callable[[ConfigurationState], bool] = bool,
+) -> ClusterView:
+    """Write everything that the cluster has acknowledged to `path`, and return that state.
+
+    The cluster keeps asking for a backup if `check_directory` returns False.
+    """
     route = f"/v1/backups/{secrets.token_hex(16)}"
     start_version = client.request_binary("PUT", route, None, int)
     saved_configuration = None
@@ -81,7 +88,8 @@ def create_backup(client: OperatorClient, path: Path) -> ClusterView:
         index = BackupIndex("the new backup", contents.header)
         parts = index.verify_parts(_download_parts(client, route, contents))
         write_archive(path, parts, contents.header.required_release)
-        saved_configuration = contents.header.configuration
+        if (configuration := contents.header.configuration) and check_directory(configuration):
+            saved_configuration = configuration
     finally:
         # The hold then expires by itself, or a later backup has recorded its configuration.
         with contextlib.suppress(ClusterUnavailableError, ChangeConflictError):
