@@ -2,6 +2,7 @@
 
 import http.client
 import random
+import socket
 import ssl
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -14,6 +15,8 @@ LAST_CHANGE_PATH = "/v1/last-change"
 
 _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.1
+# With megabytes in the kernel's buffer, a slow link would look like a silent node.
+_MAXIMUM_UNSENT_BYTES = 2**16
 # Longer than a leader failover, so that waiting for one causes no extra requests.
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 # A rotation saves the new token just after it takes effect.
@@ -143,9 +146,18 @@ class FailoverConnection:
     ) -> bytes:
         if connection.sock is None:
             connection.connect()
+        connection.sock.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAXIMUM_UNSENT_BYTES
+        )
         connection.sock.settimeout(timeout_seconds)
         common = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
-        connection.request(method, path, body, {**common, **headers})
+        if body and len(body) > _MAXIMUM_UNSENT_BYTES:  # The timeout applies to each whole write.
+            view, common["Content-Length"] = memoryview(body), str(len(body))
+            starts = range(0, len(body), _MAXIMUM_UNSENT_BYTES)
+            chunks = (view[start : start + _MAXIMUM_UNSENT_BYTES] for start in starts)
+            connection.request(method, path, chunks, {**common, **headers})
+        else:
+            connection.request(method, path, body, {**common, **headers})
         response = connection.getresponse()
         content = response.read()
         if response.status == HTTPStatus.OK:

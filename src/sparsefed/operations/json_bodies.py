@@ -24,10 +24,14 @@ async def read_json_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
     return await read_body(request, lambda data: msgspec.json.decode(data, type=body_type))
 
 
-async def read_body(request: web.Request, decode: Callable[[bytes], BodyT]) -> BodyT:
+async def read_body(
+    request: web.Request,
+    decode: Callable[[bytes], BodyT],
+    minimum_bytes_per_second: int = _MINIMUM_BYTES_PER_SECOND,
+) -> BodyT:
     size = min(request.content_length or 0, request.client_max_size)
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_SECONDS + size / _MINIMUM_BYTES_PER_SECOND):
+        async with asyncio.timeout(BODY_TIMEOUT_SECONDS + size / minimum_bytes_per_second):
             return decode(await request.read())
     except (TimeoutError, ConnectionError, web.RequestPayloadError) as error:
         raise web.HTTPRequestTimeout(text="the request's body did not arrive") from error

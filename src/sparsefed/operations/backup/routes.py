@@ -34,6 +34,8 @@ from sparsefed.version import VERSION_CODE
 BodyT = TypeVar("BodyT")
 
 _CHUNK_BYTES = 1 << 20
+# A restore's parallel requests share one link.
+_MINIMUM_BYTES_PER_SECOND = 5_000
 
 _logger = structlog.get_logger()
 
@@ -166,7 +168,9 @@ class BackupRoutes:
 
 async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:
     request = request.clone(client_max_size=messages.MAXIMUM_PART_BYTES)
-    return await read_body(request, msgspec.msgpack.Decoder(body_type).decode)
+    return await read_body(
+        request, msgspec.msgpack.Decoder(body_type).decode, _MINIMUM_BYTES_PER_SECOND
+    )
 
 
 async def _send_response(request: web.Request, body: object) -> web.StreamResponse:
