@@ -15,6 +15,7 @@ boot from that state. A writable directory that is restored to before its first 
 that may make a contact on that boot therefore makes it on each repeat. Only making every boot earn its bytes with uptime
 would bound them. That was rejected without a trial: with the rule for a lost meter, each new device would wait 38 minutes at
 10 MB and a day below 520,000 bytes, and for snapshots so would each reboot.
+[The coordinator limits](bug-replayed-download.md) what such a device costs.
 
 **Tests.** `test_copy_from_the_same_tick_of_the_clock_is_noticed`,
 `test_anchor_of_an_earlier_copy_is_durably_renewed_before_bytes_move`.

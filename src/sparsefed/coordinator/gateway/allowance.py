@@ -49,7 +49,7 @@ def compute_download_limit(
     reserve += compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
     reserve += compute_contact_bytes(0, expansion) - CONTACT_OVERHEAD_BYTES
     limit = compute_wire_limit(context, record, check_in, reserve)
-    return math.floor(limit * (PAYLOAD_EXPANSION / expansion))
+    return math.floor(limit * (PAYLOAD_EXPANSION / expansion)) - record.ledger.replayed_bytes
 
 
 def compute_offer_limit(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> int:

@@ -11,6 +11,8 @@ MAXIMUM_REPEAT_COUNT = 8
 """Free repeats of one transfer. The limit stops a device in a crash loop."""
 # A wire meter reserves at most 11% of the budget that it knows.
 _MAXIMUM_RESERVE_SHARE = 0.125
+# A handshake and a check-in cost more, and a name lookup after a restart costs less.
+_MINIMUM_ATTEMPT_BYTES = 1_000
 
 
 def advance_day(ledger: Ledger, day: int) -> Ledger:
@@ -57,6 +59,9 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
         # A meter above the budget permits no contact, so only the next day's first one reports it.
         excess_bytes = check_in.spent_bytes - check_in.carried_bytes - ledger.previous_limit_bytes
         ledger = replace(ledger, previous_overrun_bytes=max(excess_bytes, 0))
+    if _is_replay(ledger, check_in):
+        download_bytes = sum(part.length for part in ledger.transfer.parts)
+        ledger = replace(ledger, replayed_bytes=ledger.replayed_bytes + download_bytes)
     counted = replace(
         ledger,
         metered_bytes=spent_bytes,
@@ -79,6 +84,18 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
         unmetered_bytes=ledger.unmetered_bytes + CONTACT_OVERHEAD_BYTES,
         is_meter_lost=is_lost or ledger.is_meter_lost,
     )
+
+
+def _is_replay(ledger: Ledger, check_in: CheckIn) -> bool:
+    """Return whether a transfer is repeated by a meter that has not counted its last attempt.
+
+    A delayed duplicate looks the same, so this limits downloads but is no proof of a lost state.
+    """
+    if not is_repeat(ledger, check_in.transfer_number) or not ledger.metered_bytes:
+        return False
+    spent_bytes = get_spent_bytes(ledger, check_in)
+    dated_growth = spent_bytes - check_in.carried_bytes - get_dated_bytes(ledger)
+    return max(spent_bytes - ledger.metered_bytes, dated_growth) < _MINIMUM_ATTEMPT_BYTES
 
 
 def get_dated_bytes(ledger: Ledger) -> int:

@@ -330,7 +330,7 @@ class Ledger(Record, frozen=True):
     transfer_day: int = -1
     transfer: Transfer = Transfer()
     metered_bytes: int = 0
-    """The highest count that the device's wire meter has reported. No decision depends on it."""
+    """The highest count that the device's wire meter has reported."""
     unmetered_bytes: int = 0
     """An estimate of the wire bytes that a lost or restored meter no longer counts."""
     reserved_bytes: int = 0
@@ -347,6 +347,8 @@ class Ledger(Record, frozen=True):
     may_reset_meter: bool = False
     """Whether the last counted check-in may be of a lost or restored meter, which the reply sets
     to the budget. The coordinator cannot recognize every such meter."""
+    replayed_bytes: int = 0
+    """Download bytes that the device may have received before its meter was restored."""
 
 
 class Receipt(Record, frozen=True):
