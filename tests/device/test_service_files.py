@@ -47,10 +47,21 @@ def test_procd_service_keeps_the_enrollment_across_a_sysupgrade(tmp_path):
     assert (tmp_path / "keep.d" / "sparsefed").read_text() == "/etc/sparsefed/\n"
 
 
-def test_systemd_service_can_write_its_forecast_file():
+def read_systemd_service():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read_string((DEPLOY_DIRECTORY / "sparsefed-device.service").read_text())
-    service = unit["Service"]
+    return unit["Service"]
+
+
+def test_systemd_service_allows_half_of_every_tier():
+    limit = read_systemd_service()["MemoryMax"]
+    assert limit.endswith("%")
+    # The kernel and the firmware can reserve 15% of the memory.
+    assert 50 <= 0.85 * int(limit.removesuffix("%")) < 60
+
+
+def test_systemd_service_can_write_its_forecast_file():
+    service = read_systemd_service()
     forecast_path = parse_device_arguments(service["ExecStart"]).forecast_file
     # ProtectSystem makes the rest of /run read-only.
     assert forecast_path.parent == Path("/run", service["RuntimeDirectory"])
