@@ -7,9 +7,11 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.progress import Progress, advance_progress
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, apply_changes
+from sparsefed.device.state.parity_frames import BLOCK_BYTES
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY
+from tests.device.test_state import create_agent, train
 
 FLEET = {128: 40, 256: 35, 512: 25}
 SMALL_MANIFEST = create_manifest(ForecasterConfig(162_500))
@@ -94,6 +96,18 @@ def test_first_day_update_is_a_small_part_of_what_a_device_stores(parameter_coun
         for pace in (Pace.FAST, Pace.NORMAL)
     )
     assert first_count <= max(normal_count, min(15_000, manifest.shell_bounds[1] // 15))
+
+
+@pytest.mark.parametrize("parameter_count", [300_000, 1_625_000, 5_000_000, 16_250_000])
+def test_first_day_enlarges_what_a_device_stores_only_by_its_update(parameter_count):
+    manifest, sizes = create_manifest(ForecasterConfig(parameter_count)), []
+    for pace in (Pace.FAST, Pace.NORMAL):
+        count = create_plan(manifest, Settings(), FLEET, pace=pace).shells[0].nonzero_count
+        agent = create_agent(manifest=manifest)
+        train(agent, 1e-4, shell_count=1, nonzero_count=count)
+        sizes.append((agent.storage.written_bytes["update"], len(agent.updates.read_payload())))
+    stored_growth, payload_growth = np.subtract(*sizes)
+    assert stored_growth < payload_growth + BLOCK_BYTES
 
 
 @pytest.mark.parametrize("daily_bytes", [40_000, 60_000, 100_000])

@@ -10,7 +10,9 @@ from sparsefed.device.transport import create_ssl_context
 from tests.support.etcd import create_local_cluster
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
-BURST_SIZE = 200
+# More than one gateway admits while its handshakes are unfinished.
+BURST_SIZE = 600
+TLS_HANDSHAKE_TYPE = b"\x16"
 
 
 @pytest.fixture
@@ -35,21 +37,20 @@ def test_burst_of_connections_is_shared(cluster, gateways):
             sum(item.raddr in clients for item in gateway.net_connections()) for gateway in gateways
         ]
 
-    def send_burst():
-        with ExitStack() as connections:
-            with ExitStack() as suspensions:
-                for gateway in gateways:
-                    gateway.suspend()
-                    suspensions.callback(gateway.resume)
-                clients = {
-                    connections.enter_context(socket.create_connection(address)).getsockname()
-                    for _ in range(BURST_SIZE)
-                }
-            wait_until(lambda: sum(count_connections(clients)) == BURST_SIZE)
-            return count_connections(clients)
-
-    # The kernel may not schedule one of the gateways during a burst.
-    assert any(min(send_burst()) >= BURST_SIZE / 4 for _ in range(50))
+    with ExitStack() as connections:
+        with ExitStack() as suspensions:
+            for gateway in gateways:
+                gateway.suspend()
+                suspensions.callback(gateway.resume)
+            clients = set()
+            for _ in range(BURST_SIZE):
+                client = connections.enter_context(socket.create_connection(address))
+                # An unfinished handshake occupies its gateway, however the kernel schedules both.
+                client.send(TLS_HANDSHAKE_TYPE)
+                clients.add(client.getsockname())
+        wait_until(lambda: sum(count_connections(clients)) == BURST_SIZE)
+        counts = count_connections(clients)
+    assert min(counts) >= BURST_SIZE / 4
 
 
 def test_each_gateway_can_hang(cluster, gateways):

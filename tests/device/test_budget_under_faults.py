@@ -157,6 +157,18 @@ SCENARIOS = {
         f"seed_{seed}": {"faults": draw_faults(seed), "loss": loss, "scenario": "training"}
         for seed, loss in enumerate([0.0, 0.02, 0.1])
     },
+    "seed_3_behind_a_load_balancer": {
+        "faults": draw_faults(3),
+        "loss": 0.02,
+        "scenario": "training",
+        "has_load_balancer": True,
+    },
+    "seed_4_with_ipv6": {
+        "faults": draw_faults(4),
+        "loss": 0.02,
+        "scenario": "training",
+        "has_ipv6": True,
+    },
 }
 
 

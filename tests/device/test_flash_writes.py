@@ -2,6 +2,7 @@
 
 import os
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -32,6 +33,12 @@ def create_trained_agent(update_count, manifest=MANIFEST):
     return agent
 
 
+def compute_entropy_bytes(values):
+    """Return the size below which no exact encoding of independent `values` can go."""
+    _, counts = np.unique(values, return_counts=True)
+    return -(counts * np.log2(counts / len(values))).sum() / 8
+
+
 def read_record(directory):
     return load_record(DirectoryStorage(directory), "record", PartialDownload, Observer())
 
@@ -50,6 +57,13 @@ def test_mass_reconciles_after_a_power_loss_at_any_write(contacts):
             agent = reboot(agent)
         agent.observer.assert_mass_reconciles(agent.updates)
     assert agent.observer.lost_names == []
+
+
+def test_dense_changes_write_under_a_fifth_more_than_their_entropy_across_rewrites():
+    agent = create_trained_agent(70, create_square_manifest(1224))
+    entropy_bytes = sum(map(compute_entropy_bytes, agent.observer.changes.values()))
+    assert agent.storage.written_bytes["update"] < 1.2 * entropy_bytes
+    agent.observer.assert_mass_reconciles(reboot(agent).updates)
 
 
 @pytest.mark.parametrize("tail", [b"\x01", bytes(4096), b"\x04\0\0\0" + b"garbage!"])
