@@ -561,3 +561,11 @@ def test_measurement_that_recurs_across_a_gap_names_no_series(read_lines):
     rows = zip((0, 1, 10, 11, 12, 13), (12, 11, 12, 11, 14, 13), strict=True)
     lines = [f"{START_TIME + 300 * row},{LOADS[row]},{clients}" for row, clients in rows]
     assert read_lines("time,load,clients", lines).row_count == 14
+
+
+@pytest.mark.parametrize("value_count", [8, 60, 2_000])
+@pytest.mark.parametrize("row_count", [12, 24, 288])
+def test_measurement_with_a_unit_names_no_series(read_lines, row_count, value_count):
+    for values in np.random.default_rng(0).integers(value_count, size=(30, row_count)):
+        lines = [f"{START_TIME + 300 * i},{i % 7},{value} MB" for i, value in enumerate(values)]
+        assert read_lines("time,load,free_memory", lines).row_count == row_count

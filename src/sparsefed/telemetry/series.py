@@ -59,6 +59,8 @@ class LabelEncoder:
             is_named = index in self._named_indices
             if np.sum(counts >= _MINIMUM_ROW_COUNT - is_named) < 2:
                 continue
+            if _has_excess_labels(times, column):
+                continue
             first, second = sorted(np.argsort(-counts, kind="stable")[:2])
             name = self._columns[index]
             # A text that recurs at most daily is part of the date, such as a weekday or an hour.
@@ -106,22 +108,39 @@ def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
     return bool(count >= minimum_count and min(interval, rare_interval) < interval_limit)
 
 
+def _compute_own_gaps(times: _Times, labels: NDArray[np.uint8]) -> _Times:
+    """Return the positive gaps between consecutive rows with the same label."""
+    order = np.lexsort((times, labels))
+    gaps = np.diff(times[order])[labels[order][1:] == labels[order][:-1]]
+    return gaps[gaps > 0]
+
+
+def _has_excess_labels(times: _Times, labels: NDArray[np.uint8]) -> bool:
+    """Return whether evenly spaced rows have far more labels than could take turns in them."""
+    gaps, own_gaps = np.diff(np.sort(times)), _compute_own_gaps(times, labels)
+    if not len(own_gaps) or gaps.min() <= 0.6 * (interval := np.median(gaps)):
+        return False
+    return bool(np.count_nonzero(np.bincount(labels)) > 2 * own_gaps.min() / interval + 0.5)
+
+
 def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: float) -> bool:
     """Return whether each label keeps one common interval, while others have rows within it.
 
     Missing rows do not change that. In a single series, a label soon has two adjacent rows.
     """
-    is_counted = labels != _OTHER_LABEL
-    times, labels = times[is_counted], labels[is_counted]
-    order = np.lexsort((times, labels))
-    own_gaps = np.diff(times[order])[labels[order][1:] == labels[order][:-1]]
-    if not len(own_gaps := own_gaps[own_gaps > 0]):
+    counts = np.bincount(labels)
+    if labels.max() == _OTHER_LABEL or counts[counts > 1].sum() < _MINIMUM_COVERAGE * len(labels):
+        return False  # A measurement with a unit repeats a few values by chance.
+    if not len(own_gaps := _compute_own_gaps(times, labels)):
         return False
     interval = np.median(own_gaps[own_gaps < 1.5 * own_gaps.min()])
     steps = own_gaps / interval
-    short_gap_count = np.sum(np.diff(np.unique(times)) < 0.6 * interval)
-    is_regular = np.all(np.abs(steps - steps.round()) <= 0.2)
-    return bool(is_regular and short_gap_count >= 2 and interval < interval_limit)
+    gaps = np.diff(np.unique(times))
+    if len(short_gaps := gaps[gaps < 0.6 * interval]) < 2 or interval >= interval_limit:
+        return False
+    # Each series needs a phase of its own within the interval.
+    has_phases = np.count_nonzero(counts) <= interval / np.median(short_gaps) + 0.5
+    return bool(has_phases and np.all(np.abs(steps - steps.round()) <= 0.2))
 
 
 def _has_repeated_label(pair: tuple[_Times, _Times]) -> bool:
