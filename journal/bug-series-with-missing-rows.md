@@ -12,10 +12,15 @@ that interval. Now 25 are read, and all but one of them have a series of fewer t
 
 **What stays.** A series of one row gives the same file as a state that is logged once.
 
-**Cost.** Of 3,000 files with one series of 8 to 40 rows and a random state, 25 are refused instead of 9, and 20 of those
+**Cost.** Of 3,000 files with one series of 8 to 40 rows and a random state, 19 are refused instead of 9, and 16 of those
 have 8 rows. The error names both readings.
 
 **Tests.** `test_short_series_with_missing_rows_are_named`. `test_series_of_one_row_is_named` is expected to fail.
 
 **Failed attempt.** Two rows first sufficed for a numeric column too. A client count then named series in 37 of 6,000 short
-files with gaps. With three rows it does in 3, and in none with 0.3.0 (`test_measurement_that_recurs_across_a_gap_names_no_series`).
+files with gaps. With three rows it does in 2, and in none with 0.3.0 (`test_measurement_that_recurs_across_a_gap_names_no_series`).
+
+**Regression.** A model that tested this fix found that chance repeats in a text column such as `412.7 MB` named series, which
+ended a working agent. Repeated labels must now cover the file, and be no more than can take turns within their interval. Of
+6,000 such files, 177 were refused, and 85 by 0.3.0. Now 29 are, all of at most 8 rows
+(`test_measurement_with_a_unit_names_no_series`).
