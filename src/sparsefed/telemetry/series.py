@@ -111,7 +111,7 @@ def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
 def _compute_own_gaps(times: _Times, labels: NDArray[np.uint8]) -> _Times:
     """Return the positive gaps between consecutive rows with the same label."""
     order = np.lexsort((times, labels))
-    gaps = np.diff(times[order])[labels[order][1:] == labels[order][:-1]]
+    gaps: _Times = np.diff(times[order])[labels[order][1:] == labels[order][:-1]]
     return gaps[gaps > 0]
 
 
