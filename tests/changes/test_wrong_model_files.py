@@ -58,3 +58,20 @@ def test_copied_enrollment_does_not_adopt_the_state_of_the_old_model(tmp_path, c
         assert agent.retirement_count == 1
         assert agent.active_versions == sorted(agent.active_versions)
         agent.check_export(cluster)
+
+
+def test_device_that_misses_an_undo_continues_when_its_model_starts_again(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        replace_manifest(cluster, SAME_SIZE)
+        agents = {name: ReplacingAgent(cluster, name) for name in ("saved", "answered", "sent")}
+        for event, agent in agents.items():
+            agent.train_once()
+            agent.run_until(event)
+        cluster.run_cli("replace-model", "--undo")
+        replace_manifest(cluster, SAME_SIZE)
+
+        for agent in agents.values():
+            agent.train_once()  # It checks that no mass is lost or acknowledged twice.
+            agent.check_export(cluster)
+            assert agent.active_versions == sorted(agent.active_versions)
+        check_applied_once(cluster, agents.values())
