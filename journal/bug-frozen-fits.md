@@ -25,6 +25,17 @@ Frozen fits also found a weekly job in rows that an agent has dropped, and forec
 missing from the view. That can change the published figures of sets with over 28 days or 12,096 rows before the test
 period, which were not measured again.
 
+**Measured.** The first 20 devices of `wifi`, 1 day, seed 51, 10,615 test rows, one run each on a busy machine:
+
+| Fits | Gain | Log RMSE | Without a version | Reference | CPU time |
+|---|---|---|---|---|---|
+| Frozen | 9.8% | 0.1083 | 0.1125 | 0.1200 | 54 s |
+| Refitted | 6.1% | 0.1069 | 0.1102 | 0.1138 | 841 s |
+
+Refitting helps the reference more than the agent, so frozen fits overstate the gain here. A row costs 74 ms, and about
+half of that is the fits of the whole history, which each row changes. The demo's rows would
+take over 7 hours at that rate, so generated telemetry stays frozen.
+
 **Rejected.** A limit of 6,000 rows made a small simulation of the tests take 201 s. Refitting every 12 rows would cost a
 twelfth, but still equal no agent. The fits cannot be updated incrementally: each row changes the scaling and the folds.
 

@@ -9,6 +9,10 @@ totals counted as increases. The same held for `--row-filter`, `--time-zone` and
 **Fix.** It stores a checksum of the options for each column. A column with another checksum is kept under another name,
 like that of a replaced model. It is not used, expires with its rows, and returns with the earlier options.
 
+**Regression.** A model that tested this fix found that the unused rows were a gap of 26 days before the file's, with a false
+fault and an `upper_forecast` of up to 2.2 times a new device's. The stored rows now start at their first target. That also
+holds after a change to a target that was not stored.
+
 **Rejected without a trial.** Converting the rows. An option also changes when the firmware starts to write a counter or
 local times, and the earlier rows were then right.
 

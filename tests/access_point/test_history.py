@@ -98,11 +98,11 @@ def test_misdated_rows_do_not_displace_the_history(storage, start_time):
 
 
 def test_model_with_other_columns_keeps_the_common_ones(storage):
-    columns = ("uplink_mbps", TELEMETRY.columns[0])
+    columns = (TELEMETRY.columns[1], "uplink_mbps")
     rows = replace(select_rows(100, 102), columns=columns)
     values = TelemetryHistory(storage, columns).add_stored_rows(rows).values
-    assert np.isnan(values[:100, 0]).all()
-    np.testing.assert_array_equal(values[:100, 1], TELEMETRY.values[:100, 0])
+    assert np.isnan(values[:100, 1]).all()
+    np.testing.assert_array_equal(values[:100, 0], TELEMETRY.values[:100, 1])
 
 
 @pytest.mark.parametrize("gap_seconds", [600, 7_200, 108_000])

@@ -1,10 +1,15 @@
 """An operator corrects a read option, and a reboot empties the telemetry file."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from sparsefed.access_point.history import TelemetryHistory
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions
-from tests.access_point.test_reboots import INTERVAL, AccessPoint
+from tests.access_point.test_reboots import INTERVAL, START_TIME, AccessPoint
 
 
 def restart_with_rows(device, options, loads):
@@ -48,3 +53,16 @@ def test_options_that_change_no_value_keep_the_rows(tmp_path):
     restart_with_rows(device, ReadOptions(), loads[:30])
     options = ReadOptions(interval_seconds=INTERVAL, gauge_columns=("load",))
     np.testing.assert_array_equal(restart_with_rows(device, options, loads[30:]), loads)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [ReadOptions(decimal_separator="."), ReadOptions(counter_columns=("load",))],
+    ids=["all columns", "only the target"],
+)
+def test_unused_rows_are_no_gap_before_the_file(options):
+    storage, columns = MemoryStorage(), ("load", "clients")
+    rows = Telemetry(START_TIME, INTERVAL, columns, np.ones((100, 2), np.float32))
+    TelemetryHistory(storage, columns).save_rows(rows, 0)
+    later_rows = replace(rows, start_time=rows.end_time + INTERVAL)
+    assert TelemetryHistory(storage, columns, options).add_stored_rows(later_rows).row_count == 100

@@ -113,7 +113,10 @@ class TelemetryHistory:
         """Return the stored values on the grid of `telemetry`, extended to earlier stored rows."""
         offsets = telemetry.find_nearest_rows(self._rows["time"])
         is_inside = (offsets >= -maximum_earlier_count) & (offsets < telemetry.row_count)
-        first_offset = offsets.min(initial=0, where=is_inside)
+        # Earlier rows, as of other options or another model, would be a gap in the target.
+        targets = self._rows["values"][:, self._stored_columns.index(self._columns[0])]
+        first_offset = offsets.min(initial=0, where=is_inside & ~np.isnan(targets))
+        is_inside &= offsets >= first_offset
         shape = telemetry.row_count - first_offset, len(self._columns)
         values = np.full(shape, np.nan, np.float32)
         for index, name in enumerate(self._columns):
