@@ -1,4 +1,5 @@
 import json
+import sys
 from itertools import combinations, product
 
 from sparsefed.campaign.operations.actions import ACTION_TYPES
@@ -9,6 +10,8 @@ from sparsefed.campaign.operations.schedule import (
     NON_VOTER_FAULT,
     draw_schedule,
 )
+from sparsefed.campaign.recording.nodes import SeparateNodes
+from sparsefed.cluster.config.cluster_config import load_config
 from tests.support.simulations import run_sparsefed
 
 
@@ -46,3 +49,21 @@ def test_missing_installation_is_an_input_error(tmp_path):
     status, _, errors = run_sparsefed("campaign", *options)
     assert status == 1
     assert "is not an executable" in errors
+
+
+def test_removed_node_does_not_get_the_current_configuration(tmp_path, monkeypatch):
+    directory, addresses = (
+        tmp_path / "operator",
+        [f"--node=n{i}=127.0.0.1:{7000 + 10 * i}" for i in range(4)],
+    )
+    assert run_sparsefed("init", directory, "--voter-count=3", *addresses)[0] == 0
+    nodes = SeparateNodes(load_config(directory), sys.executable)
+    text = (directory / "cluster.toml").read_text()
+    (directory / "cluster.toml").write_text(text.replace('"n3"', '"successor"'))
+    nodes.leaving_names.add("n3")
+    monkeypatch.setattr(nodes, "get_unready_reason", lambda _: "directory to n3 and restart it")
+    for node in nodes.nodes.values():
+        monkeypatch.setattr(node, "start", lambda: None)
+
+    assert len(nodes.repair_nodes()) == 3
+    assert (tmp_path / "n3" / "cluster.toml").read_text() == text

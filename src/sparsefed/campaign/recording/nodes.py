@@ -77,12 +77,13 @@ class SeparateNodes(LocalCluster):
                     self._replace_outdated_files(node)
             node.start()
         # After an interrupted remove-node, a cold start still needs the node that is leaving.
-        for name in self.leaving_names & self.nodes.keys():
+        members = load_config(self.config.directory).nodes
+        for name in self.leaving_names & self.nodes.keys() & {member.name for member in members}:
             if any(f"directory to {name} and restart" in item for item in reasons.values()):
                 self._replace_outdated_files(self.nodes[name])
                 self.nodes[name].start()
         # After an interrupted add-node, a cold start waits for a voter that has never run.
-        for member in load_config(self.config.directory).nodes:
+        for member in members:
             if any(
                 re.search(rf"waiting for [^.]*{member.name}", item) for item in reasons.values()
             ):
