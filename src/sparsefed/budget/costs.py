@@ -34,8 +34,12 @@ def compute_payload_expansion(daily_bytes: int) -> float:
 
 def compute_contact_bytes(payload_bytes: float, expansion: float = PAYLOAD_EXPANSION) -> float:
     """Return the wire bytes of one contact that moves `payload_bytes`."""
-    header_bytes = (expansion - PAYLOAD_EXPANSION) * _SEGMENTED_CONTROL_BYTES
-    return CONTACT_OVERHEAD_BYTES + header_bytes + expansion * payload_bytes
+    return CONTACT_OVERHEAD_BYTES + expansion * payload_bytes
+
+
+def compute_split_overhead_bytes(expansion: float) -> float:
+    """Return the most that smaller segments add to a contact's overhead. The reserve pays it."""
+    return (expansion - PAYLOAD_EXPANSION) * _SEGMENTED_CONTROL_BYTES
 
 
 def compute_mean_upload_bytes(narrow_bytes: int, wide_bytes: int, wide_round_share: float) -> float:

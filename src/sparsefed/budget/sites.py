@@ -14,6 +14,7 @@ import structlog
 from sparsefed.budget.costs import (
     compute_contact_bytes,
     compute_payload_expansion,
+    compute_split_overhead_bytes,
     estimate_download_bytes,
 )
 from sparsefed.budget.pace import Pace
@@ -122,7 +123,9 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
 
     def is_sufficient(size: int) -> bool:
-        response_bytes = compute_contact_bytes(download_bytes, compute_payload_expansion(size))
+        expansion = compute_payload_expansion(size)
+        response_bytes = compute_contact_bytes(download_bytes, expansion)
+        response_bytes += compute_split_overhead_bytes(expansion)
         has_slack = size - compute_download_slack_bytes(size) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 

@@ -5,9 +5,9 @@ import math
 from sparsefed.budget.costs import (
     CONTACT_OVERHEAD_BYTES,
     PAYLOAD_EXPANSION,
-    compute_contact_bytes,
     compute_mean_upload_bytes,
     compute_payload_expansion,
+    compute_split_overhead_bytes,
 )
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_spent_bytes
@@ -47,7 +47,7 @@ def compute_download_limit(
     expansion = compute_payload_expansion(daily_bytes)
     # The check-in has counted the meter's margin.
     reserve += compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
-    reserve += compute_contact_bytes(0, expansion) - CONTACT_OVERHEAD_BYTES
+    reserve += compute_split_overhead_bytes(expansion)
     limit = compute_wire_limit(context, record, check_in, reserve)
     return math.floor(limit * (PAYLOAD_EXPANSION / expansion)) - record.ledger.replayed_bytes
 
