@@ -8,6 +8,6 @@
 
 **Fix.** The admission adds it to every decision about a check-in.
 
-**Cost.** 9 more bytes in a reply with an identity.
+**Cost.** 14 more bytes in a reply with an identity.
 
 **Test.** `test_device_with_another_model_registers_its_key`.

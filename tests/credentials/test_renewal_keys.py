@@ -127,7 +127,7 @@ def test_agent_with_a_key_from_after_the_backup_trains_after_a_restore(
     cluster.run_cli("rotate", "cluster-secret")
     cluster.restore_to_empty_disks(tmp_path / "backup")
     assert exchange_secret(copy) == 401
-    assert send_message(copy.credential, SecretExchange(b"nonce", bytes(24))) == 401
+    assert send_message(copy.credential, SecretExchange(b"nonce", b"\xff" * 29)) == 401
     secret = agent.credential.secret
 
     agent.run_until("saved")
@@ -181,3 +181,17 @@ def test_device_with_another_model_registers_its_key(cluster):
     expose_secret(cluster)
 
     assert send_message(device.credential, SecretExchange(b"nonce", key)) == 200
+
+
+def test_restore_admits_no_key_that_the_one_in_the_backup_has_replaced(cluster, agent, tmp_path):
+    agent.train_once()
+    (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+    storage = DirectoryStorage(agent.directory)
+    key = RenewalFile(storage, agent.credential.secret, Observer()).load_renewal_key()
+    storage.delete("renewal-key")
+    agent.train_once()
+
+    restore_after_rotation(cluster, tmp_path / "backup", agent.train_once)
+
+    assert exchange_secret(copy) == 401
+    assert send_message(copy.credential, SecretExchange(b"nonce", key)) == 401

@@ -132,7 +132,9 @@ class Admission:
             is_retry = attempt_index > 0 or check_in.pending is not None
             read = await self._read_after_publish(sender, clock, is_retry)
             decision = await self._decide_check_in(read, check_in)
-            decision = register_renewal_key(decision, read.record, check_in.renewal_key_digest)
+            decision = register_renewal_key(
+                decision, read.record, check_in.renewal_key_digest, read.context.time
+            )
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
         raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")

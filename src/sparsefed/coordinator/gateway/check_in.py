@@ -13,6 +13,7 @@ from sparsefed.coordinator.downloads.catch_up import (
 )
 from sparsefed.coordinator.fleet.activity import has_missed_update
 from sparsefed.coordinator.gateway import allowance, ledger, selection
+from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
@@ -65,15 +66,20 @@ async def decide_check_in(
 
 
 def register_renewal_key(
-    decision: Decision, record: DeviceRecord, digest: bytes | None
+    decision: Decision, record: DeviceRecord, digest: bytes | None, time: float
 ) -> Decision:
     """Add the key of a check-in to any decision, also for a device that cannot train."""
     if digest is None or len(digest) != DIGEST_BYTES:
         return decision
     if digest != record.renewal_key_digest:
-        record = replace(decision.record or record, renewal_key_digest=digest)
+        serial = max(record.renewal_key_serial + 1, int(time))
+        record = replace(
+            decision.record or record, renewal_key_digest=digest, renewal_key_serial=serial
+        )
         decision = decision._replace(record=record)
-    return decision._replace(reply=dataclasses.replace(decision.reply, has_renewal_key=True))
+    tag = record.renewal_key_serial.to_bytes(KEY_SERIAL_BYTES)  # `add_renewal_key_tag` signs it.
+    reply = dataclasses.replace(decision.reply, has_renewal_key=True, renewal_key_tag=tag)
+    return decision._replace(reply=reply)
 
 
 def _add_announcements(

@@ -49,7 +49,9 @@ from sparsefed.protocol.messages import (
 )
 from sparsefed.storage.metadata import MetadataUnavailableError
 
-_KEY_TAG_BYTES = 8
+KEY_SERIAL_BYTES = 5
+"""A `Reply.renewal_key_tag` starts with the key's `DeviceRecord.renewal_key_serial`."""
+_KEY_SIGNATURE_BYTES = 8
 
 _logger = structlog.get_logger()
 
@@ -183,13 +185,15 @@ def add_renewal_key_tag(signed: SignedMessage, reply: Reply) -> Reply:
     if not (reply.has_renewal_key and isinstance(signed.message, CheckIn)):
         return reply
     digest = signed.message.renewal_key_digest or b""
-    tag = _compute_key_tag(signed.cluster_secret, signed.prefix, digest)
+    tag = _compute_key_tag(signed.cluster_secret, signed.prefix, digest, reply.renewal_key_tag)
     return dataclasses.replace(reply, renewal_key_tag=tag)
 
 
-def _compute_key_tag(cluster_secret: bytes, prefix: RequestPrefix, key_digest: bytes) -> bytes:
+def _compute_key_tag(
+    cluster_secret: bytes, prefix: RequestPrefix, key_digest: bytes, serial: bytes
+) -> bytes:
     message = b"renewal key %d %d %b" % (prefix.device_number, prefix.enrollment_id, key_digest)
-    return hmac.digest(cluster_secret, message, "sha256")[:_KEY_TAG_BYTES]
+    return serial + hmac.digest(cluster_secret, message + serial, "sha256")[:_KEY_SIGNATURE_BYTES]
 
 
 def _may_precede_exchange(record: DeviceRecord, signed: SignedMessage) -> bool:
@@ -226,8 +230,9 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
     if is_exposed or record.factory_key_digest is not None:
         return True
     tag = message.renewal_key[RENEWAL_KEY_BYTES:]
-    return not any(
-        hmac.compare_digest(tag, _compute_key_tag(cluster_secret, signed.prefix, digest))
+    serial = tag[:KEY_SERIAL_BYTES]
+    return int.from_bytes(serial) <= record.renewal_key_serial or not any(
+        hmac.compare_digest(tag, _compute_key_tag(cluster_secret, signed.prefix, digest, serial))
         for cluster_secret in read.secrets.list_secrets()[: signed.generation + 1]
     )
 

@@ -457,6 +457,8 @@ class DeviceRecord(Record, frozen=True):
     """`CheckIn.interval_seconds` of the last check-in."""
     renewal_key_digest: bytes | None = None
     """The last `CheckIn.renewal_key_digest`."""
+    renewal_key_serial: int = 0
+    """Increases with each new digest. It is at least the cluster time, to do so across restores."""
 
 
 class DeviceNumber(Record, frozen=True):
