@@ -15,9 +15,11 @@ The values stay plain until 0.3.1 is active, and are then written again. On empt
 for all members to register. In a run with the released 0.3.0 as one of three nodes, three files held the token; none held
 the one from after the upgrade, and none after a restore.
 
-**What remains.** Logs and free pages keep a plain value, and with it the key. That concerns the disks that were in use with
-an earlier release, and a first start without all members, where a late one might run 0.3.0. Only new disks and a restore
-clean those. A disk that also has the configuration directory has the key.
+**What remains.** Logs and free pages keep a plain value, and with it the key. That concerns every upgraded cluster, and a
+first start without all members, where a late one might run 0.3.0. A model that tested the fix found the values also on a
+disk that joined 330 s after the upgrade, because etcd copies its log and database. Only a restore onto new disks ends
+that. A key that the metadata has never had, such as a gateway key after `rotate certificates`, would protect later
+rotations there too; that was not built. A disk that also has the configuration directory has the key.
 
 **Cost.** One decryption per read of either key. A first start without all members takes 5 s longer.
 

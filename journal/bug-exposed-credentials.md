@@ -6,11 +6,17 @@
 generation of the secret, and the exchange of an earlier one needs the device's renewal key or factory key. It costs a
 device with only a factory key one 401. Test: `test_restore_lets_no_copy_exchange_a_secret`.
 
-The rest is open, each with a test that is expected to fail. The designs were reasoned about, not built.
+The other cases have their own files: [a device without a key in the backup](bug-restore-refuses-newer-renewal-key.md),
+[a node without a quorum](bug-cached-revoked-token.md) and [a discarded disk](bug-discarded-disk-holds-credentials.md).
 
-| Case | Why it is open | Test |
-|---|---|---|
-| The same, for a device with no key in the backup | The device and the copy send equal requests. Refusing both would make a restore lock devices out | `test_renewal_keys.py` |
-| A node without a quorum serves monitoring to a token that was revoked since | It cannot learn of the revocation. It could only refuse every token, which removes the dashboard and the metrics during each outage | `test_token_cache.py` |
-| A data directory holds the token and the secret | A fix is possible: encryption with a key from the configuration directory. Today's shared secrets are all in the metadata, so it needs a new file on every node, and a rotation to outdate the plain text in etcd's logs. It does not help if both directories share a disk | `test_exposure.py` |
-| A retired gateway key reads the factory key of an old image | An image must trust its authority for good. A proof with the stored digest would make every backup a set of keys. A fix is possible with signatures, but every key would have to be registered again, and shipped images would still send theirs | `test_exposure.py` |
+**Open: a retired gateway key reads the factory key of an old image.** An image must trust its authority for good, and a
+shipped agent sends its key whatever the cluster does. For later images, these designs were examined, and none was built:
+
+| Design | Why it fails |
+|---|---|
+| A proof from the stored digest, or the key masked with it as in SCRAM | The gateway key lies beside a peer certificate, which reads all digests until the rotation. The first also makes every backup a set of keys |
+| Binding the request to the TLS session, against a relay | Python's `ssl` has only `tls-unique`, which TLS 1.3 does not define, and no exporter |
+| A signature, with a key exchange that protects the issued secret | The agent may import only NumPy and the standard library, which has neither. Every registered key would need a new public key |
+| Any of these with a fallback for gateways of 0.3.0 | The holder of the retired key answers like one. Without the fallback, the unit cannot enroll there |
+
+The expected failure is in `tests/credentials/test_exposure.py`.
