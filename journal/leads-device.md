@@ -1,0 +1,35 @@
+# Leads on the device and its forecasts
+
+Models that tested 0.3.0 listed these as suspected but not reproduced.
+
+| Lead | Outcome |
+|---|---|
+| A first boot and replacements take the smallest tier above 64 MB | Reproduced at 64.4 MB, and [fixed](bug-first-boot-memory.md). [Replacements](bug-smallest-tier-memory.md) were fixed earlier |
+| A proxy's error pages exceed the budget over a whole day | [Fixed earlier](bug-bytes-after-a-close.md). Both cases with interface counters passed again |
+| A download outlasts the retention window | Reproduced in the download planner at a site's minimum, and [fixed](bug-first-download-outlasts-retention.md). Refuted for outer shells at the fleet's budget by computation only |
+| A unit refuses a rebuilt cluster | [Fixed earlier](bug-rebuilt-cluster-strands-unit.md) |
+| An invalid factory key blocks the secret | [Fixed earlier](bug-invalid-factory-key.md) |
+| Damaged or unreadable state files go unreported | Fixed: [shells](bug-damaged-shell-log.md), [damaged files](bug-unlogged-damaged-files.md), [unreadable counts](bug-unreadable-surge-counts.md) |
+| An older `manifest.json` retires the residual | Reproduced with a real agent, and [fixed](bug-wrong-model-files-retire-residual.md) |
+| A first boot ignores the announced addresses | `FirstBoot` now reads them. Not run again |
+| `evaluate` ignores rotated files; a shard's `forecasts.csv` is wrong or stale | [Fixed earlier](bug-wrong-report-figures.md) |
+| A reboot in the repeated hour gives early origins | [Fixed earlier](bug-repeated-hour-after-reboot.md) |
+| `simulate` leaves its cluster directory | [Fixed](bug-sighup-leaves-cluster.md) for SIGHUP. It stays after SIGKILL |
+| A file without earlier rows is scored as persistence | Fixed earlier: `test_file_that_starts_in_the_test_period_is_not_scored` |
+| `SparsefedNoNewVersion` fires after a stall has ended | [Fixed earlier](bug-missed-credential-alerts.md) |
+| The fleet's threshold drops a job's flag | [Fixed earlier](bug-fleet-threshold-drops-job-flag.md) |
+| A false `unit_change` breaks the bound of forecasts | [Fixed earlier](bug-false-unit-change.md) |
+| SIGTERM loses the newest rows | [Fixed earlier](bug-rows-lost-at-sigterm.md) |
+| A model with fewer columns erases the others | [Fixed earlier](bug-history-lost-at-model-replacement.md) |
+| The cleaner breaks its property test in rare mixtures | Reproduced in 84 of 8,000, and [partly fixed](bug-weekend-in-another-unit.md) |
+| One run of `bench fleet` was not verified | Not reproduced: 6 of 6 runs with 120 devices had correct sums and downloads. One was not verified because a busy machine shed 3 contacts |
+
+These tests had been listed as narrower. Their changes were read, and none was restored:
+
+| Test | Judgement |
+|---|---|
+| Two of `test_cleaning` | They [must stay](test-strictness.md) |
+| `test_cold_start` of the forecaster | It has the default scale again, with a clipped target, beside a fixed scale and format 2 |
+| `test_optimizer` | Two tests name the RMS optimizer, which is no longer the default. They do not cover the default one |
+| `test_participation` | One rollout test has a constant pace, and a second one covers the changes of pace. After an outage, "over 8 versions in 16 rounds" became "one in 8", which is looser |
+| The wait in `test_replacements_under_load_survive_the_loss_of_the_leader` | Right: without it, the next wait can pass on the first model's updates. No assertion changed |
