@@ -36,3 +36,9 @@ The first of these became looser than needed: it allowed any number of long days
 only the day which starts next after the jump, and the one after the correction, are longer than 24 hours and a minute; that each
 starts off the majority's midnight and ends at one, or after 48 hours; that one budget is lost at most; and that from the second
 renewal after the correction on, at most 15 minutes are left, of which each day removes one. It passed 3,000 random cases.
+
+**Third fix.** A model that tested the second switched all machines off from 20:00 to 03:00, and corrected their clocks after the
+start. The day kept its 24 hours of cluster time, and by its end steps no longer counted as downtime, so the next day lasted 41
+hours. Now, when steps stop counting, a midnight within the learned downtime ends the day, as it does with correct clocks. Ending it
+at the step itself was rejected: a wrong step of a minute would then renew the budget. Test:
+`test_each_day_after_a_late_downtime_has_one_budget`.

@@ -238,6 +238,23 @@ def test_downtime_that_a_majority_confirms_late_belongs_to_the_day(
     assert get_day_end(machines.clock) + machines.clock.utc_offset == (FIRST_DAY + 1) * DAY
 
 
+@pytest.mark.parametrize("hour", [1, 12, 20, 23.5])
+@pytest.mark.parametrize("downtime_hours", [7, 13.5, 24, 55])
+@pytest.mark.parametrize("uptime", [0, 2 * HOUR])
+def test_each_day_after_a_late_downtime_has_one_budget(hour, downtime_hours, uptime):
+    machines = Machines(hour=hour)
+    machines.reboot_all(downtime_hours * HOUR, -FIRST_DAY * DAY)
+    machines.run_for(uptime)
+    machines.set_error("abc", 0)
+    machines.run_for(HOUR)
+    for _ in range(3):
+        day, seconds = machines.clock.day, DAY - machines.time % DAY
+        machines.run_for(seconds - 600)
+        assert machines.clock.day == day
+        machines.run_for(600)
+        assert machines.clock.day == day + 1
+
+
 @pytest.mark.parametrize("seconds", [-5, 5])
 def test_small_step_after_a_late_downtime_keeps_the_day_at_midnight(seconds):
     machines = Machines()

@@ -43,6 +43,20 @@ def advance_budget_day(
     return replace(clock, day_seconds=day_seconds)
 
 
+def end_correction(clock: Clock, now: float) -> Clock:
+    """Stop taking steps for downtime. If that included a midnight, the day has ended there."""
+    has_downtime = (
+        clock.reboot_utc_offset is not None and clock.utc_offset > clock.reboot_utc_offset
+    )
+    clock = replace(clock, reboot_utc_offset=None)
+    midnight = now - (now + clock.utc_offset) % SECONDS_PER_DAY
+    day_seconds = midnight - get_day_start(clock)
+    if has_downtime and day_seconds >= _DAY_TOLERANCE_SECONDS:
+        clock = replace(clock, day_seconds=day_seconds)
+        return _start_day(clock, get_day_end(clock), midnight)
+    return clock
+
+
 def _start_day(clock: Clock, now: float, last_midnight: float) -> Clock:
     # The index counts days of cluster time, so a wrong date leaves no trace in it.
     skipped_count = int((now - get_day_end(clock)) // SECONDS_PER_DAY)

@@ -10,7 +10,11 @@ from time import monotonic
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.clock.budget_day import TOLERANCE_SECONDS, advance_budget_day
+from sparsefed.coordinator.clock.budget_day import (
+    TOLERANCE_SECONDS,
+    advance_budget_day,
+    end_correction,
+)
 from sparsefed.coordinator.clock.driver import RoundTime
 from sparsefed.coordinator.fleet.activity import get_backoff_end
 from sparsefed.coordinator.state.cluster_time import (
@@ -146,7 +150,7 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
         clock = replace(clock, reached_time=now)
     clock = advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
     if _has_correction_ended(clock, now, readings):
-        return replace(clock, reboot_utc_offset=None)
+        return end_correction(clock, now)
     return clock
 
 
