@@ -1,0 +1,43 @@
+# Outcomes of the leads on storage and the cluster
+
+Models that tested or read 0.3.0 listed these suspicions without showing them. "Earlier" means that a previous fix covers the lead.
+
+| Lead | Outcome |
+|---|---|
+| A node with a full or read-only disk stays ready, or dies of SIGBUS | [Earlier](bug-ready-without-a-disk.md) |
+| A voter with little space rejoins every second, or blames the quorum | [Earlier](bug-full-disk-taken-for-corruption.md) |
+| `_read_records` evicts its own records | [Earlier](bug-resumed-download-needs-deleted-moves.md) |
+| A paused gateway holds a cache lock | [Earlier](bug-cache-stops-downloads.md). Not run with several nodes |
+| A paused learner blocks another rejoin | [Earlier](bug-removed-learner-never-rejoins.md) |
+| A partial log, or full disks, empty the only complete copy | [Earlier](bug-metadata-deleted-before-its-replacement.md). The three original scripts pass |
+| `metadata.revision` is ahead after a kill and a power loss | [Earlier](bug-recovered-commit-not-synced.md) |
+| A missing `history.json` misorders histories | [Earlier](bug-missing-history-file.md) |
+| A damaged leader and two copies among five voters | [Earlier](bug-copy-outvotes-intact-database.md), and its test passes. Not run on etcd 3.5 or 3.6 here |
+| Two voters have equal revisions but different keys at a cold start | Refuted: `test_tie_is_decided_while_the_third_voter_rejoins` passes |
+| Voters do not form a cluster under load | Reproduced and [fixed](bug-slow-connections-block-a-start.md) |
+| `remove-node` waits for stopped non-voters | Reproduced and [fixed](bug-removal-waits-for-non-voters.md) |
+| A stale membership writes too few replicas | Reproduced and [fixed](bug-stale-membership-too-few-replicas.md) |
+| `remove-node` during a slow join or a rejoin; a sole etcd voter stays alone | [Earlier](bug-etcd-voters-differ-from-membership.md), and its tests pass |
+| One wrong clock of three after a reboot | [Earlier](bug-wrong-clocks-renew-budget.md). Not run with real agents |
+| A pending replacement overrides other options | [Earlier](bug-pending-replacement-settings.md) for settings. The other variants were not run |
+| A power loss during a promotion with five voters; saturated links at real size | Not run |
+| A node lacks a site's time zone | [Earlier](bug-stored-settings-end-the-leader.md) |
+| A site's name is read as etcd's counter | [Earlier](bug-site-name-read-as-etcd-counter.md) |
+| A command of root changes a file's owner | Earlier: `keeps_owner` |
+| Upstream etcd 3.4 refuses arm64; c-ares waits for a silent DNS server; Safari refuses the certificate | Not run |
+| `listen_host = "::"` accepts only IPv6, except in etcd | True by reading. Unchanged, because it would open IPv4 ports on existing nodes |
+| A site's minimum budget depends on the pace, or never lets a device catch up | [Earlier](bug-site-budget-below-minimum.md) |
+| Removed devices set the row interval | [Earlier](bug-removed-devices-set-interval.md) |
+| An old scan passes for a fresh one | Reproduced in process and [fixed](bug-stale-polled-scan.md) |
+| Wide rounds have two counters | Reproduced in process and [fixed](bug-wide-rounds-after-replacement.md) |
+| `--undo` to a large manifest | [Earlier](bug-undo-to-large-manifest.md) |
+| `index_limit` near 2^30 with the `exact` downlink | Reproduced in process and [fixed](bug-exact-move-beyond-the-limit.md) |
+| `second_moment_decay = 0` | [Earlier](bug-infinite-optimizer-step.md) |
+| An older firmware image retires the residual | Earlier: `accept_offer` keeps the state of the same model |
+| `status --device` shows the version before the download | [Earlier](bug-false-status-causes.md) |
+| A device of a small site returns hours after midnight | Not run. By reading, the gap is the interval that its budget pays for, and no promise ties it to midnight |
+| A partial download leads to a version that a rollback undid | [Earlier](bug-download-of-rolled-back-version.md). Not run with outer shells |
+| A third replica misses blobs under saturation | Not run. By reading, a replica that is 2 s behind is skipped on purpose and repaired, and the quorum does not need it |
+| The leader's memory grows by 0.3 kB a version | Not run again. It [leveled off](gateway-memory.md) over 20,480 versions |
+| An edited preset keeps the old lattice | [Earlier](bug-preset-with-another-lattice.md) |
+| The first upgraded node of 0.1.0 or 0.2.0 records its model digest unchecked | Not run. By reading, `register_model` has no stored digest to compare, and a node with other files then exits |
