@@ -1,17 +1,22 @@
 """A disk or a cluster.toml from before a restore never wins against the current ones."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from sparsefed.campaign.recording.probes import send_request
 from sparsefed.cluster.config.cluster_config import PeerService, load_config, save_config
 from sparsefed.cluster.etcd.history import read_history
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
+from sparsefed.cluster.node.peers import create_peer_session
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.ports import reserve_port_block
-from tests.support.etcd import wait_for_reason
+from tests.support.etcd import create_local_cluster, wait_for_reason
 from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import report_no_history
-from tests.support.polling import wait_until
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 
 
@@ -181,3 +186,18 @@ def test_restore_after_a_node_replacement_ignores_old_lists_of_nodes(tmp_path):
         check_version(cluster, version)
         for node in nodes.values():
             assert "node2" not in (node.data_directory / "membership.json").read_text()
+
+
+async def test_record_of_a_non_voter_is_no_conflict_while_voters_run(tmp_path):
+    """Their reports still have the logs with which they started."""
+    with create_local_cluster(tmp_path, 4) as cluster:
+        wait_until((cluster.nodes["node3"].data_directory / "witness.json").exists)
+        cluster.nodes["node2"].kill()
+        node = Node(cluster.config, "node2", cluster.nodes["node2"].data_directory)
+        async with create_peer_session(cluster.config, node.name) as session:
+            exchange = ReportExchange(node, session)
+            exchange.publish_log(None)
+
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                while not exchange.report.seen_report_ids:
+                    assert await exchange.poll_agreement() is None

@@ -46,6 +46,8 @@ class WitnessRecord(msgspec.Struct, frozen=True):
     commit_index: int
 
     def is_newer_than(self, report: Report) -> bool:
+        if report.is_etcd_running:  # Its log is that of its start. It reports again when it stops.
+            return False
         if report.log is None or not report.log.has_had_leader:
             return True
         if report.history and report.history.conflicts_with(self.history):
