@@ -5,7 +5,7 @@ first, which invalidates every earlier copy of the meter. See journal/restored-m
 """
 
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from sparsefed.device.state.storage import DirectoryStorage
 
@@ -19,7 +19,10 @@ class Anchor:
     change_nanoseconds: int
     index: int = 0
     size: int = 0
-    """Tells two renewals apart that are within one tick of the file system's clock."""
+    """Tells two renewals apart that are within one tick of the file system's clock.
+
+    It is 0 only in a record of release 0.3.0, which ignores the size.
+    """
 
 
 def read_anchor(storage: DirectoryStorage, index: int) -> Anchor:
@@ -28,10 +31,13 @@ def read_anchor(storage: DirectoryStorage, index: int) -> Anchor:
 
 
 def is_anchor_current(storage: DirectoryStorage, anchor: Anchor | None) -> bool:
+    if anchor is None:
+        return False
     try:
-        return anchor is not None and read_anchor(storage, anchor.index) == anchor
+        current = read_anchor(storage, anchor.index)
     except FileNotFoundError:
         return False
+    return anchor in (current, replace(current, size=0))
 
 
 def touch_anchor(storage: DirectoryStorage, index: int) -> Anchor:
@@ -40,6 +46,6 @@ def touch_anchor(storage: DirectoryStorage, index: int) -> Anchor:
     if not (path := storage.directory / name).exists():
         storage.replace(name, [])
     path.touch()
-    os.truncate(path, (path.stat().st_size + 1) % _SIZE_COUNT)
+    os.truncate(path, path.stat().st_size % _SIZE_COUNT + 1)
     storage.append(name, b"")
     return read_anchor(storage, index)
