@@ -7,4 +7,6 @@
 **Fix.** Such a weight is refused if its name or its sibling tensors identify the layer. Any other random vector can be
 a projection.
 
+**Regression.** The first pattern also refused `normal_head.weight`, which a model that tested the fix found.
+
 **Test.** `test_random_normalization_weight_needs_an_initial_value`.

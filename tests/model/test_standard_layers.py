@@ -139,3 +139,8 @@ def test_projected_lstm_has_four_gates():
     manifest = Manifest(describe_recurrent_layer(torch.nn.LSTM(2, 16, proj_size=4)))
     with pytest.raises(InputError, match=r"set block_counts to \[4, 1\]"):
         check_new_manifest(manifest, has_initial_weights=False)
+
+
+def test_random_projection_with_normal_in_its_name_is_accepted():
+    manifest = Manifest([replace(SCALE, name="normal_head.weight", initial_scale=0.02)])
+    check_new_manifest(manifest, has_initial_weights=False)

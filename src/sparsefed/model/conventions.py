@@ -12,7 +12,9 @@ _RECURRENT_TENSOR = re.compile(r"(?:weight|bias)_[ih]h(?=_|$)")
 _ATTENTION_TENSOR = re.compile(
     r"(?:in_proj_|(?:qkv|c_attn|query_key_value)(?:_proj)?\.)(?:weight|bias)$"
 )
-_NORMALIZATION_LAYER = re.compile(r"(?:norm|(?<![a-z])[bgl]n(?![a-z]))[^.]*$", re.IGNORECASE)
+_NORMALIZATION_LAYER = re.compile(
+    r"(?:norm(?!al(?!i[sz]))|(?<![a-z])[bgl]n(?![a-z]))[^.]*$", re.IGNORECASE
+)
 _INTEGER_BUFFERS = ("num_batches_tracked", "position_ids")
 
 
