@@ -9,6 +9,8 @@ although the cluster's model had not changed.
 **Fix.** The file `epoch` names the model that the state belongs to. If that is the offered one, the device installs only
 the manifest. Its pending update gets its verdict at the next check-in.
 
+With a manifest of another size, it also logged its intact shells as lost. It now logs only the wrong files.
+
 **Rejected without a trial.** Keeping the received manifest in force over newly installed files. A user's own program
 expects the manifest that was installed with it.
 

@@ -25,7 +25,7 @@ SMALLER = Manifest((TensorSpec("hidden", (16, 16), scaled_axes=(0, 1), initial_s
     [(MANIFEST, "answered"), (SMALLER, "answered"), (LARGER, "saved")],
     ids=["same size", "smaller", "larger"],
 )
-def test_residual_survives_the_files_of_another_model(tmp_path, manifest, last_event):
+def test_residual_survives_the_files_of_another_model(tmp_path, caplog, manifest, last_event):
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
         replace_manifest(cluster, SAME_SIZE)
         agent = ReplacingAgent(cluster, "ap")
@@ -33,6 +33,9 @@ def test_residual_survives_the_files_of_another_model(tmp_path, manifest, last_e
         agent.run_until(last_event)
 
         (agent.directory / "manifest.json").write_text(manifest.to_json())
+        with open_agent(agent.directory):
+            assert "not the cluster's" in caplog.text
+            assert "lost the state file" not in caplog.text
         agent.train_once()
 
         assert agent.retirement_count == 0

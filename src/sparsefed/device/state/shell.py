@@ -172,7 +172,7 @@ class Shell:
         try:
             self._log_sizes = self._replay_log()
         except DecodeError as error:
-            if self.version == 0:
+            if self.version == self.foreign_version == 0:  # Other model files leave it intact.
                 self._observer.record_state_loss(self._file_name, str(error))
 
     def _replay_log(self) -> list[int]:
