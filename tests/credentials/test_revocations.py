@@ -324,12 +324,13 @@ def test_backup_has_the_revocations_that_every_directory_has_lost(cluster, tmp_p
 
 
 def test_restore_revokes_a_later_unit_by_its_factory_key(cluster, tmp_path):
-    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.enroll([("kept", "Oslo", 128), ("keyless", "Oslo", 128)])
     cluster.read_output("backup", "--output", path := tmp_path / "backup")
     provision_unit(cluster, "stolen", KEY)
     lose_all_disks(cluster)
     assert "--revoke-inventory" in cluster.read_error("restore", path, "--revoke=stolen")
-    options = "--revoke-inventory", write_inventory(cluster, [("stolen", "Oslo", 128, KEY)])
+    rows = [("stolen", "Oslo", 128, KEY), ("keyless", "Oslo", 128, "")]
+    options = "--revoke-inventory", write_inventory(cluster, rows)
 
     cluster.read_output("restore", path, "--verify-only", *options)
     cluster.read_output("restore", path, *options)

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from sparsefed.errors import InputError
@@ -97,6 +97,19 @@ def read_device_ids(path: Path) -> list[str]:
         return list(dict.fromkeys(cells[0] for _, cells in read_cells(path, _ID_COLUMN)))
 
 
+def read_key_digests(path: Path) -> dict[str, bytes]:
+    """Return the digests of the valid factory keys of a file that need not have any, by ID."""
+    digests = {}
+    with suppress(InputError):
+        columns = {**_ID_COLUMN, "factory_key": ()}
+        for _, (device_id, key) in read_cells(path, columns, checked_columns=_ID_COLUMN):
+            with suppress(InputError):
+                _check_cells(columns, [device_id, key])
+                check_factory_key(key, path)
+                digests[device_id] = compute_factory_key_digest(key)
+    return digests
+
+
 @contextmanager
 def _prefix_errors(prefix: str) -> Iterator[None]:
     try:
@@ -105,8 +118,14 @@ def _prefix_errors(prefix: str) -> Iterator[None]:
         raise InputError(f"{prefix}: {error}") from error
 
 
-def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str]]]:
-    """Return the line number and the cells in `columns` of each row."""
+def read_cells(
+    path: Path, columns: RequiredColumns, checked_columns: RequiredColumns | None = None
+) -> list[tuple[int, list[str]]]:
+    """Return the line number and the cells in `columns` of each row.
+
+    `checked_columns` are the leading ones that need a valid cell in every row (default: all).
+    """
+    checked_columns = checked_columns or columns
     lines: list[str] = []
     header = None
     for text in read_blocks(path):
@@ -136,7 +155,7 @@ def read_cells(path: Path, columns: RequiredColumns) -> list[tuple[int, list[str
                     continue
         cells = [row[index] for index in indices]
         with _prefix_errors(f"line {line_number}"):
-            _check_cells(columns, cells)
+            _check_cells(checked_columns, cells[: len(checked_columns)])
             for index, values in hardware_values.items():
                 if row[index] and values.setdefault(cells[0], row[index]) != row[index]:
                     raise InputError(

@@ -17,7 +17,7 @@ from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
-from sparsefed.operations.inventory import read_device_ids, read_factory_inventory
+from sparsefed.operations.inventory import read_device_ids, read_key_digests
 from sparsefed.operations.revocations import encode_pages
 
 _LOSS_NOTICE = """\
@@ -59,8 +59,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     revoked_keys: dict[str, bytes] = {}
     if arguments.revoke_inventory:
         revoked_ids += read_device_ids(arguments.revoke_inventory)
-        with suppress(InputError):  # Without the keys, a device that the backup lacks is an error.
-            _, revoked_keys = read_factory_inventory(arguments.revoke_inventory)
+        # Without its key, a device that the backup lacks is an error.
+        revoked_keys = read_key_digests(arguments.revoke_inventory)
     changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
