@@ -21,3 +21,7 @@ now gets the order with the shorter steps.
 
 **Second case.** Rotated files that were newest first had the same cause: with a gap between them, `evaluate` dropped the
 newest file. Each is now reversed by itself (`test_rotated_file_precedes_the_current_one`).
+
+**Regression.** A model that tested the fix rotated an hourly file between the two passes of a repeated hour, and the second
+row replaced the first. A file that ends at the last known time now revises it only if its first row is a copy, and two rows
+keep the order of the earlier files (`test_rotation_beside_the_repeated_hour_misdates_no_row`).

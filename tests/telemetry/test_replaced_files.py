@@ -1,6 +1,7 @@
 """A firmware that writes an export of its newest rows again at each row."""
 
 import math
+import tracemalloc
 from contextlib import closing
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
@@ -106,3 +107,38 @@ def test_reversed_file_of_each_hour_has_its_pass_of_the_repeated_hour(path):
         write_export(path.with_suffix(suffix), rows[12 * hour : 12 * hour + 12][::-1])
     telemetry = read_rotated_telemetry(path, ["load"], ReadOptions(time_zone=ZONE))
     np.testing.assert_array_equal(telemetry.values[:, 0], LOADS[:48])
+
+
+@pytest.mark.parametrize("interval_seconds", [900, 1_800, 3_600])
+@pytest.mark.parametrize("rotation_index", range(20, 34))
+def test_rotation_beside_the_repeated_hour_misdates_no_row(
+    path, follower, interval_seconds, rotation_index
+):
+    times = BEFORE_REPEATED_HOUR + 1_200 + interval_seconds * np.arange(-24, 12)
+    rows = list(zip(times, LOADS + np.arange(len(LOADS)) % 7 / 8, strict=False))
+    write_export(path, rows[:20])
+    follower.poll()
+    for stop in range(21, len(rows) + 1):
+        start = rotation_index if stop > rotation_index else 0
+        write_export(path, rows[start:stop], is_renamed=stop == rotation_index + 1)
+        telemetry = follower.poll()
+        np.testing.assert_array_equal(telemetry.timestamps, times[:stop])
+        np.testing.assert_array_equal(telemetry.values[:, 0], [load for _, load in rows[:stop]])
+
+
+@pytest.mark.xfail(strict=True, reason="both versions are in memory during a poll")
+def test_replacement_fits_the_spare_memory_of_the_smallest_tier(path):
+    columns = [f"c{index}" for index in range(10)]
+    header = ",".join(["timestamp", *columns]) + "\n"
+    lines = [f"{ORDINARY_TIME + 300 * row:.0f}{f',{row % 7}.25' * 10}\n" for row in range(8_066)]
+    path.write_text("".join([header, *lines[:-2]]))
+    peak_sizes = []
+    with closing(TelemetryFollower(path, columns)) as follower:
+        follower.start()
+        for new_lines in (lines[:-1], lines[2:]):
+            path.write_text("".join([header, *new_lines]))
+            tracemalloc.start()
+            follower.poll()
+            peak_sizes.append(tracemalloc.get_traced_memory()[1])
+            tracemalloc.stop()
+    assert peak_sizes[1] - peak_sizes[0] < 700_000  # With appended rows, the agent takes 63.3 MB.

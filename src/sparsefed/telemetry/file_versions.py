@@ -4,6 +4,7 @@ Each file has its own order and its own pass of a repeated hour, and may revise 
 """
 
 from collections.abc import Callable
+from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,8 +17,8 @@ JOINED_FILE_INDEX = -1
 
 _SHORT_FILE_ROW_COUNT = 12
 
-_TimeResolver = Callable[[NDArray[np.float64], Samples], None]
-"""Corrects the times of one file in place, given the joined samples before it."""
+_TimeResolver = Callable[[Samples, Samples], NDArray[np.float64]]
+"""Returns the true times of one file, given the joined samples before it."""
 
 
 def reverse_newest_first(parser: SampleParser, first_row: int = 0) -> bool:
@@ -30,41 +31,65 @@ def reverse_newest_first(parser: SampleParser, first_row: int = 0) -> bool:
     return is_reversed
 
 
-def get_direction(file: Samples, resolve_times: _TimeResolver) -> int:
+def get_direction(file: Samples, resolve_times: _TimeResolver, known_direction: int | None) -> int:
     """Return -1 if `file` is newest first, and otherwise 1."""
     direction = -1 if is_newest_first(file["time"]) else 1
     if not 1 < len(file) <= _SHORT_FILE_ROW_COUNT:
         return direction
+    if len(file) == 2:
+        direction = known_direction or direction
 
     def measure_steps(step: int) -> float:
-        resolve_times(times := file["time"][::step].copy(), file[:0])
-        return round(float(np.abs(np.diff(times)).sum()))
+        return round(float(np.abs(np.diff(resolve_times(file[::step], file[:0]))).sum()))
 
     # In a short file, the one step of a repeated hour can outvote the others.
     return min(direction, -direction, key=measure_steps)
 
 
-def join_replaced_files(samples: Samples, resolve_times: _TimeResolver) -> tuple[Samples, Samples]:
-    """Return the joined samples of all replaced files, and the last file's in its own order."""
-    *replaced_files, last_file = np.split(
-        samples, np.flatnonzero(np.diff(samples["file_index"])) + 1
+def join_replaced_files(parser: SampleParser, resolve_times: _TimeResolver) -> int:
+    """Put the joined samples of all replaced files before the last file's. Return its direction."""
+    files = _pop_files(parser)
+    joined, direction, file_count = files[0][:0], 1, len(files)
+    while files:
+        file = files.pop(0)
+        if file["file_index"][0] == JOINED_FILE_INDEX:
+            joined = file
+            continue
+        direction = get_direction(file, resolve_times, parser.known_direction)
+        if len(file) > 2:
+            parser.known_direction = direction
+        if file_count == 1:
+            joined = file
+            break
+        times = resolve_times(file[::direction], joined)
+        joined = _drop_revised_rows(joined, file[::direction], times) if len(joined) else joined
+        if files:
+            file = file[::direction]
+            file["time"], file["file_index"] = times, JOINED_FILE_INDEX
+        joined = np.concatenate([joined, file]) if len(joined) else file
+    parser.batches = [joined]
+    return direction
+
+
+def _pop_files(parser: SampleParser) -> list[Samples]:
+    """Return an array for each file. One array for all would double the memory of both versions."""
+    batches, parser.batches = parser.batches, []
+    parts = (
+        part
+        for batch in batches
+        for part in np.split(batch, np.flatnonzero(np.diff(batch["file_index"])) + 1)
     )
-    if last_file["file_index"][0] == JOINED_FILE_INDEX:  # Every later row had a wrong date.
-        return last_file, samples[:0]
-    joined = samples[:0]
-    for file in replaced_files:
-        if file["file_index"][0] != JOINED_FILE_INDEX:
-            file = file[:: get_direction(file, resolve_times)]
-            resolve_times(file["time"], joined)
-            file["file_index"] = JOINED_FILE_INDEX
-        if len(joined):
-            file = np.concatenate([_drop_revised_rows(joined, file, file["time"]), file])
-        joined = file
-    if len(joined):
-        file = last_file[:: get_direction(last_file, resolve_times)]
-        resolve_times(times := file["time"].copy(), joined)
-        joined = _drop_revised_rows(joined, file, times)
-    return joined, last_file
+    groups = [list(group) for _, group in groupby(parts, lambda part: part["file_index"][0])]
+    return [np.concatenate(group) if len(group) > 1 else group[0] for group in groups]
+
+
+def compute_known_time(file: Samples, joined: Samples) -> float:
+    """Return a time that `file` must reach: it repeats the last of `joined`, or follows it."""
+    if not len(joined) or not len(file):
+        return -np.inf
+    earlier_values = joined["values"][joined["time"] == file["time"][0]]
+    is_copy = np.isclose(earlier_values, file["values"][0], 0, 0, equal_nan=True).all(axis=1).any()
+    return float(joined["time"][-1] + (not is_copy))
 
 
 def _drop_revised_rows(earlier: Samples, file: Samples, times: NDArray[np.float64]) -> Samples:

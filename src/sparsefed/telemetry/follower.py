@@ -90,16 +90,17 @@ class TelemetryFollower:
         self._lines.close()
 
     def _read_lines(self, lines: LineFollower) -> None:
-        read_count, has_discarded = 0, False
+        read_count, has_discarded, kept_count = 0, False, sum(map(len, self._parser.batches))
         for batch in lines.read_batches():
             self._has_new_lines = True
             # The file of the first poll continues `<path>.1`, as it does for the reader.
             self._parser.file_index += batch[0] == 1 and self._has_polled_lines
             self._parser.add_lines(*batch)
             read_count += len(batch[1])
-            if read_count >= _DISCARD_INTERVAL_ROW_COUNT and self._parser.batches:
+            # Copies of the rows in memory are no reason to discard any.
+            if read_count >= _DISCARD_INTERVAL_ROW_COUNT + kept_count and self._parser.batches:
                 # The rows of a long file would otherwise be the peak of the agent's memory.
-                read_count, has_discarded = 0, True
+                read_count, has_discarded, kept_count = 0, True, 0
                 self._discard_expired_samples(is_reading=True)
             if (excess := sum(map(len, self._parser.batches)) - MAXIMUM_FOLLOWED_ROW_COUNT) > 0:
                 samples = self._parser.merge_batches()

@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 
 from sparsefed.telemetry import chronology, counters, time_grid
 from sparsefed.telemetry.faults import Diagnostics, FileFault
-from sparsefed.telemetry.file_versions import JOINED_FILE_INDEX, get_direction, join_replaced_files
+from sparsefed.telemetry.file_versions import (
+    JOINED_FILE_INDEX,
+    compute_known_time,
+    join_replaced_files,
+)
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
@@ -72,9 +76,7 @@ class TelemetryFile(Diagnostics):
     def _select_series(self, parser: SampleParser, known_time: float) -> Samples:
         """Return the samples of one series, in the order of their measurement."""
         resolve_times = partial(self._resolve_times, parser, known_time)
-        joined, samples = join_replaced_files(parser.merge_batches(), resolve_times)
-        self._direction = get_direction(samples, resolve_times)
-        parser.batches = [np.concatenate([joined, samples]) if len(joined) else samples]
+        self._direction = join_replaced_files(parser, resolve_times)
         samples = self._orient_last_file(parser.batches[0])
         if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
             self.report_fault(
@@ -88,16 +90,18 @@ class TelemetryFile(Diagnostics):
             zone = self._options.time_zone
             self.notes.add(f"Timestamps without an offset are in {zone} (time_zone).")
             if zone != "UTC":
-                samples = samples.copy()
-                resolve_times(samples["time"][_count_joined_rows(samples) :], joined)
+                samples, count = samples.copy(), _count_joined_rows(samples)
+                samples["time"][count:] = resolve_times(samples[count:], samples[:count])
         return samples
 
     def _resolve_times(
-        self, parser: SampleParser, known_time: float, times: NDArray[np.float64], joined: Samples
-    ) -> None:
+        self, parser: SampleParser, known_time: float, file: Samples, joined: Samples
+    ) -> NDArray[np.float64]:
+        times: NDArray[np.float64] = file["time"].copy()
         if parser.timestamps.has_local_times and (zone := self._options.time_zone) != "UTC":
-            known_time = joined["time"][-1:].max(initial=known_time)
+            known_time = max(known_time, compute_known_time(file, joined))
             chronology.resolve_repeated_hour(times, load_time_zone(zone), known_time)
+        return times
 
     def _orient_last_file(self, samples: Samples) -> Samples:
         """Convert between the order of measurement and the order in which the last file grows."""

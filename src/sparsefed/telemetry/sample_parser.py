@@ -47,6 +47,8 @@ class SampleParser:
         self.batches: list[Samples] = []
         self.file_index = 0
         """Increases with each file that does not simply continue the previous one."""
+        self.known_direction: int | None = None
+        """-1 if the last file that showed its order was newest first, and otherwise 1."""
         self.header: Header | None = None
         self._bound_header: Header | None = None
         self._is_below_header = False  # No row has followed the header or its last repetition.
@@ -69,7 +71,8 @@ class SampleParser:
 
     def merge_batches(self) -> Samples:
         """Return all samples in the file's order. There must be a batch."""
-        self.batches = [np.concatenate(self.batches)]
+        if len(self.batches) > 1:
+            self.batches = [np.concatenate(self.batches)]
         return self.batches[0]
 
     def _add_lines_until_header(self, first_line_number: int, lines: list[str]) -> int:
