@@ -133,12 +133,15 @@ def test_replacement_fits_the_spare_memory_of_the_smallest_tier(path):
     lines = [f"{ORDINARY_TIME + 300 * row:.0f}{f',{row % 7}.25' * 10}\n" for row in range(8_066)]
     path.write_text("".join([header, *lines[:-2]]))
     peak_sizes = []
-    with closing(TelemetryFollower(path, columns)) as follower:
-        follower.start()
-        for new_lines in (lines[:-1], lines[2:]):
-            path.write_text("".join([header, *new_lines]))
-            tracemalloc.start()
-            follower.poll()
-            peak_sizes.append(tracemalloc.get_traced_memory()[1])
-            tracemalloc.stop()
+    tracemalloc.start()
+    try:
+        with closing(TelemetryFollower(path, columns)) as follower:
+            follower.start()
+            for new_lines in (lines[:-1], lines[2:]):
+                path.write_text("".join([header, *new_lines]))
+                tracemalloc.reset_peak()
+                follower.poll()
+                peak_sizes.append(tracemalloc.get_traced_memory()[1])
+    finally:
+        tracemalloc.stop()
     assert peak_sizes[1] - peak_sizes[0] < 700_000  # With appended rows, the agent takes 63.3 MB.
