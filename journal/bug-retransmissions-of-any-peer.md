@@ -10,12 +10,13 @@ while the last segment of the download was still unacknowledged.
 **Fix.** The agent sets `TCP_MAXSEG` so that 16 retransmissions take a third of the budget, down to 240 bytes. Every step of a
 connection leaves the slack. A gateway clamps its window to 56,000 bytes, and a peer whose SYN-ACK has another window gets the
 slack for 16. The check-in reports that slack and IPv6's headers as unavailable, so no message has changed. An update that does
-not fit has fewer values, and the rest stays in the residual. Commands refuse a new budget below 7,000 bytes; a stored one keeps
-full segments, and trains as before.
+not fit has fewer values, and the rest stays in the residual. Commands refuse a new fleet budget below 7,000 bytes. A site's
+minimum budget allows for a load balancer.
 
 | Tried first | Result |
 |---|---|
 | Segments of 400 bytes or more, sized for three retransmissions | Held only over IPv4 with a gateway. A stored 9,074 bytes for 450,000 parameters became too small |
+| Refusing a site's budget below 7,000 bytes too | Broke a `configure --site` that 0.3.0 accepted, and its test |
 | The slack for 16 with every peer | Held, but direct devices got 31% fewer updates at 40,000 bytes, and the first day lost its five contacts |
 | A slack of exactly three retransmissions | 9,581 of 9,230 bytes over IPv6: the agent repeats its FIN, and a gateway resets each delayed packet. 700 bytes cover those |
 
@@ -33,9 +34,11 @@ Behind a load balancer, a timeout in a download is charged 16 retransmissions at
 **Open.** Below 14,000 bytes, the slack covers fewer than 16 retransmissions of another peer: 8 at 9,230 bytes, which is an
 uplink failure of about 25 s. Sixteen of 240 bytes take 5,760 wire bytes, and a contact takes 2,700, which leaves 500 payload
 bytes for a day's versions of about 1,300. Linux's smallest segment (76 bytes) still takes 3,136, and a contact about 5,000
-(computed). The device cannot stop a peer that does not hear it, so the only other bound is not to train.
+(computed). The device cannot stop a peer that does not hear it, so the only other bound is not to train. Below 7,000 bytes,
+the same holds for a gateway's three retransmissions: a stored or a site's budget keeps full segments and trains as
+before, and a stall took 5,200 bytes to 6,830.
 
 **Tests.** `test_smallest_budget_holds_if_the_uplink_fails_in_a_download`, `test_minimum_budget_holds_if_the_uplink_fails`,
 `test_small_budget_holds_with_ipv6`, `test_small_budget_holds_behind_a_load_balancer`,
 `test_budget_holds_through_all_retransmissions`, `test_small_budget_of_an_earlier_release_trains_every_day`, and, expected to
-fail, `test_smallest_budget_holds_through_all_retransmissions`.
+fail, `test_smallest_budget_holds_through_all_retransmissions` and `test_budget_below_7000_bytes_holds_if_the_link_stalls`.
