@@ -6,10 +6,14 @@ although all 30 trained.
 **Causes.** Devices in their backoff counted as missing from the peak. The new leader could also scan before it had recorded
 the outage. And a round that reached the raised quorum started no scan.
 
-**Fix.** Devices whose silence the outage explains neither start nor end the wait for a remnant. The leader drives no round
-until the outage is recorded. While training waits, each deadline has a scan.
+**Fix.** Devices whose silence the outage explains start the wait for a remnant only if a version would be sealed without them,
+or the plan would shrink. The leader drives no round until the outage is recorded. While training waits, each deadline has a scan.
 
-**Cost.** The first devices that return can train alone until the others' backoff ends: for twice the outage, and at most
-8 hours. An outage under 30 s is not recorded, so with rounds under 15 s it can still raise the quorum until the next scan.
+**Failed attempt.** The first fix excused those devices until their backoff had ended. A model that tested it let 4 of 30 devices
+return, which then trained alone with a quorum of 1, for up to 8 hours.
 
-**Tests.** `test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`.
+**What remains.** Devices in their backoff and dead ones are equally silent. So if under half of the peak is back at the first seal,
+the quorum still rises, until half is. An outage under 30 s is not recorded, so with rounds under 15 s it can raise the quorum too.
+
+**Tests.** `test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`,
+`test_remnant_publishes_nothing_after_an_outage_of_the_cluster`.

@@ -302,3 +302,23 @@ async def test_wait_ends_when_a_round_reaches_the_raised_quorum(tmp_path):
     plan, _ = await fleet.run_rounds(19, 2)
     await fleet.harness.context.metadata.close()
     assert plan.quorum == 8
+
+
+@pytest.mark.parametrize("remnant_count", [4, 30, 108])
+async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
+    fleet, monkeypatch, remnant_count
+):
+    harness, read_view = fleet.harness, fleet.harness.read_view
+    await fleet.defer_first_check_ins()
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
+    start_time = (await read_view()).time
+    outage = start_time, start_time + 40 * plan.round_seconds
+
+    async def read_view_with_outage():
+        view = await read_view()
+        return dataclasses.replace(view, clock=replace(view.clock, outage=outage))
+
+    monkeypatch.setattr(harness, "read_view", read_view_with_outage)
+    await fleet.end_round(outage[1])
+    assert (await fleet.run_rounds(remnant_count, 8))[1] == 0
+    assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0

@@ -60,6 +60,7 @@ class ParticipationMonitor:
         self._remnant_scan_time = -math.inf
         self._remnant_check: tuple[float, bool] | None = None
         """The deadline of the last round that was checked, and whether it had passed."""
+        self._is_remnant_excused = False
         self._opening_head: Head | None = None
         self._is_scan_deferred = False
 
@@ -99,17 +100,27 @@ class ParticipationMonitor:
         if head.sealed or head.deadline is None or not is_enabled or peak.required_count:
             return False
         check = head.deadline, now >= head.deadline
-        if check == self._remnant_check:
+        if check == self._remnant_check and not self._is_remnant_excused:
+            return False
+        is_sealing = await _is_seal_due(view, publisher, now)
+        if check == self._remnant_check and not is_sealing:
             return False
         if await self._is_remnant_scan_due(view, publisher, now):
             scan = await self._fleet.poll_scan(dataclasses.replace(view, time=now))
+            if scan is None and self._is_remnant_excused and is_sealing:
+                scan = self._fleet.latest
             if scan is None:
                 return False
             lowered = _compute_peak(peak, scan, now)
-            if lowered.required_count:
+            # After the cluster's own outage, the devices have until the seal to return.
+            excused = _compute_peak(peak, scan, now, excuses_backoff=not is_sealing)
+            self._is_remnant_excused = lowered.required_count > excused.required_count
+            if excused.required_count:
                 await self._write_plan(view, replace(control, participation_peak=lowered), now)
                 return True
-            self._remnant_scan_time = now
+            self._remnant_scan_time = -math.inf if self._is_remnant_excused else now
+        else:
+            self._is_remnant_excused = False
         self._remnant_check = check
         return False
 
@@ -179,12 +190,11 @@ class ParticipationMonitor:
             for tier in counts:
                 activities = scan.summary.tiers[tier].activities
                 counts[tier] += sum(activities.get(item, 0) for item in _SILENT_ACTIVITIES)
-        peak = _compute_peak(view.control.participation_peak, scan, now, requires_update)
-        return replace(
-            view.control,
-            participant_counts=choose_participant_counts(view.control, counts),
-            participation_peak=peak,
-        )
+        control = view.control
+        planned_counts = choose_participant_counts(control, counts)
+        keeps_plan = planned_counts == control.participant_counts
+        peak = _compute_peak(control.participation_peak, scan, now, requires_update, keeps_plan)
+        return replace(control, participant_counts=planned_counts, participation_peak=peak)
 
     async def _has_recent_full_round(self, view: ClusterView) -> bool:
         """If so, silent devices have probably had no slot yet, or only one during an outage."""
@@ -238,10 +248,14 @@ def choose_participant_counts(control: Control, counts: dict[int, int]) -> dict[
 
 
 def _compute_peak(
-    peak: ParticipationPeak, scan: FleetScan, now: float, requires_update: bool = False
+    peak: ParticipationPeak,
+    scan: FleetScan,
+    now: float,
+    requires_update: bool = False,
+    excuses_backoff: bool = False,
 ) -> ParticipationPeak:
-    counts = scan.count_contributors(requires_update)
-    return update_peak(peak, *counts, now, scan.count_backing_off_contributors())
+    backing_off_count = scan.count_backing_off_contributors() if excuses_backoff else 0
+    return update_peak(peak, *scan.count_contributors(requires_update), now, backing_off_count)
 
 
 async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
