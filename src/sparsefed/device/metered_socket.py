@@ -13,6 +13,7 @@ from sparsefed.device.meter import WireMeter
 from sparsefed.protocol.slack import (
     FULL_SEGMENT_BYTES,
     compute_download_slack_bytes,
+    compute_ipv6_bytes,
     compute_margin_bytes,
     compute_retransmission_bytes,
     compute_segment_bytes,
@@ -24,8 +25,6 @@ _TIMESTAMP_OPTION_BYTES = 12
 # Ethernet, IP, and TCP with timestamps.
 _PACKET_HEADER_BYTES = {socket.AF_INET: 14 + 20 + 32, socket.AF_INET6: 14 + 40 + 32}
 _IPV4_HEADER_BYTES = _PACKET_HEADER_BYTES[socket.AF_INET]
-_IPV6_BUDGET_DIVISOR = 10
-_MAXIMUM_IPV6_BYTES = 2_000
 _SYN_OPTION_BYTES = 8
 _SACK_OPTION_BYTES = 20
 # The two SYN segments, and the first request with its acknowledgement.
@@ -192,15 +191,15 @@ class MeteredSocket:
         daily_bytes = self._meter.daily_bytes
         size = max(self._slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
         if self._header_bytes > _IPV4_HEADER_BYTES:
-            size += min(daily_bytes // _IPV6_BUDGET_DIVISOR, _MAXIMUM_IPV6_BYTES)
+            size += compute_ipv6_bytes(daily_bytes)
         return size
 
     def is_established(self) -> bool:
         return self._read_counters().state == _TCP_ESTABLISHED
 
     def fits_budget(self) -> bool:
-        """Return False if a lowered budget cannot pay for retransmissions of this segment size."""
-        return self._segment_bytes <= self._choose_segment_bytes()
+        """Return False if the budget has changed to one with another segment size."""
+        return self._segment_bytes == self._choose_segment_bytes()
 
     def start_request(self) -> None:
         """Restart the age with which the timeout grows."""

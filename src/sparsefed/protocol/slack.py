@@ -33,12 +33,21 @@ _MINIMUM_SEGMENT_BYTES = 240
 _CONTACT_BYTES = 4_400
 _DAILY_BYTES_PER_MINIMAL_RETRANSMISSION = 600
 _SLACK_DIVISOR_BELOW_MINIMUM = 5
+_IPV6_BUDGET_DIVISOR = 10
+_MAXIMUM_IPV6_BYTES = 2_000
 
 
 def compute_margin_bytes(daily_bytes: int) -> int:
     """Return the bytes that the wire meter leaves unplanned, for retransmissions."""
     one_segment = min(RETRANSMISSION_WIRE_BYTES, daily_bytes // 10)
     return min(max(daily_bytes // 32, one_segment), _MAXIMUM_MARGIN_BYTES)
+
+
+def compute_ipv6_bytes(daily_bytes: int) -> int:
+    """Return the bytes that a device leaves for the larger headers of IPv6."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:  # It would leave no room for a contact.
+        return 0
+    return min(daily_bytes // _IPV6_BUDGET_DIVISOR, _MAXIMUM_IPV6_BYTES)
 
 
 def is_gateway_window(window_bytes: int) -> bool:

@@ -6,6 +6,7 @@ from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.coordinator.state.records import Ledger, Transfer
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.messages import CheckIn, Part
+from sparsefed.protocol.slack import compute_segment_bytes
 
 MAXIMUM_REPEAT_COUNT = 8
 """Free repeats of one transfer. The limit stops a device in a crash loop."""
@@ -104,8 +105,10 @@ def get_dated_bytes(ledger: Ledger) -> int:
 
 
 def has_outdated_reserve(previous: Ledger, metered: Ledger) -> bool:
-    """Return whether only the reserve for another budget keeps the device from using its own."""
-    daily_bytes = metered.daily_bytes
+    """Return whether the reserve or segment size for another budget hinders the device's own."""
+    daily_bytes, earlier_bytes = metered.daily_bytes, previous.daily_bytes or metered.daily_bytes
+    if compute_segment_bytes(earlier_bytes) < compute_segment_bytes(daily_bytes):
+        return True
     return (
         daily_bytes != previous.daily_bytes
         and metered.reserved_bytes > _MAXIMUM_RESERVE_SHARE * daily_bytes
