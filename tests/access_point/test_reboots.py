@@ -297,3 +297,25 @@ def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path, is_declar
         increases = device.host.source.get_telemetry().values[:, 0]
         assert len(increases) > 140
         assert set(increases[~np.isnan(increases)]) == {INTERVAL}
+
+
+def test_counter_that_leaves_zero_repeats_no_earlier_row(tmp_path):
+    """Only the second increase shows that the zeros were not failed polls."""
+    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",))
+    for total in [0] * 20 + [3_000, 5_000]:
+        device.time += INTERVAL
+        device.write_sample(device.time, total)
+        origins = device.poll()
+        assert origins in ([], [device.time])
+    assert origins[-1:] == [device.time]
+
+
+def test_counter_of_a_drifting_logger_has_a_forecast_for_each_row(tmp_path):
+    device = AccessPoint(
+        tmp_path, row_count=0, counter_columns=("load",), interval_seconds=INTERVAL
+    )
+    for row in range(1, 71):
+        device.write_sample(START_TIME + 305 * row, 610 * row)
+        assert len(device.poll()) == (row > 1)
+    increases = device.host.source.get_telemetry().values[:, 0]
+    assert set(increases[~np.isnan(increases)]) == {600}

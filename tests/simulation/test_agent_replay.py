@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.cli.main import main
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting.upper_forecast import CALIBRATION_INTERVAL_ROW_COUNT
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
@@ -34,11 +36,15 @@ def format_lines(telemetry):
 
 def emit_forecasts(directory, telemetry, first_row_count, weights=WEIGHTS):
     """Return the lines of an agent whose file starts with `first_row_count` rows, and grows."""
-    path, output, lines = directory / "agent.csv", io.StringIO(), format_lines(telemetry)
+    return emit_line_forecasts(directory, format_lines(telemetry), first_row_count, weights)
+
+
+def emit_line_forecasts(directory, lines, first_row_count, weights, **options):
+    path, output = directory / "agent.csv", io.StringIO()
     path.write_text("".join(lines[: first_row_count + 1]))
     credential = Credential("device", 0, 128, b"", (), "", 0, 100_000)
     agent = Agent(credential, MANIFEST, MemoryStorage(), initial_weights=weights)
-    host = ForecastHost(agent, path, ReadOptions(), output)
+    host = ForecastHost(agent, path, ReadOptions(**options), output)
     for line in ["", *lines[first_row_count + 1 :]]:
         with path.open("a") as file:
             file.write(line)
@@ -67,6 +73,28 @@ def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_coun
     }
     for name, values in outputs.items():
         np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
+
+
+def test_partial_rows_keep_the_refit_interval(tmp_path):
+    """A refit starts at a row's first sample, so that row's second line already has the new fit."""
+    telemetry = generate_office(1, 3, 2, 20)
+    row_count = telemetry.row_count - 80
+    early_lines, late_lines = (
+        format_lines(replace(telemetry, start_time=start_time, values=factor * telemetry.values))
+        for start_time, factor in [
+            (telemetry.start_time - 60, 0.99),
+            (telemetry.start_time + 60, 1.01),
+        ]
+    )
+    lines = [line for pair in zip(early_lines, late_lines, strict=True) for line in pair][1:]
+    outputs = emit_line_forecasts(tmp_path, lines, 2 * row_count, None, interval_seconds=300)
+    assert len(outputs) == 1 + 2 * 80
+    outputs = outputs[::2]
+    expected = emit_forecasts(tmp_path, telemetry, row_count, None)
+    for name in ("upper_forecast", "surge_probability"):
+        values = ([line[name] for line in each] for each in (outputs, expected))
+        different_rows = np.flatnonzero(~np.isclose(*values, 1e-3, 0))
+        assert different_rows.tolist() == [CALIBRATION_INTERVAL_ROW_COUNT]
 
 
 @pytest.fixture

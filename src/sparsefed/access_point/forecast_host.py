@@ -173,12 +173,13 @@ class ForecastHost(Host):
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
-            forecasts = self.stream.poll(self.source.pop_new_times())
+            forecasts = self.stream.poll(new_times := self.source.pop_new_times())
             for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)
             if forecasts:
-                self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
+                telemetry = self.source.get_telemetry()
+                self._surge_counter.record_forecasts(telemetry, forecasts, len(new_times) > 0)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             path, line = self._forecast_path, self._newest_line
             if path is not None and line and (line != self._saved_line or not path.exists()):

@@ -69,6 +69,7 @@ class ForecastStream:
         self._predictor = GuardedPredictor(config.target_column, model, forecaster, surge_margin)
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
+        self._counted_time: float | None = None
         self._due_times: Values = np.empty(0)
         self._last_activation = model.version, model.shell_count
         self._false_alarms_per_day = false_alarms_per_day
@@ -99,8 +100,7 @@ class ForecastStream:
             self._discard_outdated_calibration(target)
         else:
             self._cancel_calibration()
-        self._rows_until_calibration -= len(rows)
-        self._rows_until_guard -= len(rows)
+        self._advance_refit_intervals(telemetry, rows)
         forecasts, source, baselines, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
@@ -161,6 +161,17 @@ class ForecastStream:
         self._calibration_steps = self._generate_calibration_steps()
         return True
 
+    def _advance_refit_intervals(self, telemetry: Telemetry, rows: Rows) -> None:
+        """A partial row is forecast for each of its samples, but counts only once."""
+        if self._counted_time is not None:
+            counted_row = telemetry.find_nearest_rows(self._counted_time)
+            if counted_row < telemetry.row_count:  # Otherwise the clock has gone back.
+                rows = rows[rows > counted_row]
+        if len(rows):
+            self._counted_time = float(telemetry.timestamps[rows[-1]])
+        self._rows_until_calibration -= len(rows)
+        self._rows_until_guard -= len(rows)
+
     def _discard_outdated_calibration(self, target: Floats) -> None:
         """Start over with the first trained version, and when the target's unit changes."""
         level = float(np.nanmean(np.abs(target), dtype=np.float64))
@@ -199,9 +210,10 @@ class ForecastStream:
         due_rows = telemetry.find_nearest_rows(np.append(due_times, new_times))
         is_due = np.isin(observed_rows, due_rows)
         # The last row is due at the start, and after a firmware clock has gone back.
-        is_due[-1] |= previous_time is None or observed_rows[-1] != previous_row
+        is_due[-1] |= previous_time is None or previous_row >= telemetry.row_count
         if previous_time is not None and self._last_activation != previous_activation:
-            is_due[-1], self._rows_until_guard = True, 0
+            # A new version also brings the next calibration nearer.
+            is_due[-1], self._rows_until_guard, self._counted_time = True, 0, None
         rows, later_rows = np.split(observed_rows[is_due], [_MAXIMUM_POLL_ROW_COUNT])
         self._due_times = telemetry.timestamps[later_rows]
         return rows

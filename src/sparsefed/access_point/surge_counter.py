@@ -89,14 +89,17 @@ class SurgeCounter:
             self._pending_outputs = {x.origin_time: (x.flag, x.forecasts) for x in record.pending}
         self._is_loaded = True
 
-    def record_forecasts(self, telemetry: Telemetry, forecasts: list[Forecast]) -> None:
+    def record_forecasts(
+        self, telemetry: Telemetry, forecasts: list[Forecast], has_new_rows: bool
+    ) -> None:
         if not self._is_loaded:
             return
         outputs: dict[float, Outputs] = {}
         for line in forecasts:
             time = datetime.fromisoformat(line.origin_timestamp).timestamp()
             outputs[time] = line.surge, (line.forecast, line.regression_forecast)
-        if self._is_starting and max(outputs) < min(self._pending_outputs, default=-math.inf):
+        is_repeated = self._is_starting and not has_new_rows
+        if is_repeated and max(outputs) < min(self._pending_outputs, default=-math.inf):
             outputs = {}  # The file has lost its newest rows, and its last one is counted.
         self._is_starting = False
         self.record_outputs(telemetry, outputs)
@@ -105,8 +108,10 @@ class SurgeCounter:
         """Add `outputs`, by origin time, and count all whose outcome `telemetry` has."""
         interval, pending = telemetry.interval_seconds, self._pending_outputs | outputs
         origin_rows = telemetry.find_nearest_rows(list(pending)).tolist()
-        # More samples may yet change the newest row, so it is no outcome.
-        closed_rows = range(telemetry.row_count - self._config.horizon_steps - 1)
+        # More samples may yet change the newest row, so it is no outcome. Nor are later rows,
+        # which can remain from before a step of the clock.
+        newest_row = telemetry.find_nearest_rows(max(outputs, default=telemetry.end_time))
+        closed_rows = range(newest_row - self._config.horizon_steps)
         row_outputs, self._pending_outputs = {}, {}
         for row, (time, output) in zip(origin_rows, pending.items(), strict=True):
             if row in closed_rows:

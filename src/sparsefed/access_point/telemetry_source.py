@@ -124,13 +124,22 @@ class TelemetrySource:
     def _record_new_rows(self, rows: Telemetry) -> None:
         """A row that the history has is not new, although the file may have gained it only now."""
         times = self._follower.new_times
-        is_new = np.isin(rows.find_nearest_rows(times), self._history.find_new_rows(rows))
+        indices, earlier = rows.find_nearest_rows(times), self._recent_rows
+        is_new = np.isin(indices, self._history.find_new_rows(rows))
+        if earlier.row_count and len(times):
+            # The history may have a similar value: of a partial row, or from before a clock step.
+            earlier_indices = earlier.find_nearest_rows(times)
+            is_inside = (indices >= 0) & (earlier_indices >= 0)
+            is_inside &= earlier_indices < earlier.row_count
+            changes = rows.values[indices[is_inside]] - earlier.values[earlier_indices[is_inside]]
+            is_new[is_inside] |= (np.abs(changes) > 0).any(axis=1)
+            is_new |= (indices == rows.row_count - 1) & (earlier_indices != earlier.row_count - 1)
         self._new_times = np.append(self._new_times, times[is_new])
 
     def _save_departing_rows(self, rows: Telemetry) -> None:
-        """After a long step of the clock, the follower may drop the earlier rows as misdated."""
+        """After a step back or a long step ahead, the follower may drop the earlier rows."""
         earlier = self._recent_rows
-        if rows.end_time < earlier.start_time or rows.end_time > earlier.end_time + SECONDS_PER_DAY:
+        if not -earlier.interval_seconds / 2 <= rows.end_time - earlier.end_time <= SECONDS_PER_DAY:
             self._history.save_rows(earlier, minimum_seconds=0)
 
     def _adopt_rows(self, rows: Telemetry) -> None:

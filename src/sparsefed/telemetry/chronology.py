@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry.measurements import convert_to_datetime
+from sparsefed.telemetry.time_grid import is_confirmed
 from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
@@ -53,8 +54,13 @@ def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool
     gaps = np.diff(sorted_times)
     if 0 < np.sum(steps < 0) <= max(2, _MAXIMUM_BACKWARD_SHARE * len(steps)):
         typical_gap = float(np.quantile(gaps[gaps > 0], 0.5, method="lower"))
+        # Sorting interleaves two runs with different phases, which shortens the gaps.
+        if is_confirmed(times, typical_step := float(np.median(steps))):
+            typical_gap = max(typical_gap, typical_step)
         if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
-            is_misdated = _find_displaced_rows(times, typical_gap)
+            # A run that only continues a misdated one is misdated too.
+            while (is_wrong := _find_displaced_rows(times[~is_misdated], typical_gap)).any():
+                is_misdated[~is_misdated] = is_wrong
     period_starts = sorted_times[1:][gaps > _MAXIMUM_GAP_SECONDS]
     periods = np.searchsorted(period_starts, times, side="right")
     is_misdated |= periods != periods[-1]
@@ -82,6 +88,8 @@ def _find_displaced_rows(times: _Times, interval: float) -> NDArray[np.bool_]:
     A run was only written out of order if it fills a gap or continues other rows. One that
     overlaps the ordered rows, or lies apart before or after them, has wrong dates.
     """
+    if (np.diff(times) > 0).all():
+        return np.zeros(len(times), bool)
     is_displaced = ~_find_longest_increasing_rows(times)
     ordered, rows = times[~is_displaced], np.flatnonzero(is_displaced)
     displaced, sorted_times = times[rows], np.sort(times)

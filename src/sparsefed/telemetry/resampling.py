@@ -233,7 +233,9 @@ class TelemetryFile(Diagnostics):
                 # An increase belongs to the time between its two samples, which can be uneven.
                 times = samples["time"][is_observed]
                 increases = counters.compute_increases(times, values, is_restart[is_observed])
-                is_known = ~np.isnan(increases) & (np.diff(rows) <= 1)
+                # A logger that drifts skips a grid row without missing a sample.
+                is_adjacent = (np.diff(rows) <= 1) | (np.diff(times) < 1.5 * interval)
+                is_known = ~np.isnan(increases) & is_adjacent
                 rows, values = rows[1:][is_known], increases[is_known]
                 weights = np.diff(times)[is_known].round(3) / interval
             elif index not in gauge_indices and counters.resembles_counter(values):

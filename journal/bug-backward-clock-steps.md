@@ -1,0 +1,24 @@
+# A backward step of the clock lost rows, and gave wrong lines and counts
+
+**Found by.** A model that extended the seeded test of forecasts to clock steps and partial rows.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A step back and a reboot lost the rows since the last hourly save | Only a step to before the first row saved them | Every step back does |
+| Once a step to another phase overlapped half of the file, both runs were averaged, or the horizon was wrong | The gaps of the sorted, interleaved runs set the tolerance for an overlap | The usual step in the file's order does, if 12 steps confirm it |
+| After two steps back, the telemetry ended at a stale row | A run counted as continued by a misdated one | The search repeats without the misdated rows |
+| An old row was forecast again, as the newest line | Any change of the last observed row made it due | Only a step back does |
+| A changed row got no line | The history had a value within 2%: from the partial row, or from before the step | A row that differs from the previous poll is new |
+| The first rows after a reboot with an earlier clock were not counted | They were taken for the repeated line of a start | Only a poll without new rows is |
+| The count of rows was wrong after steps in a short file | Stale later rows were used as outcomes | Outcomes end at the newest forecast row |
+
+**What remains.** These files have two readings. The first row after a step back, and the row that closes the gap to a run
+dated ahead, are also late rows of an unsorted file. They are forecast, but the later rows stay for that poll, and a
+restart then repeats the wrong line. A file of a few rows with a third of its steps backward is also newest first, which can
+repeat a line. If one poll brings a whole second run for a period, only one run is read.
+
+**Cost.** One append to `history` for each step back. Rows that were dated ahead are stored with it, and fill their dates if
+the file has no rows there. A file with misdated rows is searched once more.
+
+**Tests.** `tests/access_point/test_clock_steps.py`, whose examples each failed before, and
+`test_counter_that_leaves_zero_repeats_no_earlier_row`.
