@@ -23,6 +23,8 @@ Models that tested 0.3.0 listed these as suspected but not reproduced.
 | A model with fewer columns erases the others | [Fixed earlier](bug-history-lost-at-model-replacement.md) |
 | The cleaner breaks its property test in rare mixtures | Reproduced in 84 of 8,000, and [partly fixed](bug-weekend-in-another-unit.md) |
 | One run of `bench fleet` was not verified | Not reproduced: 6 of 6 runs with 120 devices had correct sums and downloads. One was not verified because a busy machine shed 3 contacts |
+| With counters, a logger whose clock drifts loses up to 2% of its forecasts | Reproduced and [fixed](bug-drifting-counter.md) |
+| The first traffic after a counter that was 0 gets no forecast | Reproduced, and ambiguous: `0, 0, 3000` is also two failed polls of a running counter, where 3000 would be an invented surge. The next sample decides, and restores the value. An earlier row was repeated instead, which is [fixed](bug-backward-clock-steps.md) |
 
 These tests had been listed as narrower. Their changes were read, and none was restored:
 
