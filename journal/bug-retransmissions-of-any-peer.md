@@ -47,3 +47,6 @@ before, and a stall took 5,200 bytes to 6,830.
 `test_small_budget_holds_with_ipv6`, `test_small_budget_holds_behind_a_load_balancer`,
 `test_budget_holds_through_all_retransmissions`, `test_small_budget_of_an_earlier_release_trains_every_day`, and, expected to
 fail, `test_smallest_budget_holds_through_all_retransmissions` and `test_budget_below_7000_bytes_holds_if_the_link_stalls`.
+
+**Regression.** With 15,000 parameters, `bench round` no longer verified: its widest device could not pay for its slice. The
+benchmark now adds the slack to its budget (`test_verification_notices_a_wrong_sum_and_a_used_cluster_is_refused`).

@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -80,7 +81,12 @@ def test_site_has_its_own_pause_hours_and_budget(tmp_path):
         cluster.run_cli("backup", "--output", tmp_path / "backup")
         cluster.restore_to_empty_disks(tmp_path / "backup")
         agent.run_until_refused(Reason.OUTSIDE_TRAINING_HOURS)
-        assert "training hours" in cluster.run_cli("status", "--device=ap")
+        # A device that stops its check-ins is soon silent, so it continues during the command.
+        with ThreadPoolExecutor(1) as pool:
+            status = pool.submit(cluster.run_cli, "status", "--device=ap")
+            while not status.done():
+                agent.run_until_refused(Reason.OUTSIDE_TRAINING_HOURS)
+        assert "training hours" in status.result()
         assert not agent.acknowledged_payloads
         configure_site(*hours, format_hours(-1, 1))
         agent.run_until("saved")

@@ -24,6 +24,7 @@ from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import ShellProgress
+from sparsefed.protocol.slack import compute_download_slack_bytes
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -104,10 +105,12 @@ class RoundBenchmark:
             # Rounding within each tier can make a round's cohort smaller than the mean.
             cohort_size = min(options.update_count + len(TIERS), options.device_count)
             hour_count = SECONDS_PER_DAY / SECONDS_PER_HOUR * cohort_size / options.device_count
+            # In a small budget, the room for retransmissions would displace the widest shell.
+            slack_bytes = compute_download_slack_bytes(status.plan.daily_bytes, is_gateway=False)
             fleet.client.update_settings(
                 recipe=replace(recipe, maximum_daily_contacts=1),
                 # In every round, a device downloads all versions again.
-                daily_bytes=status.plan.daily_bytes * options.round_count,
+                daily_bytes=(status.plan.daily_bytes + slack_bytes) * options.round_count,
                 round_seconds=max(math.ceil(hour_count), 2) * SECONDS_PER_HOUR,
                 cohort_size=cohort_size,
                 quorum=options.update_count,
