@@ -24,3 +24,6 @@ files with gaps. With three rows it does in 2, and in none with 0.3.0 (`test_mea
 ended a working agent. Repeated labels must now cover the file, and be no more than can take turns within their interval. Of
 6,000 such files, 177 were refused, and 85 by 0.3.0. Now 29 are, all of at most 8 rows
 (`test_measurement_with_a_unit_names_no_series`).
+
+**Second regression.** That limit also hid two radios that were polled in turn, if three label cells were empty. It now applies
+only to labels of at most 8 rows (`test_series_that_take_turns_are_named_despite_other_labels`).

@@ -569,3 +569,12 @@ def test_measurement_with_a_unit_names_no_series(read_lines, row_count, value_co
     for values in np.random.default_rng(0).integers(value_count, size=(30, row_count)):
         lines = [f"{START_TIME + 300 * i},{i % 7},{value} MB" for i, value in enumerate(values)]
         assert read_lines("time,load,free_memory", lines).row_count == row_count
+
+
+@pytest.mark.parametrize("other_labels", [["", "", ""], ["x", "y", "z"]])
+def test_series_that_take_turns_are_named_despite_other_labels(read_lines, other_labels):
+    labels = ["wlan0", "wlan1"] * 60
+    labels[40:43] = other_labels
+    lines = [f"{START_TIME + 150 * row},{label},{row % 7}" for row, label in enumerate(labels)]
+    with pytest.raises(InputError, match="radio=wlan0"):
+        read_lines("time,radio,load", lines)

@@ -13,6 +13,7 @@ _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
 _MINIMUM_COVERAGE = 0.75
 _CHANCE_ROW_COUNT = 4
+_MAXIMUM_CHANCE_LABEL_COUNT = 8  # More rows of one label are not regular by chance.
 _MAXIMUM_NUMBER_COUNT = 32
 _KEY_NAME = re.compile(
     r"(?:id|index|key|name|item|metric|field|measurement|sensor|host|instance|device"
@@ -59,9 +60,10 @@ class LabelEncoder:
             is_named = index in self._named_indices
             if np.sum(counts >= _MINIMUM_ROW_COUNT - is_named) < 2:
                 continue
-            if _has_excess_labels(times, column):
-                continue
             first, second = sorted(np.argsort(-counts, kind="stable")[:2])
+            is_rare = min(counts[first], counts[second]) <= _MAXIMUM_CHANCE_LABEL_COUNT
+            if is_rare and _has_excess_labels(times, column):
+                continue
             name = self._columns[index]
             # A text that recurs at most daily is part of the date, such as a weekday or an hour.
             interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
