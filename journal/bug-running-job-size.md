@@ -11,7 +11,7 @@ give 202. No constant was added or tuned.
 **Failed attempt.** The first limit applied only if the origin had half of the job's load. A job that starts within a row
 has less, and from a first row of 80 the forecast was still 474.
 
-**Cost.** A run that grows beyond all recent ones is forecast with persistence. The gains on the real data sets were not
-measured again.
+**Cost.** A run that grows beyond all recent ones is forecast with persistence. The gains on `wifi` and in the demo are in
+[their own entry](gain-after-fixes.md).
 
 **Test.** `test_running_job_is_not_forecast_above_its_size`.
