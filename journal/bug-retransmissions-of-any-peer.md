@@ -29,6 +29,7 @@ minimum budget allows for a load balancer.
 | 40,000 | 202 | 186 | 157 | 138 |
 | 100,000 | 489 | 476 | 430 | 380 |
 
+`make demo` applied 2,574 updates and gained 11.1%, against 3,035 and 11.2% with 0.3.0 (one run each, with other fixes).
 Behind a load balancer, a timeout in a download is charged 16 retransmissions at every budget from 14,000 bytes.
 
 **Regressions**, found by a model that tested this change. A site's minimum budget omitted the slack behind a load balancer and
