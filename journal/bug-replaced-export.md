@@ -25,3 +25,7 @@ newest file. Each is now reversed by itself (`test_rotated_file_precedes_the_cur
 **Regression.** A model that tested the fix rotated an hourly file between the two passes of a repeated hour, and the second
 row replaced the first. A file that ends at the last known time now revises it only if its first row is a copy, and two rows
 keep the order of the earlier files (`test_rotation_beside_the_repeated_hour_misdates_no_row`).
+
+**What stays.** A new file that lies within the repeated hour and ends at the last known time has two readings. A revised first
+row is taken for the second pass, and an equal row of the second pass for a copy, which 0.3.0 kept. Each gives the same files
+as the other history. `test_file_of_one_row_has_its_pass_of_the_repeated_hour` is expected to fail.

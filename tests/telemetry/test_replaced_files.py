@@ -145,3 +145,18 @@ def test_replacement_fits_the_spare_memory_of_the_smallest_tier(path):
     finally:
         tracemalloc.stop()
     assert peak_sizes[1] - peak_sizes[0] < 700_000  # With appended rows, the agent takes 63.3 MB.
+
+
+@pytest.mark.xfail(strict=True, reason="the other history gives the same files")
+@pytest.mark.parametrize(
+    ("last_hour", "last_load", "expected"), [(1, 4.0, [1, 2, 4]), (2, 3.0, [1, 2, 3, 3])]
+)
+def test_file_of_one_row_has_its_pass_of_the_repeated_hour(
+    path, follower, last_hour, last_load, expected
+):
+    """A revised row resembles the second pass, and an equal row of the second pass a copy."""
+    start_time = BEFORE_REPEATED_HOUR + 1_200 - 3_600
+    write_export(path, [(start_time + 3_600 * hour, hour + 2.0) for hour in (-1, 0, 1)])
+    follower.poll()
+    write_export(path, [(start_time + 3_600 * last_hour, last_load)])
+    assert follower.poll().values[:, 0].tolist() == expected
