@@ -578,3 +578,18 @@ def test_series_that_take_turns_are_named_despite_other_labels(read_lines, other
     lines = [f"{START_TIME + 150 * row},{label},{row % 7}" for row, label in enumerate(labels)]
     with pytest.raises(InputError, match="radio=wlan0"):
         read_lines("time,radio,load", lines)
+
+
+def test_export_with_a_shorter_interval_may_be_out_of_order(read_lines):
+    offsets = [*range(0, 60_000, 300), *range(60_000, 66_000, 60)]
+    lines = [f"{START_TIME + offset},{LOADS[row % 60]}" for row, offset in enumerate(offsets)]
+    actual = read_lines("time,load", [*lines[:200], *lines[270:], *lines[200:270]])
+    expected = read_lines("time,load", lines)
+    np.testing.assert_array_equal(actual.timestamps, expected.timestamps)
+    np.testing.assert_array_equal(actual.values, expected.values)
+
+
+def test_repeated_rows_name_no_series(read_lines):
+    loads = [5, 9, 5, 9, 5, 9, 5, 9]
+    lines = [f"{START_TIME + 300 * row},{load}" for row, load in enumerate(loads)]
+    assert read_lines("time,load", [*lines, *lines]).values[:, 0].tolist() == loads

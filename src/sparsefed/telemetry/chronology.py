@@ -105,7 +105,10 @@ def _find_displaced_rows(times: _Times, interval: float) -> NDArray[np.bool_]:
         (first > ordered[0]) & (last < ordered[-1]), first_parts
     )
 
-    is_overlapping = _has_time_between(ordered, displaced - interval / 2, displaced + interval / 2)
+    # A run with a shorter interval of its own comes closer to the rows that it continues.
+    steps = np.where(is_start, interval, np.diff(displaced, prepend=0)).clip(max=interval)
+    reach = np.minimum(steps, np.roll(steps, -1)) / 2
+    is_overlapping = _has_time_between(ordered, displaced - reach, displaced + reach)
     is_wrong = np.logical_or.reduceat(is_overlapping, starts[first_parts]) | ~is_connected
     is_displaced[rows] = is_wrong[is_start.cumsum() - 1]
     return is_displaced

@@ -48,13 +48,14 @@ class LabelEncoder:
         return encoded
 
     def find_first_series(
-        self, times: _Times, encoded: NDArray[np.uint8]
+        self, all_times: _Times, encoded: NDArray[np.uint8]
     ) -> dict[str, NDArray[np.bool_]]:
         """For each column that separates series, map `COLUMN=VALUE` of the first to its rows."""
         series = {}
-        for column, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
-            if self._is_measurement(index):
+        for all_labels, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
+            if self._is_measurement(index) or not all_labels.any():
                 continue
+            times, column = _drop_copies(all_times, all_labels)
             counts = np.bincount(column)[:_OTHER_LABEL]
             # A measurement often has the same value twice.
             is_named = index in self._named_indices
@@ -76,7 +77,7 @@ class LabelEncoder:
             ):
                 # A device continues with this series, so it must not be an intermittent one.
                 label = second if counts[first] < _MINIMUM_COVERAGE * counts[second] else first
-                series[f"{name}={list(labels)[label]}"] = column == label
+                series[f"{name}={list(labels)[label]}"] = all_labels == label
         return series
 
     def _is_measurement(self, index: int) -> bool:
@@ -85,6 +86,14 @@ class LabelEncoder:
         return index not in self._named_indices and (
             len(labels) > _MAXIMUM_NUMBER_COUNT or not all(label[-1:].isdigit() for label in labels)
         )
+
+
+def _drop_copies(times: _Times, labels: NDArray[np.uint8]) -> tuple[_Times, NDArray[np.uint8]]:
+    """The repeated rows of overlapping exports would look like a group of several series."""
+    order = np.lexsort((labels, times))
+    times, labels = times[order], labels[order]
+    is_first = (np.diff(times, prepend=-np.inf) > 0) | (labels != np.roll(labels, 1))
+    return times[is_first], labels[is_first]
 
 
 def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
