@@ -6,6 +6,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import numpy as np
+import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
@@ -166,3 +167,16 @@ def run_events(directory, events, is_averaged):
     series.step_clock(max(series.loads) + 288 - get_index(series.device.time))
     series.add_rows(1)
     assert series.device.host.get_surge_counts().minute_count == 5 * series.counted_row_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a late row of an unsorted file gives the same file"
+)
+def test_restart_forecasts_the_row_that_directly_precedes_future_dated_rows(tmp_path):
+    series = CheckedSeries(tmp_path, is_averaged=False)
+    series.step_clock(12)
+    series.add_rows(5)
+    series.step_clock(-12)
+    series.add_rows(7)
+    series.device.host.save_state()
+    series.check_origins(series.device.start_agent(), [series.index])

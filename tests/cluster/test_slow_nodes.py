@@ -260,16 +260,25 @@ def restart_with_delay(cluster, has_baselines):
     return lambda: node.log_path.read_text()[log_offset:]
 
 
-def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
+def run_without_baselines(cluster):
+    """Return the log of node2 from a start with delayed links until 5 versions later."""
     read_log = restart_with_delay(cluster, has_baselines=False)
     wait_until(lambda: '"serving"' in read_log())
 
     with cluster.create_operator_client() as client:
         version = client.get_status().version
         wait_until(lambda: client.get_status().version > version + 4)
+    return read_log()
 
-    assert "a round trip to the other nodes" not in read_log()
+
+def test_node_that_is_distant_from_its_start_keeps_serving(cluster):
+    assert "a round trip to the other nodes" not in run_without_baselines(cluster)
     cluster.wait_until_ready()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a distant node measures the same")
+def test_near_node_without_baselines_is_slow_during_a_delay(cluster):
+    assert "a round trip to the other nodes" in run_without_baselines(cluster)
 
 
 def test_near_node_that_restarts_during_a_delay_is_slow(cluster):

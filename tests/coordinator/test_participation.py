@@ -304,10 +304,8 @@ async def test_wait_ends_when_a_round_reaches_the_raised_quorum(tmp_path):
     assert plan.quorum == 8
 
 
-@pytest.mark.parametrize("remnant_count", [4, 30, 108])
-async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
-    fleet, monkeypatch, remnant_count
-):
+async def train_through_outage(fleet, monkeypatch):
+    """Run 20 rounds, then record an outage of 40. Return the plan from before the outage."""
     harness, read_view = fleet.harness, fleet.harness.read_view
     await fleet.defer_first_check_ins()
     plan, _ = await fleet.run_rounds(DEVICE_COUNT, 20)
@@ -320,5 +318,22 @@ async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
 
     monkeypatch.setattr(harness, "read_view", read_view_with_outage)
     await fleet.end_round(outage[1])
+    return plan
+
+
+@pytest.mark.parametrize("remnant_count", [4, 30, 108])
+async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
+    fleet, monkeypatch, remnant_count
+):
+    await train_through_outage(fleet, monkeypatch)
     assert (await fleet.run_rounds(remnant_count, 8))[1] == 0
     assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a device in its backoff is as silent as a dead one"
+)
+async def test_quorum_is_unchanged_while_most_devices_back_off_after_an_outage(fleet, monkeypatch):
+    initial_plan = await train_through_outage(fleet, monkeypatch)
+    plan, _ = await fleet.run_rounds(DEVICE_COUNT // 3, 1)
+    assert plan.quorum == initial_plan.quorum

@@ -9,6 +9,7 @@ from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, OPERATOR_TOKEN_K
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import FactoryEnrollment
 from sparsefed.storage.sqlite_store import SqliteStore
+from tests.support.etcd import connect_etcd, create_local_cluster, read_value, write_value
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
@@ -63,6 +64,19 @@ async def test_token_is_plain_until_every_member_can_decrypt_it(tmp_path):
     finally:
         task.cancel()
         await metadata.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's log keeps the plain value")
+async def test_no_file_holds_the_token_after_an_upgrade(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        token = cluster.config.load_operator_token().encode()
+        async with connect_etcd(cluster) as client, asyncio.timeout(60):
+            await write_value(client, OPERATOR_TOKEN_KEY, token)  # Unencrypted, as by 0.3.0.
+            while token in await read_value(client, OPERATOR_TOKEN_KEY):
+                await asyncio.sleep(0.05)
+
+    paths = [path for node in cluster.nodes.values() for path in node.data_directory.rglob("*")]
+    assert [path for path in paths if path.is_file() and token in path.read_bytes()] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only TLS protects the factory key")

@@ -2,19 +2,34 @@
 
 import dataclasses
 
+import pytest
+
 from tests.device.test_budget_under_faults import MANIFEST, SETTINGS, train_model
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
 
 
-def test_download_for_a_raised_budget_has_full_segments(tmp_path):
+@pytest.mark.parametrize(
+    "has_checked_in",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the ledger has no earlier budget"
+            ),
+        ),
+    ],
+)
+def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in):
     with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
         train_model(coordinator)
         coordinator.set_daily_bytes(10_000)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=10_000)
         device = VirtualDevice(coordinator, credential)
         device.host.has_training_data = lambda: False
-        run_devices([device], device.host.time + 3_600)
+        if has_checked_in:
+            run_devices([device], device.host.time + 3_600)
         coordinator.set_daily_bytes(100_000)
         run_devices([device], device.host.time + 16 * 3_600)
         device.close()

@@ -75,8 +75,8 @@ def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_coun
         np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
 
 
-def test_partial_rows_keep_the_refit_interval(tmp_path):
-    """A refit starts at a row's first sample, so that row's second line already has the new fit."""
+def find_different_rows(tmp_path):
+    """Return, by output, the row indices at which two samples per row differ from whole rows."""
     telemetry = generate_office(1, 3, 2, 20)
     row_count = telemetry.row_count - 80
     early_lines, late_lines = (
@@ -91,10 +91,22 @@ def test_partial_rows_keep_the_refit_interval(tmp_path):
     assert len(outputs) == 1 + 2 * 80
     outputs = outputs[::2]
     expected = emit_forecasts(tmp_path, telemetry, row_count, None)
+    different_rows = {}
     for name in ("upper_forecast", "surge_probability"):
         values = ([line[name] for line in each] for each in (outputs, expected))
-        different_rows = np.flatnonzero(~np.isclose(*values, 1e-3, 0))
-        assert different_rows.tolist() == [CALIBRATION_INTERVAL_ROW_COUNT]
+        different_rows[name] = np.flatnonzero(~np.isclose(*values, 1e-3, 0)).tolist()
+    return different_rows
+
+
+def test_partial_rows_keep_the_refit_interval(tmp_path):
+    """A refit starts at a row's first sample, so that row's second line already has the new fit."""
+    for name, indices in find_different_rows(tmp_path).items():
+        assert indices == [CALIBRATION_INTERVAL_ROW_COUNT], name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refit starts at the first sample")
+def test_partial_rows_give_the_outputs_of_whole_rows(tmp_path):
+    assert not any(find_different_rows(tmp_path).values())
 
 
 @pytest.fixture
