@@ -13,9 +13,15 @@ changed. 42 mixtures now break a bound, none of them new, and their error is at 
 **Cost.** A second comparison for a rejected span. The cleaned rows of the 200 files of `wifi` and `cesnet` are unchanged,
 at 8 times each.
 
-**Open.** Most of the 42 keep a few dozen rows of a day of zeros or Gbit/s. In 9, two large faults of one column hide each
-other, and values stay over 1,000 times too high: a day in bit/s raises the peak that a counter must exceed, and the counter
-is the highest span, which is no unit. No fix was tried for those. The forecasts stay within the 6.5%.
+**Two faults hid each other.** In 9 of the 42, values stayed over 1,000 times too high: a day in bit/s raised the peak that a
+counter must exceed, and the counter was the highest span, which is no unit. Spans in another unit are now searched first
+without the rising rows, and left out of that peak. Doing so only for rises through a night changed nothing, because resets
+shorten the rises. Of 4,000 other mixtures, 1,000 of them with a unit and a counter, those with a value over 100 times too
+high went from 8 to 1, and none newly broke a bound. A column with 20 consecutive rises costs one more search.
 
-**Tests.** The examples of `test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact`, and, expected to
-fail, `test_day_in_bits_is_removed_beside_a_counter_with_resets`.
+**Open.** Most of the 42 keep a few dozen rows of a day of zeros or Gbit/s. The remaining mixture has three faults in a
+client count, whose day in bit/s is not recognized as a unit even alone. Three such episodes count as recurring load.
+
+**Tests.** The examples of `test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact`,
+`test_day_in_bits_is_removed_beside_a_counter_with_resets`, and, expected to fail,
+`test_three_large_faults_of_one_column_are_removed`.

@@ -32,6 +32,6 @@ These tests had been listed as narrower. Their changes were read, and none was r
 |---|---|
 | Two of `test_cleaning` | They [must stay](test-strictness.md) |
 | `test_cold_start` of the forecaster | It has the default scale again, with a clipped target, beside a fixed scale and format 2 |
-| `test_optimizer` | Two tests name the RMS optimizer, which is no longer the default. They do not cover the default one |
+| `test_optimizer` | Two tests name the RMS optimizer, which is no longer the default. The two `test_default_step_*` tests check the same properties of the default one |
 | `test_participation` | One rollout test has a constant pace, and a second one covers the changes of pace. After an outage, "over 8 versions in 16 rounds" became "one in 8", which is looser |
 | The wait in `test_replacements_under_load_survive_the_loss_of_the_leader` | Right: without it, the next wait can pass on the first model's updates. No assertion changed |

@@ -210,6 +210,15 @@ def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(ind
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-weekend-in-another-unit.md")
+def test_three_large_faults_of_one_column_are_removed():
+    telemetry, expected = create_telemetry(9, 28), create_telemetry(9, 28).values
+    faults = (843, "bits"), (5_209, "counter_with_resets"), (6_549, "wrapped_difference")
+    for start, name in faults:
+        inject_fault(telemetry.values, name, slice(start, start + ROWS_PER_DAY), 1)
+    values = clean_telemetry(telemetry).telemetry.values
+    assert np.nanmax(values[:, 1]) <= 100 * expected[:, 1].max()
+
+
 def test_day_in_bits_is_removed_beside_a_counter_with_resets():
     telemetry, expected = create_telemetry(54, 28), create_telemetry(54, 28).values
     for start, name in ((2_987, "bits"), (4_616, "counter_with_resets")):

@@ -18,6 +18,7 @@ from sparsefed.forecasting.cleaning.runs import (
     find_false_zeros,
     find_frozen_rows,
     find_frozen_values,
+    find_rising_runs,
     get_minimum_run_length,
     list_runs,
 )
@@ -111,7 +112,7 @@ def _clean_column(
         yield DeviceFault.GAP, np.arange(start, stop)
     yield from _replace_overflows(column)
     yield from _remove_constant_runs(column, constant_runs)
-    yield from _remove_counter_runs(column, rows_per_day)
+    yield from _remove_counter_runs(column, features, rows_per_day)
     yield from _convert_units(column, features, rows_per_day)
     for rows in bound_outliers(column, rows_per_day):
         yield DeviceFault.SPIKE, rows
@@ -138,8 +139,16 @@ def _remove_constant_runs(column: Floats, constant_runs: _RunsByKind) -> _Findin
                 column[start:stop] = np.nan
 
 
-def _remove_counter_runs(column: Floats, rows_per_day: int) -> _Findings:
+def _remove_counter_runs(column: Floats, features: list[Floats], rows_per_day: int) -> _Findings:
     rows, values = _select_nonzero(column)
+    if rises := [rows[start:stop] for start, stop in find_rising_runs(values)]:
+        # A counter and a span in another unit hide each other, so that span is found first,
+        # without the rows that may be a counter.
+        others = column.copy()
+        others[np.concatenate(rises)] = np.nan
+        for _, span in _convert_units(others, features, rows_per_day):
+            rows = np.setdiff1d(rows, span[np.isnan(others[span])])
+        values = column.take(rows)
     for start, stop in find_counter_runs(values, rows, rows_per_day):
         if stop < len(rows) or column[-1] == 0:
             column[rows[start:stop]] = np.nan

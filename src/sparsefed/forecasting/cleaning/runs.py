@@ -130,17 +130,22 @@ def find_frozen_rows(values: Floats, rows_per_day: int) -> list[Span]:
     return [(start, stop + 1) for start, stop in runs if is_frozen(values[start])]
 
 
+def find_rising_runs(values: Floats) -> list[Span]:
+    """Return the runs of `values` with many increases and no decrease."""
+    changes = np.diff(values.astype(np.float64))
+    return [
+        (start, stop + 1)
+        for start, stop in list_runs(changes >= 0, _MINIMUM_RISE_COUNT)
+        if np.count_nonzero(changes[start:stop]) >= _MINIMUM_RISE_COUNT
+    ]
+
+
 def find_counter_runs(values: Floats, rows: Rows, rows_per_day: int) -> list[Span]:
     """Return the runs of the nonzero `values`, at `rows`, that rise as no load does.
 
     Such a run ends beyond any link's range, or rises unevenly through a night without a decrease.
     """
-    changes = np.diff(values.astype(np.float64))
-    runs = [
-        (start, stop + 1)
-        for start, stop in list_runs(changes >= 0, _MINIMUM_RISE_COUNT)
-        if np.count_nonzero(changes[start:stop]) >= _MINIMUM_RISE_COUNT
-    ]
+    runs = find_rising_runs(values)
     others = values[~_mark_spans(runs, len(values))]
     if not runs or len(others) < _MINIMUM_RUN_LENGTH:
         return []
@@ -148,7 +153,7 @@ def find_counter_runs(values: Floats, rows: Rows, rows_per_day: int) -> list[Spa
     runs = [run for run in runs if float(values[run[1] - 1]) > _COUNTER_PEAK_FACTOR * peak]
 
     def is_counter(start: int, stop: int) -> bool:
-        increases = changes[start : stop - 1]
+        increases = np.diff(values[start:stop].astype(np.float64))
         volatility = np.median(np.abs(np.diff(np.log(increases[increases > 0]))))
         return float(values[stop - 1]) > OVERFLOW_RATIO * peak or (
             includes_night(rows[start:stop], rows_per_day)
