@@ -319,3 +319,17 @@ def test_counter_of_a_drifting_logger_has_a_forecast_for_each_row(tmp_path):
         assert len(device.poll()) == (row > 1)
     increases = device.host.source.get_telemetry().values[:, 0]
     assert set(increases[~np.isnan(increases)]) == {600}
+
+
+@pytest.mark.parametrize("lag_row_count", [2, 6, 20])
+def test_revised_earlier_row_is_neither_forecast_nor_counted_again(tmp_path, lag_row_count):
+    device = AccessPoint(tmp_path, row_count=30)
+    for _ in range(20):
+        device.loads[device.time - (lag_row_count - 1) * INTERVAL] += 3
+        device.path.unlink()
+        device.empty_file()
+        for time, load in device.loads.items():
+            device.write_sample(time, load)
+        assert device.add_rows(1) == [device.time]
+    assert device.host.source.get_telemetry().values[:, 0].tolist() == list(device.loads.values())
+    assert device.get_counts().minute_count == 5 * (21 - CONFIG.horizon_steps)

@@ -93,12 +93,19 @@ def compute_known_time(file: Samples, joined: Samples) -> float:
 
 
 def _drop_revised_rows(earlier: Samples, file: Samples, times: NDArray[np.float64]) -> Samples:
-    """Return `earlier` without the rows that `file` repeats, and clear `is_new` of exact copies."""
+    """Return `earlier` without the rows that `file` repeats, and clear `is_new` of exact copies.
+
+    A revised row stays new only if it was the last one, which may have been partial, or had no
+    value in its first column. A device has forecast the others, and would count them twice.
+    """
     if times[-1] < earlier["time"][-1]:
         return earlier  # The file is incomplete, or its clock has gone back and may return.
     _, earlier_rows, rows = np.intersect1d(earlier["time"], times, return_indices=True)
-    is_copy = ~earlier["is_new"][earlier_rows]
+    is_copy = np.ones(len(rows), np.bool_)
     for earlier_column, column in zip(earlier["values"].T, file["values"].T, strict=True):
         is_copy &= np.isclose(earlier_column[earlier_rows], column[rows], 0, 0, equal_nan=True)
-    file["is_new"][np.isin(times, times[rows[is_copy]])] = False
+    was_complete = ~np.isnan(earlier["values"][earlier_rows, 0])
+    was_complete &= times[rows] < earlier["time"][-1]
+    is_known = ~earlier["is_new"][earlier_rows] & (is_copy | was_complete)
+    file["is_new"][np.isin(times, times[rows[is_known]])] = False
     return earlier.compress(~np.isin(earlier["time"], times)) if len(rows) else earlier
