@@ -593,3 +593,21 @@ def test_repeated_rows_name_no_series(read_lines):
     loads = [5, 9, 5, 9, 5, 9, 5, 9]
     lines = [f"{START_TIME + 300 * row},{load}" for row, load in enumerate(loads)]
     assert read_lines("time,load", [*lines, *lines]).values[:, 0].tolist() == loads
+
+
+@pytest.mark.parametrize("jitter_seconds", [0, 2])
+@pytest.mark.parametrize("later_count", [13, 50, 400])
+@pytest.mark.parametrize(("earlier_interval", "interval"), [(600, 900), (900, 600), (300, 240)])
+def test_change_to_a_similar_interval_is_followed(
+    tmp_path, earlier_interval, interval, later_count, jitter_seconds
+):
+    offsets = np.append(earlier_interval * np.arange(-200, 0), interval * np.arange(later_count))
+    offsets[1::3] += jitter_seconds
+    lines = [f"{START_TIME + offset},{LOADS[row % 60]}\n" for row, offset in enumerate(offsets)]
+    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
+    file = inspect_telemetry(path)
+    assert file.telemetry.interval_seconds == interval
+    expected = [LOADS[row % 60] for row in range(200, len(offsets))]
+    assert file.telemetry.values[-later_count:, 0].tolist() == expected
+    [note] = file.notes
+    assert f"{interval} s instead of {earlier_interval} s" in note

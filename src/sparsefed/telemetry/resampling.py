@@ -207,6 +207,13 @@ class TelemetryFile(Diagnostics):
             if len(runs) == 1 and last == len(times) - 1:
                 times, interval = times[first:], other_interval
             self.notes.add(f"{note} All rows are read at {interval:g} s (interval_seconds).")
+        elif change := time_grid.find_small_interval_change(times, interval):
+            other_interval, first = change
+            times, interval = times[first:], time_grid.estimate_interval(times[first:])
+            self.notes.add(
+                f"From {_describe_row(samples, first)} on, the interval is {interval:g} s instead "
+                f"of {other_interval:g} s. All rows are read at {interval:g} s (interval_seconds)."
+            )
         if not time_grid.is_regular(times, interval):
             self.report_fault(
                 f"the timestamps have no regular interval (the best fit is {interval:g} s); "

@@ -8,6 +8,7 @@ _INTERVAL_TOLERANCE = 0.02
 _MINIMUM_REGULARITY_SAMPLE = 50
 _CONFIRMING_GAP_COUNT = 12
 _GAP_TOLERANCE = 0.25  # In intervals.
+_STEADY_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.05, 1.15
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
 
 _Times = NDArray[np.float64]
@@ -55,6 +56,26 @@ def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int
         if is_single.sum() >= max(_CONFIRMING_GAP_COUNT, 0.75 * len(ratios)):
             runs.append((first, last))
     return runs
+
+
+def find_small_interval_change(times: _Times, interval: float) -> tuple[float, int] | None:
+    """Return the earlier interval of a change that `interval` has averaged as jitter, if any.
+
+    The second result is an index from which `times` have the newer interval.
+    """
+    gaps = np.diff(times)
+    starts = np.arange(len(gaps) % _CONFIRMING_GAP_COUNT, len(gaps), _CONFIRMING_GAP_COUNT)
+    if len(starts) < 2:
+        return None
+    shortest, longest = np.minimum.reduceat(gaps, starts), np.maximum.reduceat(gaps, starts)
+    is_steady = longest <= _STEADY_GAP_RATIO * shortest
+    is_steady &= (longest > interval / 2) & (shortest <= 1.5 * interval)
+    starts, shortest = starts[is_steady], shortest[is_steady]
+    is_other = np.abs(np.log(shortest / shortest[-1:])) > np.log(_CHANGED_INTERVAL_RATIO)
+    if not is_other.any():
+        return None
+    earlier_start, start = starts[np.flatnonzero(is_other)[-1] :][:2].tolist()
+    return estimate_interval(times[earlier_start:][: _CONFIRMING_GAP_COUNT + 1]), start
 
 
 def is_regular(times: _Times, interval: float) -> bool:
