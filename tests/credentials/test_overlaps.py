@@ -8,6 +8,7 @@ import pytest
 
 from sparsefed.cluster.config.credential_files import encode_secrets, read_secrets
 from sparsefed.cluster.etcd.administration import lock_current_config
+from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret
 from sparsefed.coordinator.state import cluster_secrets
 from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.errors import InputError
@@ -15,6 +16,7 @@ from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRota
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import exchange_secret, send_check_in
 from tests.support.devices.device_processes import SPARSEFED
+from tests.support.held_requests import lose_response
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
@@ -134,3 +136,17 @@ def test_repeated_request_of_a_rotation_reopens_no_secret(cluster, is_exposed):
 
     assert repeated_earlier == earlier
     assert (last.requires_key, repeated_last.requires_key) == (is_exposed, is_exposed)
+
+
+def test_rotation_with_a_fallback_token_does_not_reopen_a_closed_overlap(cluster):
+    rotation = SecretRotation(secrets.token_bytes(32), 30 * 86_400, is_exposed=True)
+
+    def close_overlap():
+        request = SecretRotation(rotation.secret, 0, is_overlap_only=True)
+        cluster.client.request("PUT", CLUSTER_SECRET_PATH, request, object)
+
+    with (
+        lose_response(f"PUT {CLUSTER_SECRET_PATH}", close_overlap),
+        pytest.raises(InputError, match="another command has changed"),
+    ):
+        rotate_cluster_secret(cluster.config, rotation, [cluster.config.load_operator_token()])

@@ -16,6 +16,7 @@ from sparsefed.operations.access.messages import (
     SecretRotation,
 )
 from sparsefed.operations.access.tokens import generate_next_token
+from sparsefed.operations.connection import ChangeConflictError
 from sparsefed.process.output_files import write_output
 
 Response = TypeVar("Response")
@@ -68,15 +69,13 @@ def _send_change(
     fallback_tokens: Sequence[str],
 ) -> Response:
     """Use `fallback_tokens` if the default one is refused: a rotation may have replaced it."""
-
-    def send_request(token: str | None) -> Response:
-        with create_operator_client(config, token=token) as client:
-            return client.request("PUT", path, body, response_type)
-
-    try:
-        return send_request(None)
-    except InputError:
-        for token in fallback_tokens:
-            with suppress(InputError):
-                return send_request(token)
-        raise
+    errors = []
+    for token in (None, *fallback_tokens):
+        try:
+            with create_operator_client(config, token=token) as client:
+                return client.request("PUT", path, body, response_type)
+        except ChangeConflictError:
+            raise  # Another client's request would undo the later change.
+        except InputError as error:
+            errors.append(error)
+    raise errors[0]
