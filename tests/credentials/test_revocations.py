@@ -12,13 +12,14 @@ from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.enrollment import LARGE_BATCH_SIZE
+from sparsefed.operations.enrollment import LARGE_BATCH_SIZE, EnrollmentRequest, InventoryRow
 from sparsefed.operations.revocations import decode_pages
 from sparsefed.protocol.credentials import compute_factory_key_digest
 from sparsefed.protocol.messages import FactoryEnrollment
 from tests.support.backups import call_after_request, lose_all_disks
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import send_message
+from tests.support.held_requests import abandon_request
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
@@ -354,3 +355,56 @@ def test_reuse_of_a_key_is_reported_after_a_lost_response(cluster, monkeypatch):
     assert provision_unit(cluster, "c", KEY) == ""
     cluster.read_output("revoke", "--device=c")
     assert "was revoked, and is now valid" in replace_unit(cluster, "a", KEY)
+
+
+@pytest.mark.parametrize("repeats_enroll", [False, True])
+def test_revoked_device_without_a_key_that_the_backup_lacks_stays_revoked(
+    cluster, tmp_path, repeats_enroll
+):
+    options = "--device=a", "--site=Oslo", "--tier=128", "--output-directory", tmp_path / "a"
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.read_output("enroll", *options)
+    cluster.read_output("revoke", "--device=a")
+    restore_backup(cluster, path)
+
+    if repeats_enroll:
+        assert "add --replace-revoked" in cluster.read_error("enroll", *options)
+    assert "skipped: 1" in provision_unit(cluster, "a", KEY)
+    assert list_valid_devices(cluster) == {"kept": None}
+
+    cluster.read_output("enroll", *options, "--replace-revoked")
+    assert "skipped: 1" in provision_unit(cluster, "a", KEY)
+    assert provision_unit(cluster, "a", SPARE_KEY) == ""
+    assert list_valid_devices(cluster) == {"kept": None, "a": SPARE_KEY}
+
+
+def abandon_enrollment(client, device_id, site, key, replace_units=False):
+    """Return a function that delivers the request of a command that has timed out."""
+    rows = [InventoryRow(device_id, site, 128)]
+    digests = {device_id: compute_factory_key_digest(key)}
+    request = EnrollmentRequest(rows, replace_units, digests, replace_units)
+    return abandon_request("POST /v1/devices/enroll", lambda: client.send_enrollment(request))
+
+
+def test_row_that_is_already_registered_supersedes_a_delayed_request(cluster):
+    provision_unit(cluster, "a", KEY)
+    deliver_request = abandon_enrollment(cluster.client, "a", "Lima", KEY)
+    provision_unit(cluster, "a", KEY)
+    assert deliver_request() == 409
+
+    deliver_request = abandon_enrollment(cluster.client, "a", "Oslo", SPARE_KEY, replace_units=True)
+    replace_unit(cluster, "a", KEY)
+    assert deliver_request() == 409
+
+    assert cluster.client.get_device("a").site == "Oslo"
+    assert list_valid_devices(cluster) == {"a": KEY}
+
+
+def test_delayed_row_does_not_revive_the_key_of_a_replaced_unit(cluster):
+    provision_unit(cluster, "a", KEY)
+    deliver_request = abandon_enrollment(cluster.client, "renamed", "Oslo", KEY)
+    replace_unit(cluster, "a", SPARE_KEY)
+
+    assert deliver_request() == 412
+    assert list_valid_devices(cluster) == {"a": SPARE_KEY}

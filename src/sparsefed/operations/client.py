@@ -174,17 +174,28 @@ class OperatorClient:
         return self.request("POST", "/v1/rollback", body, int, _LONG_TIMEOUT_SECONDS)
 
     def enroll_devices(
-        self, rows: Iterable[tuple[str, str, int]], replace_revoked: bool = False
+        self,
+        rows: Iterable[tuple[str, str, int]],
+        replace_revoked: bool = False,
+        revoked_ids: frozenset[str] = frozenset(),
     ) -> list[Credential]:
         """Enroll (device_id, site, tier) rows, and return their credentials in the same order.
 
         A known device gets its existing credential. A revoked one is omitted, unless
-        `replace_revoked` gives it a new device number and secret.
+        `replace_revoked` gives it a new device number and secret. `revoked_ids` include those
+        whose record a restore has lost.
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
         batches = _split_batches(interleave_sites(inventory))
-        requests = [EnrollmentRequest(batch, replace_revoked) for batch in batches]
+        requests = [
+            EnrollmentRequest(
+                batch,
+                replace_revoked,
+                revoked_ids=revoked_ids.intersection(row.device_id for row in batch),
+            )
+            for batch in batches
+        ]
         self.check_enrollments(requests)
         for request in requests:
             credentials.update(self._enroll_batch(request))

@@ -69,6 +69,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """Whether the rows are only checked. A node of a release before 0.3.1 applies them."""
     revoked_key_digests: Annotated[frozenset[bytes], _BATCH_LIMIT] = frozenset()
     """The keys of this request that were revoked with any device, maybe before a restore."""
+    revoked_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
+    """The devices that count as revoked if they have no record, which a restore may have lost."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -271,6 +273,11 @@ class _EnrollmentBatch:
         self, row: InventoryRow, device: StoredDevice | None, request: EnrollmentRequest
     ) -> None:
         key_digest = request.factory_key_digests.get(row.device_id)
+        if device is None and row.device_id in request.revoked_ids and not request.replace_revoked:
+            number, skipped = self._add_new_device(row, key_digest, is_revoked=True)
+            if key_digest and key_digest not in self._revoked_digests:
+                self.skipped_records[number] = skipped
+            return
         was_revoked_with_key = row.device_id in request.revoked_key_ids
         is_key_revoked = was_revoked_with_key or key_digest in self._revoked_digests
         record = device.record if device and not device.record.revoked else None
@@ -300,7 +307,7 @@ class _EnrollmentBatch:
 
     def _add_new_device(
         self, row: InventoryRow, key_digest: bytes | None, is_revoked: bool = False
-    ) -> None:
+    ) -> tuple[int, DeviceRecord]:
         number = sum(self.device_counts.values())
         record = DeviceRecord(
             row.device_id,
@@ -318,6 +325,7 @@ class _EnrollmentBatch:
         self._index_factory_key(number, key_digest)
         if not is_revoked:
             self._issue_secret(number, record)
+        return number, record
 
     def _add_known_device(
         self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None

@@ -5,6 +5,8 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import InventoryRow
 from sparsefed.operations.enrollment_directory import (
@@ -43,7 +45,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     rows = _read_rows(arguments)
     with connect_operator(arguments) as client:
         manifest, initial_weights = client.get_model()
-        credentials = client.enroll_devices(rows, arguments.replace_revoked)
+        revocations = collect_revocations(load_config(arguments.config), client)
+        revoked_ids = frozenset(item.device_id for item in revocations)
+        credentials = client.enroll_devices(rows, arguments.replace_revoked, revoked_ids)
     output_directory = arguments.output_directory
     if arguments.inventory:
         # File creation dominates a large enrollment. Threads were slower than one process.

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import (
-    BATCH_SIZE,
     FACTORY_BATCH_SIZE,
     LARGE_BATCH_SIZE,
     EnrollmentRequest,
@@ -27,7 +26,6 @@ from sparsefed.protocol.credentials import (
 )
 
 _IMAGE_FILE_NAMES = {BOOTSTRAP_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FILE_NAME}
-_SCANNED_RECORDS_PER_LOOKUP = 4
 
 
 class ProvisioningResult(NamedTuple):
@@ -51,8 +49,9 @@ def provision_devices(
         if item.factory_key_digest and item.factory_key_digest == key_digests.get(item.device_id)
     )
     revoked_digests = frozenset(filter(None, (item.factory_key_digest for item in revocations)))
-    changed_rows = _omit_registered_rows(client, rows, key_digests)
-    rows, device_count = interleave_sites(changed_rows), len(rows) - len(changed_rows)
+    keyless_ids = frozenset(item.device_id for item in revocations if not item.factory_key_digest)
+    # A row that is already registered is sent too, because it supersedes a delayed request.
+    rows = interleave_sites(rows)
     is_large = (
         not replace_units and client.send_enrollment(EnrollmentRequest([])).accepts_large_batches
     )
@@ -67,6 +66,7 @@ def provision_devices(
             replace_units=replace_units,
             revoked_key_ids=revoked_key_ids.intersection(digests),
             revoked_key_digests=revoked_digests.intersection(digests.values()),
+            revoked_ids=keyless_ids.intersection(digests),
         )
 
     requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
@@ -74,7 +74,7 @@ def provision_devices(
     # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
     checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
     expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
-    reused_key_ids = []
+    device_count, reused_key_ids = 0, []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
     for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
         device_count += len(response.secrets)
@@ -82,25 +82,6 @@ def provision_devices(
             (expected_ids & response.secrets.keys()).union(response.reused_key_ids)
         )
     return ProvisioningResult(device_count, reused_key_ids)
-
-
-def _omit_registered_rows(
-    client: OperatorClient, rows: Sequence[InventoryRow], key_digests: Mapping[str, bytes]
-) -> Sequence[InventoryRow]:
-    """Drop the rows that would change nothing, if a scan is cheaper than their lookups by ID."""
-    numbers = range(client.get_status().device_count)
-    if len(rows) * _SCANNED_RECORDS_PER_LOOKUP < len(numbers):
-        return rows
-    remaining = {row.device_id: row for row in rows}
-    for start in numbers[::BATCH_SIZE]:
-        for record in client.get_device_records(numbers[start : start + BATCH_SIZE]):
-            if (
-                not record.revoked
-                and remaining.get(record.device_id) == (record.device_id, record.site, record.tier)
-                and key_digests[record.device_id] == record.factory_key_digest
-            ):
-                del remaining[record.device_id]
-    return list(remaining.values())
 
 
 def write_image_directory(client: OperatorClient, directory: Path) -> None:
