@@ -340,6 +340,35 @@ def test_restore_revokes_a_later_unit_by_its_factory_key(cluster, tmp_path):
     assert list_valid_devices(cluster) == {"kept": None}
 
 
+def test_restore_revokes_every_key_of_every_inventory(cluster, tmp_path):
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    lose_all_disks(cluster)
+    units = [("first", f"{KEY}1"), ("second", f"{KEY}2"), ("second", f"{KEY}3")]
+    rows = [(device_id, "Oslo", 128, key) for device_id, key in units]
+    first_path = write_inventory(cluster, rows[:1]).rename(tmp_path / "first.csv")
+    second_path = write_inventory(cluster, rows[1:])
+
+    cluster.read_output(
+        "restore", path, "--revoke-inventory", first_path, "--revoke-inventory", second_path
+    )
+
+    for device_id, key in units:
+        assert "skipped: 1" in provision_unit(cluster, device_id, key)
+    assert list_valid_devices(cluster) == {}
+
+
+def test_revoke_reads_every_inventory(cluster, tmp_path):
+    cluster.enroll([(device_id, "Oslo", 128) for device_id in ("kept", "first", "second")])
+    options = []
+    for device_id in ("first", "second"):
+        (path := tmp_path / f"{device_id}.csv").write_text(f"device_id\n{device_id}\n")
+        options += ["--inventory", path]
+
+    cluster.read_output("revoke", *options)
+
+    assert list_valid_devices(cluster) == {"kept": None}
+
+
 def test_reuse_of_a_key_is_reported_after_a_lost_response(cluster, monkeypatch):
     send_enrollment = OperatorClient.send_enrollment
 

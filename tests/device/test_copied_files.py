@@ -11,6 +11,8 @@ import pytest
 
 import sparsefed
 from sparsefed.access_point.history import TelemetryHistory
+from sparsefed.device.enrollment.exchange import RenewalFile
+from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.device.state.storage import DirectoryStorage
@@ -18,7 +20,7 @@ from sparsefed.operations.enrollment_directory import (
     write_enrollment_directories,
     write_enrollment_directory,
 )
-from sparsefed.protocol.credentials import Credential
+from sparsefed.protocol.credentials import Credential, derive_device_secret
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tests.support.devices.credential_agents import RenewingAgent
 from tests.support.devices.device_doubles import ManualHost, NoiseTrainer
@@ -129,6 +131,30 @@ def test_agent_stops_before_it_writes_to_a_directory_that_has_replaced_its_own(c
 
     with sparsefed.open_agent(directory) as agent, pytest.raises(SystemExit, match="was replaced"):
         sparsefed.run_agent(agent, NoiseTrainer(), SwappingHost())
+
+
+@pytest.mark.parametrize(
+    ("enrolled_id", "renewed_id", "installed_id", "is_kept"),
+    [(0, 0, 0, True), (1, 2, 2, True), (1, 2, 3, False)],
+    ids=["first_release", "factory_key", "other_enrollment"],
+)
+def test_repeated_enrollment_keeps_the_state_after_a_renewal(
+    tmp_path, enrolled_id, renewed_id, installed_id, is_kept
+):
+    enrolled, renewed, installed = (
+        dataclasses.replace(CREDENTIAL, secret=derive_device_secret(secret, 0, enrollment_id))
+        for secret, enrollment_id in [(b"a", enrolled_id), (b"b", renewed_id), (b"b", installed_id)]
+    )
+    write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
+    with sparsefed.open_agent(directory) as agent:
+        agent.storage.replace("rows", [b"data"])
+    renewal = RenewalFile(EnrollmentStorage(directory), enrolled.secret, sparsefed.Observer())
+    renewal.save_credential(renewed)
+
+    write_enrollment_directory(directory, installed, MANIFEST)
+
+    with sparsefed.open_agent(directory):
+        assert (directory / "state" / "rows").exists() == is_kept
 
 
 @pytest.mark.parametrize("has_storage_error", [False, True])

@@ -374,7 +374,19 @@ def test_change_to_a_shorter_interval_is_a_note(tmp_path):
     assert "interval_seconds" in note
 
 
-@pytest.mark.parametrize("pattern", ["%y/%m/%d", "%y-%m-%d", "%y.%m.%d", "%d/%m/%y", "%m/%d/%y"])
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "%y/%m/%d",
+        "%y-%m-%d",
+        "%y.%m.%d",
+        "%d/%m/%y",
+        "%m/%d/%y",
+        "%y/%-m/%-d",
+        "%y-%b-%d",
+        "%d-%b-%y",
+    ],
+)
 def test_two_digit_year_is_found_in_any_position(read_lines, pattern):
     lines = [f"{format_time(row, pattern + ' %R', 3600)},{load}" for row, load in enumerate(LOADS)]
     assert_has_loads(read_lines("time,load", lines), 3600)

@@ -97,16 +97,16 @@ def read_device_ids(path: Path) -> list[str]:
         return list(dict.fromkeys(cells[0] for _, cells in read_cells(path, _ID_COLUMN)))
 
 
-def read_key_digests(path: Path) -> dict[str, bytes]:
-    """Return the digests of the valid factory keys of a file that need not have any, by ID."""
-    digests = {}
+def read_key_digests(path: Path) -> set[tuple[str, bytes]]:
+    """Return the device ID and the digest of each valid factory key. A file need not have any."""
+    digests = set()
     with suppress(InputError):
         columns = {**_ID_COLUMN, "factory_key": ()}
         for _, (device_id, key) in read_cells(path, columns, checked_columns=_ID_COLUMN):
             with suppress(InputError):
                 _check_cells(columns, [device_id, key])
                 check_factory_key(key, path)
-                digests[device_id] = compute_factory_key_digest(key)
+                digests.add((device_id, compute_factory_key_digest(key)))
     return digests
 
 

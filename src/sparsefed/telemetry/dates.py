@@ -18,7 +18,9 @@ _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct",
 
 
 def needs_date_order(fields: tuple[str, ...]) -> bool:
-    return len(fields) == 3 and all(map(str.isdecimal, fields)) and len(fields[0]) <= 2
+    if len(fields) != 3 or len(fields[0]) > 2 or not (fields[0] + fields[2]).isdecimal():
+        return False
+    return fields[1].isdecimal() or len(fields[2]) <= 2
 
 
 @lru_cache(maxsize=16)
@@ -127,11 +129,15 @@ def infer_date_order(
         return None
     row_dates = list(filter(needs_date_order, map(split_date, cells)))
     dates = set(row_dates) - _find_doubtful_dates(row_dates)
-    # A year has two digits, and the forms that start with it pad the month and the day too.
+    readings = {order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)}
+    # Most forms that start with the year are padded numbers. The others need consecutive days.
     is_padded = all(len(field) == 2 for fields in dates for field in fields)
-    readings = {
-        order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)[: 2 + is_padded]
-    }
+    counts = {order: _count_consecutive_days(days.values()) for order, days in readings.items()}
+    has_most_days = counts["year_first"] > max(counts["day_first"], counts["month_first"])
+    if not (is_padded or (has_most_days and _are_sorted(row_dates, readings["year_first"]))):
+        del readings["year_first"]
+        if all(fields[1].isalpha() for fields in row_dates):
+            return None
     scores = {}
     for order, reading in readings.items():
         days = set(reading.values())

@@ -44,7 +44,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--revoke", metavar="ID", action="append", default=[], help="revoke a device; repeatable"
     )
     parser.add_argument(
-        "--revoke-inventory", type=Path, metavar="CSV", help="revoke every device in this file"
+        "--revoke-inventory",
+        type=Path,
+        metavar="CSV",
+        action="append",
+        default=[],
+        help="revoke every device in this file; repeatable",
     )
     parser.add_argument("--pause", action="store_true", help="train only after 'sparsefed resume'")
     add_setting_arguments(parser)
@@ -56,15 +61,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     revoked_ids = list(arguments.revoke)
-    revoked_keys: dict[str, bytes] = {}
-    if arguments.revoke_inventory:
-        revoked_ids += read_device_ids(arguments.revoke_inventory)
+    revoked_keys: set[tuple[str, bytes]] = set()
+    for inventory_path in arguments.revoke_inventory:
+        revoked_ids += read_device_ids(inventory_path)
         # Without its key, a device that the backup lacks is an error.
-        revoked_keys = read_key_digests(arguments.revoke_inventory)
+        revoked_keys |= read_key_digests(inventory_path)
     changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
-            view = decode_view(verify_backup(path, set(revoked_ids) - revoked_keys.keys()).header)
+            keyless_ids = set(revoked_ids) - dict(revoked_keys).keys()
+            view = decode_view(verify_backup(path, keyless_ids).header)
             print(f"{arguments.file} is intact. It holds {describe_backup(view)}.")
             return 0
         with connect_operator(arguments) as client:

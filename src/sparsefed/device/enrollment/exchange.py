@@ -57,15 +57,20 @@ class _KeyRecord:
     tag: bytes = dataclasses.field(default=b"", repr=False)
 
 
+def load_renewal_record(
+    storage: StateStorage, owner_digest: bytes, observer: Observer
+) -> RenewalRecord:
+    """Return an empty record unless the stored one has `owner_digest`."""
+    stored = load_record(storage, _FILE_NAME, RenewalRecord, observer)
+    return stored if stored and stored.owner_digest == owner_digest else RenewalRecord(owner_digest)
+
+
 class RenewalFile:
     def __init__(self, storage: StateStorage, enrolled_secret: bytes, observer: Observer) -> None:
         self._storage = storage
         self._observer = observer
         self._enrollment_id = get_enrollment_id(enrolled_secret)
-        self.record = RenewalRecord(compute_digest(enrolled_secret))
-        stored = load_record(self._storage, _FILE_NAME, RenewalRecord, observer)
-        if stored and stored.owner_digest == self.record.owner_digest:
-            self.record = stored
+        self.record = load_renewal_record(storage, compute_digest(enrolled_secret), observer)
 
     def load_renewal_key(self) -> bytes:
         """Return `SecretExchange.renewal_key`, which is created at its first use.

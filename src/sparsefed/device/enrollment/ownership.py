@@ -4,6 +4,8 @@ import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
+from sparsefed.device.enrollment.exchange import load_renewal_record
+from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
@@ -41,6 +43,10 @@ class _OwnerRecord:
     enrollment_id: int = 0
     location_digest: bytes = b""
 
+    @classmethod
+    def from_secret(cls, secret: bytes, location_digest: bytes = b"") -> "_OwnerRecord":
+        return cls(compute_digest(secret), credentials.get_enrollment_id(secret), location_digest)
+
     def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
         """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
         has_same_id = self.enrollment_id == other.enrollment_id != 0
@@ -71,11 +77,15 @@ def discard_foreign_state(
 
     With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
     """
-    secret, location = credential.secret, credential.location_digest
-    owner = _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret), location)
+    owner = _OwnerRecord.from_secret(credential.secret, credential.location_digest)
     stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
     if stored_owner and stored_owner != owner:
         names = sorted(stored_owner.select_foreign_names(set(storage.list_names()), owner))
+        # A repeated `enroll` writes the renewed secret, which may have another enrollment ID.
+        enrollment_storage = EnrollmentStorage(storage.directory.parent)
+        renewal = load_renewal_record(enrollment_storage, stored_owner.secret_digest, observer)
+        if renewal.secret and _OwnerRecord.from_secret(renewal.secret).is_same_enrollment(owner):
+            names = []
         for name in names:
             check_format(storage, name)
         for name in names:

@@ -106,19 +106,19 @@ def restore_backup(
     directory: DirectoryState | None = None,
     report_repair: Callable[[str], None] = print,
     revocations: Iterable[Revocation] = (),
-    revoked_keys: Mapping[str, bytes] | None = None,
+    revoked_keys: Iterable[tuple[str, bytes]] = (),
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too.
 
     `revoked_keys` has the factory key digests of some `revoked_ids`, which the backup may lack.
     """
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
-    keys = dict(revoked_keys or {})
-    revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys.items())]
-    index = verify_backup(path, revoked_ids - keys.keys(), report_repair, revocations)
+    keys = sorted(revoked_keys)
+    revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys)]
+    index = verify_backup(path, revoked_ids - dict(keys).keys(), report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
     _check_release(client, header)
-    options = [header.backup_id, revoked_ids, changes, *sorted(keys.items())]
+    options = [header.backup_id, revoked_ids, changes, *keys]
     identity = msgspec.json.encode(options, order="sorted")
     restore_id = xxhash.xxh3_128_hexdigest(identity)
     sites = index.values.get(SITES_KEY)
