@@ -13,6 +13,6 @@ keeps its copies.
 **Test.** `test_memory_does_not_grow_with_each_replacement_of_the_file`.
 
 **What stays.** With 16,250,000 parameters and 8,064 rows of 10 columns, a model that tested the fix measured 64.9 MB, against
-62.8 MB with appended rows and 73.3 MB in 0.3.0. That is below the unit's limit of 64 MiB. Keeping each version in its own
+62.8 MB with appended rows and 73.3 MB in 0.3.0. That is above 64 MB and below 64 MiB. Keeping each version in its own
 array lowered the traced peak of a poll from 5.4 to 4.3 MB, but not the process's.
 `test_replacement_fits_the_spare_memory_of_the_smallest_tier` is expected to fail.

@@ -13,8 +13,8 @@ A reopened agent also kept its predecessor, which has reference cycles, until th
 collects garbage before it creates a host. The same runs now peak at 61.5 to 62.6 MB.
 
 **Cost.** A sort of the timestamps for each new row. The margin is still small: 63.9 MB with 2 columns and rows a minute
-apart. The unit's `MemoryMax=64M` is 67.1 MB, and library pages, 25 MB of the RSS, are reclaimable; no cgroup was
-available to run it.
+apart. The unit had `MemoryMax=64M` for every tier, and now has 60% of the memory. Library pages, 25 MB of the RSS, are
+reclaimable; no cgroup was available to run it.
 
 **Test.** `test_expired_rows_do_not_add_to_the_peak_memory_of_a_start`, `test_samples_beyond_the_row_limit_are_freed`,
 `test_reopened_agent_has_freed_the_previous_host`.
