@@ -162,6 +162,24 @@ def test_busy_unit_enrolls_after_two_rounds(cluster, tmp_path):
     assert (unit / "credential.json").exists()
 
 
+def test_unit_without_a_meter_enrolls_although_it_keeps_rebooting(cluster, tmp_path):
+    class RebootingHost(ManualHost):
+        def poll(self):
+            if self.get_uptime() > 600:
+                raise PowerLoss
+
+    cluster.read_output("configure", "--daily-bytes=10000000", "--round-seconds=3600")
+    unit = create_unit(cluster, tmp_path / "ap")
+    (unit / "started").touch()  # The missing meter then counts as lost.
+    for _ in range(10):  # The exchange needs 38 minutes of saved uptime.
+        with (
+            contextlib.suppress(PowerLoss),
+            sparsefed.open_agent(unit, create_host=lambda _: RebootingHost()),
+        ):
+            pass
+    assert (unit / "credential.json").exists()
+
+
 @pytest.mark.parametrize("host_type", [ManualHost, IdleHost])
 def test_device_that_waits_for_a_model_learns_the_announced_address(cluster, tmp_path, host_type):
     directory = enroll_device(cluster, tmp_path / "ap", 512)

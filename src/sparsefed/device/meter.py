@@ -8,7 +8,7 @@ day that they could belong to, until a reply dates them or a full day of uptime 
 
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -21,7 +21,7 @@ from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
 from sparsefed.protocol.slack import compute_margin_bytes
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 METER_FILE_NAME = "meter"
 
@@ -32,6 +32,8 @@ _RESERVATION_SECONDS = 900
 _UNDATED_SECONDS = SECONDS_PER_DAY + _CLOCK_TOLERANCE_SECONDS
 _MAXIMUM_UNDATED_COUNT = 24
 _RECOVERY_EXCHANGE_BYTES = 2_600
+_FIRST_SAVE_SECONDS = 60.0
+_MAXIMUM_SAVE_SECONDS = float(SECONDS_PER_HOUR)
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -91,6 +93,17 @@ def compute_recovery_bytes(daily_bytes: int) -> int:
     They are the whole exchanges in 1% of the budget. With none, it waits for a day of uptime.
     """
     return daily_bytes // 100 // _RECOVERY_EXCHANGE_BYTES * _RECOVERY_EXCHANGE_BYTES
+
+
+def generate_save_intervals() -> Iterator[float]:
+    """Yield the seconds between the saves of an idle meter, which double to spare the flash.
+
+    Across a reboot, the saved uptime is the meter's only clock.
+    """
+    seconds = _FIRST_SAVE_SECONDS
+    while True:
+        yield seconds
+        seconds = min(2 * seconds, _MAXIMUM_SAVE_SECONDS)
 
 
 class WireMeter:

@@ -18,7 +18,7 @@ from sparsefed.device.enrollment.model_replacement import (
 from sparsefed.device.enrollment.renewal import CredentialRenewal
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
-from sparsefed.device.meter import BudgetExhaustedError, WireMeter
+from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_save_intervals
 from sparsefed.device.metered_socket import estimate_wire_bytes
 from sparsefed.device.reporter import Reporter
 from sparsefed.device.routing.announcements import AnnouncedAddresses
@@ -45,16 +45,12 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
 )
 from sparsefed.protocol.slack import compute_segment_bytes
-from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_EXCHANGE_COUNT = 16
 # The response to an upload, with its HTTP and TLS framing.
 _REPLY_BYTES = 160
 # A crash loses at most this much of a download.
 _DOWNLOAD_CHUNK_BYTES = 1 << 18
-# The saved uptime is the meter's only clock. The interval doubles, to spare the flash.
-_FIRST_SAVE_SECONDS = 60.0
-_MAXIMUM_SAVE_SECONDS = float(SECONDS_PER_HOUR)
 _MINIMUM_UPLOAD_SECONDS = 1.0
 _PERMANENT_STATUS_SECONDS = 900.0
 _PERMANENT_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.UPGRADE_REQUIRED)
@@ -109,13 +105,14 @@ class Runner:
         An error of the storage, the trainer or the host can end the iterator. A new one continues
         correctly.
         """
-        save_seconds = _FIRST_SAVE_SECONDS
+        save_intervals = generate_save_intervals()
+        save_seconds = next(save_intervals)
         while True:
             self._agent.load_state()
             now = self._host.get_uptime()
             if now + save_seconds < self._schedule.next_contact:
                 yield now + save_seconds
-                save_seconds = min(2 * save_seconds, _MAXIMUM_SAVE_SECONDS)
+                save_seconds = next(save_intervals)
                 self.meter.save()
                 self._schedule.save()
                 continue

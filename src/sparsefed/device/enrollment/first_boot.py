@@ -14,7 +14,7 @@ from sparsefed.device.enrollment.exchange import (
 )
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
-from sparsefed.device.meter import BudgetExhaustedError, WireMeter
+from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_save_intervals
 from sparsefed.device.observer import Observer
 from sparsefed.device.routing.announcements import AnnouncedAddresses
 from sparsefed.device.routing.proxy import Proxy
@@ -31,8 +31,6 @@ from sparsefed.protocol.credentials import (
     read_factory_key,
 )
 from sparsefed.protocol.messages import FactoryEnrollment
-
-_METER_SAVE_SECONDS = 900.0
 
 _logger = logging.getLogger(__name__)
 
@@ -58,6 +56,7 @@ class FirstBoot:
         file = RenewalFile(storage, self.bootstrap.secret, self._observer)
         message = FactoryEnrollment(file.begin_request(uses_factory_key=True), self._factory_key)
         schedule = ContactSchedule(MemoryStorage(), host, self._observer, random.Random())
+        save_intervals = generate_save_intervals()
         while True:
             yield schedule.next_contact
             busy_deadline = schedule.get_busy_deadline()
@@ -66,7 +65,7 @@ class FirstBoot:
             while wait_seconds := self._transport.compute_wait_seconds(
                 meter, CREDENTIAL_WIRE_BYTES, host.get_uptime()
             ):
-                yield host.get_uptime() + min(wait_seconds, _METER_SAVE_SECONDS)
+                yield host.get_uptime() + min(wait_seconds, next(save_intervals))
                 meter.save()
             earlier_bytes = meter.get_spent_bytes()
             if self._try_request(message, meter, host):
