@@ -623,3 +623,19 @@ def test_change_to_a_similar_interval_is_followed(
     assert file.telemetry.values[-later_count:, 0].tolist() == expected
     [note] = file.notes
     assert f"{interval} s instead of {earlier_interval} s" in note
+
+
+@pytest.mark.parametrize("step_seconds", [300, 3_600, 3_637, 28_837])
+def test_backward_clock_step_invents_no_traffic_in_a_counter(tmp_path, step_seconds):
+    totals = np.random.default_rng(0).integers(800, 1_200, 700).cumsum()
+    times = START_TIME + 300 * np.arange(700) - step_seconds * (np.arange(700) >= 500)
+    lines = [f"{time},{total}\n" for time, total in zip(times, totals, strict=True)]
+    (path := tmp_path / "counter.csv").write_text("".join(["time,bytes\n", *lines[:500]]))
+    options = ReadOptions(counter_columns=("bytes",))
+    with closing(TelemetryFollower(path, ["bytes"], options)) as follower:
+        follower.start()
+        for line in lines[500:]:
+            with path.open("a") as file:
+                file.write(line)
+            assert np.nanmax(values := follower.poll().values) <= 1_200
+    assert not np.isnan(values[-190:]).any()

@@ -136,12 +136,16 @@ class TelemetryFile(Diagnostics):
             if later_count > max(count, _MINIMUM_CONFIRMING_ROW_COUNT):
                 # A row dated ahead must not return on its date. A distant one may be the history.
                 is_distant = np.abs(samples["time"] - samples["time"][-1]) > limit_seconds
-                parser.batches = [self._orient_last_file(samples[is_distant | ~is_misdated])]
-            samples = samples.compress(~is_misdated)
+                kept_samples = _remove_rows(samples, is_misdated & ~is_distant)
+                parser.batches = [self._orient_last_file(kept_samples)]
+            samples = _remove_rows(samples, is_misdated)
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")
-        return samples.take(order[np.diff(samples["time"][order], append=np.inf) > 0])
+        is_last = np.diff(samples["time"][order], append=np.inf) > 0
+        samples = samples.take(order[is_last])
+        samples["has_predecessor"] &= np.roll(is_last, 1)[is_last]
+        return samples
 
     def _drop_isolated_rows(self, samples: Samples) -> Samples:
         times = samples["time"]
@@ -242,6 +246,8 @@ class TelemetryFile(Diagnostics):
                 increases = counters.compute_increases(times, values, is_restart[is_observed])
                 # A logger that drifts skips a grid row without missing a sample.
                 is_adjacent = (np.diff(rows) <= 1) | (np.diff(times) < 1.5 * interval)
+                # Across a step of the clock, the increase includes that of the removed rows.
+                is_adjacent &= np.diff(np.cumsum(~samples["has_predecessor"])[is_observed]) == 0
                 is_known = ~np.isnan(increases) & is_adjacent
                 rows, values = rows[1:][is_known], increases[is_known]
                 weights = np.diff(times)[is_known].round(3) / interval
@@ -261,6 +267,12 @@ class TelemetryFile(Diagnostics):
             self.report_fault(message, FileFault.COUNTER)
         else:
             self.notes.add(f"The column {cause} but is read unchanged (counter_columns).")
+
+
+def _remove_rows(samples: Samples, is_removed: NDArray[np.bool_]) -> Samples:
+    kept_samples = samples.compress(~is_removed)
+    kept_samples["has_predecessor"] &= ~np.roll(is_removed, 1)[~is_removed]
+    return kept_samples
 
 
 def _estimate_unordered_interval(times: NDArray[np.float64]) -> float | None:

@@ -18,7 +18,8 @@ from sparsefed.telemetry.timestamp_parser import TimestampParser
 
 Samples = NDArray[np.void]
 """Rows with the fields `line_number`, `time`, `values` (64-bit, for counters), `labels`,
-`file_index` and `is_new`, which stays true until a follower clears it."""
+`file_index`, `is_new`, which stays true until a follower clears it, and `has_predecessor`, which
+is false once the row before it has been removed for its timestamp."""
 _Cells = Sequence[Sequence[str]]  # By column, then by row.
 
 _MAXIMUM_PENDING_CELL_COUNT = 32_768
@@ -222,8 +223,9 @@ class SampleParser:
             name: empty_cells if i is None else cells[i] for name, i in self._indices.items()
         }
         vectors = [("values", "f8", (len(columns),)), ("labels", "u1", (LABEL_COLUMN_COUNT,))]
-        scalars = [("line_number", "i8"), ("time", "f8"), ("file_index", "i4"), ("is_new", "?")]
-        samples = np.ones(len(line_numbers), [*scalars, *vectors])
+        scalars = [("line_number", "i8"), ("time", "f8"), ("file_index", "i4")]
+        flags = [("is_new", "?"), ("has_predecessor", "?")]
+        samples = np.ones(len(line_numbers), [*scalars, *flags, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
         samples["file_index"] = self.file_index
         samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)

@@ -98,6 +98,7 @@ class MemberMonitor:
 
     async def run(self) -> StopCause:
         """Return when the member must stop."""
+        report = self._exchange.report
         try:
             async with aclosing(self._local_client), asyncio.TaskGroup() as tasks:
                 jobs = (
@@ -113,10 +114,12 @@ class MemberMonitor:
             path = str(self._node.etcd_directory)
             logger.error("etcd_data_corrupt", path=path, error=str(errors.exceptions[0]))
             cause = StopCause.CORRUPTION
-        if cause is StopCause.CORRUPTION:
+        # A task group replaces a cancellation with a task's error. The next report must then stay.
+        if cause is StopCause.CORRUPTION and self._exchange.report is report:
             self._node.set_etcd_unready_reason("the etcd member is corrupt")
             with suppress(MetadataUnavailableError, TimeoutError):
-                await asyncio.wait_for(self._wait_for_other_repairs(), CORRUPT_STOP_TIMEOUT_SECONDS)
+                async with asyncio.timeout(CORRUPT_STOP_TIMEOUT_SECONDS):
+                    await self._wait_for_other_repairs()
             self._exchange.withdraw_report()
         return cause
 

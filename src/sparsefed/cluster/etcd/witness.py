@@ -39,14 +39,36 @@ async def serve_witness_record(node: Node) -> NoReturn:
         node.serve_reports([web.get(WITNESS_PATH, handle_request)]),
     ):
         while True:
-            for voter in node.membership.load().voters:
-                report = await call_peer(
-                    session, voter, PeerService.COLD_START, REPORT_PATH, Report
+            voters = node.membership.load().voters
+            reports = await asyncio.gather(
+                *(
+                    call_peer(session, voter, PeerService.COLD_START, REPORT_PATH, Report)
+                    for voter in voters
                 )
-                if report and report.running_history:
-                    record = WitnessRecord(report.running_history, report.commit_index)
-                    if record != load_record():
-                        with suppress(OSError):  # A full disk keeps the earlier record.
-                            await asyncio.to_thread(write_checksummed_json, path, record)
-                    break
+            )
+            stored = load_record()
+            if (record := _select_record(stored, reports)) != stored:
+                with suppress(OSError):  # A full disk keeps the earlier record.
+                    await asyncio.to_thread(write_checksummed_json, path, record)
             await asyncio.sleep(_POLL_SECONDS)
+
+
+def _select_record(
+    stored: WitnessRecord | None, reports: list[Report | None]
+) -> WitnessRecord | None:
+    """A minority can lag, so only a majority lowers `stored`, as after an accepted loss."""
+    records = [
+        WitnessRecord(report.running_history, report.commit_index)
+        for report in reports
+        if report and report.running_history
+    ]
+    if not records:
+        return stored
+    newest = max(records, key=lambda record: (record.history.start_time, record.commit_index))
+    if (
+        stored
+        and 2 * len(records) <= len(reports)
+        and not newest.history.conflicts_with(stored.history)
+    ):
+        return max(stored, newest, key=lambda record: record.commit_index)
+    return newest
