@@ -47,7 +47,7 @@ async def serve_witness_record(node: Node) -> NoReturn:
                 )
             )
             stored = load_record()
-            if (record := _select_record(stored, reports)) != stored:
+            if (record := _select_record(stored, reports)) and record != stored:
                 with suppress(OSError):  # A full disk keeps the earlier record.
                     await asyncio.to_thread(write_checksummed_json, path, record)
             await asyncio.sleep(_POLL_SECONDS)

@@ -86,7 +86,8 @@ class ShardBarrier:
             if len(self._finished) >= shard_count:
                 self.completed.set()
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._advanced.wait(), _POLL_SECONDS)
+                async with asyncio.timeout(_POLL_SECONDS):
+                    await self._advanced.wait()
         return self._get_window()
 
     def set_window(self, window: Window | None) -> None:
@@ -150,7 +151,8 @@ class SimulatedClockDriver:
             if await write_clock(self._context, view, clock):
                 self.barrier.set_window(clock.window)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self.barrier.completed.wait(), poll_seconds)
+            async with asyncio.timeout(poll_seconds):
+                await self.barrier.completed.wait()
 
     def stop_driving(self) -> None:
         self.barrier.set_window(None)
