@@ -11,6 +11,10 @@
 | A changed row got no line | The history had a value within 2%: from the partial row, or from before the step | A row that differs from the previous poll is new |
 | The first rows after a reboot with an earlier clock were not counted | They were taken for the repeated line of a start | Only a poll without new rows is |
 | The count of rows was wrong after steps in a short file | Stale later rows were used as outcomes | Outcomes end at the newest forecast row |
+| An idle device's rows got no line after a step | The later of two equal rows was dropped as a copy, and the earlier one as misdated | A run that differs in one row has no copies |
+| The second fix refused a file that was sorted by another column | Its usual step is a multiple of the interval | That step counts only if the sorted gaps are uneven |
+
+A model that tested the device found the last two, whose tests are in `tests/telemetry/test_exports.py`.
 
 **What remains.** These files have two readings. The first row after a step back, and the row that closes the gap to a run
 dated ahead, are also late rows of an unsorted file. They are forecast, but the later rows stay for that poll, and a

@@ -639,3 +639,36 @@ def test_backward_clock_step_invents_no_traffic_in_a_counter(tmp_path, step_seco
                 file.write(line)
             assert np.nanmax(values := follower.poll().values) <= 1_200
     assert not np.isnan(values[-190:]).any()
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [np.arange(60) % 2, np.arange(60) % 3, np.random.default_rng(0).integers(4, size=60)],
+    ids=["two_pollers", "three_pollers", "client_count"],
+)
+def test_rows_may_be_sorted_by_another_column(read_lines, keys):
+    lines = [f"{format_time(row)},{LOADS[row]}" for row in np.argsort(keys, kind="stable")]
+    assert_has_loads(read_lines("time,load", lines))
+
+
+def test_idle_rows_after_a_backward_clock_step_are_no_copies(tmp_path):
+    lines = [f"{format_time(row)},0\n" for row in range(100)]
+    (path := tmp_path / "idle.csv").write_text("".join(["time,load\n", *lines]))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        follower.start()
+        for row, load in enumerate([9, 0, 0, 0], 88):
+            with path.open("a") as file:
+                file.write(f"{format_time(row)},{load}\n")
+            telemetry = follower.poll()
+            assert (telemetry.row_count, telemetry.values[-1, 0]) == (row + 1, load)
+            assert follower.new_times.tolist() == [telemetry.end_time]
+
+
+@pytest.mark.parametrize("repeated_row", [12, 13, 23, 24, 30])
+def test_repeated_line_in_the_repeated_hour_counts_once(read_lines, repeated_row):
+    zone, start_time = ZoneInfo("Europe/Berlin"), 1_792_882_800  # 2026-10-25T01:00:00+02:00
+    lines = [
+        f"{datetime.fromtimestamp(start_time + 300 * row, zone):%F %T},{LOADS[row]}"
+        for row in sorted([*range(60), repeated_row])
+    ]
+    assert_has_loads(read_lines("time,load", lines, time_zone=zone.key), 300, start_time)

@@ -193,6 +193,10 @@ class TelemetryFile(Diagnostics):
             # A clock that steps back repeats a period, not the timestamp of the previous line.
             is_clock = np.sum((later - earlier == 1) & ~is_copy) <= max(2, 0.4 * len(samples))
             self.report_fault(message, FileFault.WRONG_DATES if is_clock else FileFault.AMBIGUOUS)
+            # A run with another value is a new measurement, so its equal rows are no copies.
+            runs = np.cumsum(np.diff(samples["time"], prepend=-np.inf) < 0)
+            is_same_run = runs[later] == runs[earlier]
+            is_copy &= is_same_run | ~np.isin(runs[later], runs[later[~is_copy & ~is_same_run]])
         return np.delete(samples, later[is_copy])
 
     def _estimate_interval(self, samples: Samples, known_interval: float | None) -> float:
