@@ -10,9 +10,12 @@ draws a new one. Only `renewal` had the new secret.
 
 **Fix.** The state also stays if the installed credential matches the renewed secret of its owner.
 
-**Limit.** A device of 0.1.0 that never received the installed secret has no proof that the record is its own: another cluster
-of 0.1.0 with the same inventory issues the same number and ID. Its state is still deleted.
+That missed a device of 0.1.0 that `remove-node` had locked out, so `owner` now identifies such a device by its number and ID.
+
+**Limits.** That needs one start of the agent of 0.3.1 with the old credential. And a unit that moves between two clusters of
+0.1.0 with the same number and ID keeps its state, as it did in 0.1.0.
 
 **Cost.** One more file is read when the credential has changed.
 
-**Test.** `test_repeated_enrollment_keeps_the_state_after_a_renewal`.
+**Tests.** `test_repeated_enrollment_keeps_the_state_after_a_renewal`,
+`test_device_of_the_first_release_is_identified_by_its_number_and_id`.

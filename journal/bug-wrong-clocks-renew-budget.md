@@ -42,3 +42,7 @@ start. The day kept its 24 hours of cluster time, and by its end steps no longer
 hours. Now, when steps stop counting, a midnight within the learned downtime ends the day, as it does with correct clocks. Ending it
 at the step itself was rejected: a wrong step of a minute would then renew the budget. Test:
 `test_each_day_after_a_late_downtime_has_one_budget`.
+
+A model that tested the operator's tools found that a late downtime of 25 hours did not end the day: in cluster time, the last
+midnight preceded the day's start. A start from before the reboot is now compared in true time
+(`test_late_downtime_with_a_midnight_renews_the_budget_once`).

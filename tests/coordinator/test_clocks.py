@@ -255,6 +255,19 @@ def test_each_day_after_a_late_downtime_has_one_budget(hour, downtime_hours, upt
         assert machines.clock.day == day + 1
 
 
+@pytest.mark.parametrize("downtime_hours", [2, 7, 25, 49])
+@pytest.mark.parametrize("error_hours", [25, 1_000])
+def test_late_downtime_with_a_midnight_renews_the_budget_once(downtime_hours, error_hours):
+    machines = Machines(hour=20)
+    days = {machines.clock.day}
+    machines.reboot_all(downtime_hours * HOUR, -error_hours * HOUR)
+    machines.run_for(60)
+    days.add(machines.clock.day)
+    machines.set_error("abc", 0)
+    machines.run_for(HOUR)
+    assert len(days | {machines.clock.day}) == 1 + (downtime_hours > 4)
+
+
 @pytest.mark.parametrize("seconds", [-5, 5])
 def test_small_step_after_a_late_downtime_keeps_the_day_at_midnight(seconds):
     machines = Machines()

@@ -157,6 +157,20 @@ def test_repeated_enrollment_keeps_the_state_after_a_renewal(
         assert (directory / "state" / "rows").exists() == is_kept
 
 
+@pytest.mark.parametrize("changes", [{}, {"device_number": 1}, {"device_id": "other"}])
+def test_device_of_the_first_release_is_identified_by_its_number_and_id(tmp_path, changes):
+    enrolled = dataclasses.replace(CREDENTIAL, secret=derive_device_secret(b"a", 0))
+    write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
+    with sparsefed.open_agent(directory) as agent:
+        agent.storage.replace("rows", [b"data"])
+
+    installed = dataclasses.replace(enrolled, secret=derive_device_secret(b"b", 0), **changes)
+    write_enrollment_directory(directory, installed, MANIFEST)
+
+    with sparsefed.open_agent(directory):
+        assert (directory / "state" / "rows").exists() == (not changes)
+
+
 @pytest.mark.parametrize("has_storage_error", [False, True])
 def test_new_enrollment_has_no_telemetry_of_the_earlier_one(
     directory, monkeypatch, has_storage_error

@@ -169,6 +169,11 @@ def derive_device_secret(
     return hmac.digest(cluster_secret, message, "sha256") + suffix
 
 
+def is_of_first_release(secret: bytes) -> bool:
+    """Return whether a device's secret has no `enrollment_id`."""
+    return len(secret) == _KEY_BYTES
+
+
 def get_enrollment_id(secret: bytes) -> int:
     """Return the `enrollment_id` from which a device's secret was derived."""
     return int.from_bytes(secret[_KEY_BYTES : _KEY_BYTES + 4], "little")

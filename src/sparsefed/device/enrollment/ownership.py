@@ -42,14 +42,23 @@ class _OwnerRecord:
     secret_digest: bytes
     enrollment_id: int = 0
     location_digest: bytes = b""
+    device_digest: bytes = b""
+    """Of the number and the ID, only for an enrollment by 0.1.0, which could not be replaced."""
 
     @classmethod
-    def from_secret(cls, secret: bytes, location_digest: bytes = b"") -> "_OwnerRecord":
-        return cls(compute_digest(secret), credentials.get_enrollment_id(secret), location_digest)
+    def from_credential(cls, credential: credentials.Credential) -> "_OwnerRecord":
+        secret, name = credential.secret, f"{credential.device_number}\0{credential.device_id}"
+        return cls(
+            compute_digest(secret),
+            credentials.get_enrollment_id(secret),
+            credential.location_digest,
+            compute_digest(name.encode()) if credentials.is_of_first_release(secret) else b"",
+        )
 
     def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
         """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
         has_same_id = self.enrollment_id == other.enrollment_id != 0
+        has_same_id |= self.device_digest == other.device_digest != b""
         return has_same_id or self.secret_digest == other.secret_digest
 
     def select_foreign_names(self, names: set[str], successor: "_OwnerRecord") -> set[str]:
@@ -77,14 +86,16 @@ def discard_foreign_state(
 
     With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
     """
-    owner = _OwnerRecord.from_secret(credential.secret, credential.location_digest)
+    owner = _OwnerRecord.from_credential(credential)
     stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
     if stored_owner and stored_owner != owner:
         names = sorted(stored_owner.select_foreign_names(set(storage.list_names()), owner))
         # A repeated `enroll` writes the renewed secret, which may have another enrollment ID.
         enrollment_storage = EnrollmentStorage(storage.directory.parent)
         renewal = load_renewal_record(enrollment_storage, stored_owner.secret_digest, observer)
-        if renewal.secret and _OwnerRecord.from_secret(renewal.secret).is_same_enrollment(owner):
+        if (secret := renewal.secret) and owner.is_same_enrollment(
+            _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
+        ):
             names = []
         for name in names:
             check_format(storage, name)
