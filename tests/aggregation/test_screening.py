@@ -166,3 +166,20 @@ def test_only_faulty_devices_reach_the_quarantine_score_with_few_values(value_co
                 if scores[device] >= QUARANTINE_SCORE:
                     quarantined.add(device)
         assert quarantined == set(range(faulty_count))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-stuck-change-is-not-quarantined.md")
+def test_stuck_dense_change_is_repeated_despite_error_feedback():
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    change, residual = generator.uniform(50, 100, 1000).astype(int), np.zeros(1000, int)
+    sketch, anomalies = b"", []
+    for _ in range(30):
+        for _ in range(DEVICE_COUNT):
+            screen.assess_update(*create_small_update(generator), b"")
+        residual += change
+        indices = np.sort(np.argsort(residual)[-VALUE_COUNT:])
+        payload = encode_sparse(indices, residual[indices])
+        residual[indices] = 0
+        anomaly, sketch = screen.assess_update(payload, 1.0, sketch)
+        anomalies.append(anomaly)
+    assert anomalies.count("repeated") >= anomalies.count(None) + QUARANTINE_SCORE

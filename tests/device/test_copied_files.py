@@ -1,9 +1,12 @@
 """Enrollment directories that administration tools have copied, restored or rewritten."""
 
 import dataclasses
+import multiprocessing
 import shutil
+import signal
 import subprocess
 import time
+import warnings
 from pathlib import Path
 
 import numpy as np
@@ -297,3 +300,16 @@ def test_trainer_ends_the_run_with_system_exit(cluster, tmp_path):
     directory = enroll_device(cluster, tmp_path / "finishing", 128)
     with sparsefed.open_agent(directory) as agent, pytest.raises(SystemExit, match="finished"):
         sparsefed.run_agent(agent, FinishingTrainer())
+
+
+def test_forked_worker_does_not_keep_the_directory_locked(directory):
+    context = multiprocessing.get_context("fork")
+    worker = context.Process(target=signal.pause)
+    with warnings.catch_warnings(action="ignore"), sparsefed.open_agent(directory):
+        worker.start()
+    try:
+        with sparsefed.open_agent(directory) as agent:
+            assert agent.credential == CREDENTIAL
+    finally:
+        worker.kill()
+        worker.join()

@@ -160,7 +160,7 @@ def _create_agent(
 
 @contextmanager
 def _lock_path(directory: Path, name: str = "") -> Iterator[None]:
-    descriptor = os.open(directory / name, os.O_RDONLY)
+    descriptor, process_id = os.open(directory / name, os.O_RDONLY), os.getpid()
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -168,6 +168,8 @@ def _lock_path(directory: Path, name: str = "") -> Iterator[None]:
             raise InputError(f"another agent is running on {directory}") from None
         yield
     finally:
+        if os.getpid() == process_id:  # A forked worker shares the lock, and would keep it.
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
 
 
