@@ -8,3 +8,5 @@ campaign made that copy anyway, and so deleted the keys that its next check need
 **Fix.** Only a node that the operator's directory still lists gets the copy.
 
 **Test.** `test_removed_node_does_not_get_the_current_configuration`.
+
+**Cost.** None: only the campaign changed.

@@ -7,3 +7,5 @@
 **Fix.** The ignored rows give the interval.
 
 **Test.** `test_last_row_years_ahead_has_the_interval_of_the_earlier_rows`.
+
+**Cost.** One more estimate of the interval for such a file.

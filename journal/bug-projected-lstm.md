@@ -7,3 +7,5 @@
 **Fix.** It comes from `weight_hr` if that exists.
 
 **Test.** `test_projected_lstm_has_four_gates`.
+
+**Cost.** None known.

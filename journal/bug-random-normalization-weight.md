@@ -10,3 +10,5 @@ a projection.
 **Regression.** The first pattern also refused `normal_head.weight`, which a model that tested the fix found.
 
 **Test.** `test_random_normalization_weight_needs_an_initial_value`.
+
+**Cost.** Such a manifest is now refused.

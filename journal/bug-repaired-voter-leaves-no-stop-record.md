@@ -11,3 +11,5 @@ itself. A shutdown cancels that code, so the old data's count made the new log c
 **Fix.** The count is reset whenever a run in which the member has voted ends, also by cancellation.
 
 **Test.** `test_repaired_voter_leaves_a_stop_record` in `tests/cluster/test_data_replacement.py`.
+
+**Cost.** None known.

@@ -16,3 +16,5 @@ keeps its copies.
 62.8 MB with appended rows and 73.3 MB in 0.3.0. That is above 64 MB and below 64 MiB. Keeping each version in its own
 array lowered the traced peak of a poll from 5.4 to 4.3 MB, but not the process's.
 `test_replacement_fits_the_spare_memory_of_the_smallest_tier` is expected to fail.
+
+**Cost.** None known. The time of a poll was not measured.

@@ -13,3 +13,5 @@ series cannot have. Those refusals fell to 7, 0, 0 and 0. Of 1,600 short files w
 The error now names both readings and their remedies.
 
 **Test.** `test_short_file_with_a_changing_state_is_one_series`.
+
+**Cost.** None in the 1,600 files with two series.

@@ -7,3 +7,5 @@
 **Fix.** It is handled like SIGTERM, unless it is ignored, as with `nohup`.
 
 **Test.** `test_signal_ends_a_simulation`.
+
+**Cost.** None known.

@@ -10,3 +10,5 @@
 **Fix.** It returns at the first quorum of answers, like a write. The delay was then gone in three trials.
 
 **Test.** `test_blob_quorum_does_not_wait_for_silent_nodes`.
+
+**Cost.** None known.

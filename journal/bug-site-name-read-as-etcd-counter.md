@@ -11,3 +11,5 @@ their names. The file also holds users' text. The new checks before each start a
 **Fix.** The search covers only the bucket that holds the value, which is found through the file's tree.
 
 **Test.** `test_text_that_resembles_the_counters_of_etcd_is_not_read_as_them` in `tests/cluster/test_data_replacement.py`.
+
+**Cost.** A walk of the tree instead of a search, which was not timed.

@@ -8,3 +8,5 @@ damaged file is logged.
 **Fix.** Both report to it. A download that loses only its later frames, as after a power loss, still resumes silently.
 
 **Test.** `test_damaged_file_is_logged`.
+
+**Cost.** One log line per damaged file.

@@ -10,3 +10,5 @@
 with one day of such dates has no such evidence, and is read with the year last unless `date_order` is set.
 
 **Test.** `test_two_digit_year_is_found_in_any_position`.
+
+**Cost.** Monthly rows of several years, such as `01-Jan-25`, can now be ambiguous.

@@ -9,3 +9,5 @@ saved until a restart.
 nothing and counts no rows while the file is unreadable.
 
 **Test.** `test_unreadable_surge_counts_are_logged_and_read_again`.
+
+**Cost.** No contacts while the file is unreadable.

@@ -11,3 +11,5 @@ shorter one. And the copies of a row looked like the grouped rows of a numeric k
 **Fix.** A run's own steps limit that distance. Copies are dropped before the search for series.
 
 **Tests.** `test_export_with_a_shorter_interval_may_be_out_of_order`, `test_repeated_rows_name_no_series`.
+
+**Cost.** One more sort for each label column, which was not timed.
