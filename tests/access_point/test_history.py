@@ -141,3 +141,14 @@ def test_rows_of_a_longer_interval_are_written_once():
     for _ in range(5):
         history.save_rows(averaged_rows, SAVE_INTERVAL_SECONDS)
     assert storage.write_count == 2
+
+
+def test_new_column_on_a_shifted_grid_displaces_no_older_rows():
+    storage = MemoryStorage()
+    target_rows = select_rows(0, 8_000).select_columns(TELEMETRY.columns[:1])
+    TelemetryHistory(storage, target_rows.columns).save_rows(target_rows, 0)
+    file_rows = replace(select_rows(2_000, 8_000), start_time=TELEMETRY.timestamps[2_000] + 60)
+    TelemetryHistory(storage, TELEMETRY.columns).save_rows(file_rows, 0)
+    expected = TELEMETRY.values[:8_002].copy()
+    expected[:2_000, 1:] = np.nan
+    np.testing.assert_array_equal(restore_values(storage, 8_002), expected)

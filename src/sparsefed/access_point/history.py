@@ -104,8 +104,9 @@ class TelemetryHistory:
             self._counter_seconds, self._can_append = telemetry.interval_seconds, False
         times = telemetry.timestamps[indices]
         values = telemetry.values[indices] / self._compute_scales(telemetry)
+        new_rows = _create_rows(times, values, self._columns, self._stored_columns)
         try:
-            self._write_rows(_create_rows(times, values, self._columns, self._stored_columns))
+            self._write_rows(new_rows, telemetry)
         except OSError as error:
             self._report_failure(error)
 
@@ -132,7 +133,7 @@ class TelemetryHistory:
         factor = interval / (self._counter_seconds or interval)
         return np.where(self._is_counter, factor, 1).astype(np.float32)
 
-    def _write_rows(self, new_rows: _StoredRows) -> None:
+    def _write_rows(self, new_rows: _StoredRows, telemetry: Telemetry) -> None:
         rows = np.concatenate([self._rows, new_rows])
         is_current = _find_current_rows(rows["time"])
         is_small = len(rows) <= _COMPACTION_FACTOR * is_current.sum()
@@ -141,6 +142,8 @@ class TelemetryHistory:
         if can_append and is_small and self._has_file():
             append_frame(self._storage, HISTORY_FILE_NAME, new_rows.tobytes())
         else:
+            if self.estimate_interval() == telemetry.interval_seconds:
+                rows["time"] = _align_superseded_times(rows["time"], new_rows["time"], telemetry)
             rows = _merge_equal_times(rows)
             rows = rows[_find_current_rows(rows["time"])]
             write_state(self._storage, HISTORY_FILE_NAME, self._create_record(), [rows.tobytes()])
@@ -230,6 +233,18 @@ def _create_rows(
     for index, name in enumerate(names):
         rows["values"][:, index] = values[:, columns.index(name)] if name in columns else np.nan
     return rows
+
+
+def _align_superseded_times(
+    times: NDArray[np.float64], new_times: NDArray[np.float64], telemetry: Telemetry
+) -> NDArray[np.float64]:
+    """Replace each of `times` with the one of the ascending `new_times` in its grid row, if any.
+
+    After a shift of the grid, both copies of a row would otherwise count toward the row limit.
+    """
+    offsets, new_offsets = map(telemetry.find_nearest_rows, (times, new_times))
+    indices = np.searchsorted(new_offsets, offsets).clip(max=len(new_times) - 1)
+    return np.where(new_offsets[indices] == offsets, new_times[indices], times)
 
 
 def _merge_equal_times(rows: _StoredRows) -> _StoredRows:
