@@ -266,3 +266,29 @@ async def test_failover_during_a_commit_needs_no_retry_by_the_device(harness, ou
         delayed_calls
     )
     assert await count_staged(harness) == 1
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+async def test_commit_with_an_unknown_outcome_is_not_a_replayed_download(harness, is_delayed):
+    metadata, device = harness.context.metadata, harness.devices[0]
+    await harness.run_round(harness.devices[1:])
+    transact = metadata.transact
+
+    async def fail_once(*first_arguments):
+        async def commit_both(*arguments):
+            metadata.transact = transact
+            await transact(*first_arguments)
+            return await transact(*arguments)
+
+        metadata.transact = commit_both if is_delayed else transact
+        if not is_delayed:
+            await transact(*first_arguments)
+        raise FailoverError
+
+    metadata.transact = fail_once
+    reply, _ = await device.request(spent_bytes=5_000, carried_bytes=3_000)
+
+    ledger = (await harness.read_record(device)).ledger
+    assert reply.action is Action.TRAIN
+    assert sum(part.length for part in reply.parts) > 0
+    assert (ledger.replayed_bytes, ledger.unmetered_bytes) == (0, 0)

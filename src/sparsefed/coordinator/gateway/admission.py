@@ -127,16 +127,23 @@ class Admission:
     async def _admit_check_in(
         self, sender: Sender, check_in: CheckIn, clock: RequestClock
     ) -> tuple[Reply, list[memoryview]]:
+        unconfirmed: list[tuple[Decision, EpochCache]] = []
         for attempt_index in range(_MAXIMUM_ATTEMPT_COUNT):
             # A device that asks for a verdict has already waited for a failed attempt.
             is_retry = attempt_index > 0 or check_in.pending is not None
             read = await self._read_after_publish(sender, clock, is_retry)
+            for earlier, cache in unconfirmed:
+                # That attempt has committed. A second decision would count it as a replay.
+                if earlier.record == read.record and cache is read.cache:
+                    return earlier.reply, await _read_parts(cache.differences, earlier.reply)
             decision = await self._decide_check_in(read, check_in)
             decision = register_renewal_key(
                 decision, read.record, check_in.renewal_key_digest, read.context.time
             )
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
+            if decision.record != read.record:
+                unconfirmed.append((decision, read.cache))
         raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")
 
     async def _decide_check_in(self, read: _Read, check_in: CheckIn) -> Decision:
