@@ -84,6 +84,7 @@ def measure_day(
     has_ipv6=False,
     has_load_balancer=False,
     has_short_backoff=False,
+    has_delayed_acknowledgements=True,
 ):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
@@ -122,6 +123,8 @@ def measure_day(
             gateway_end,
             device_link.create_interface(device_link.DEVICE_ADDRESS, mtu, has_ipv6),
         ]
+        if not has_delayed_acknowledgements:
+            device_link.disable_delayed_acknowledgements(host)
         relay = stack.enter_context(device_link.FaultyRelay(ends, faults, loss))
         spend_budget(device, generator, 0.1 if scenario == "training" else 0)
         wait_for_stray_packets(relay)
@@ -206,6 +209,11 @@ def test_minimum_budget_holds_if_the_uplink_fails(tmp_path):
 def test_small_budget_holds_with_ipv6(tmp_path):
     faults = [LinkFault(n, False, is_cut, 3.5) for n in (4_150, 5_050) for is_cut in (False, True)]
     assert_budget_holds(tmp_path, faults, 9_230, has_ipv6=True)
+
+
+def test_small_budget_holds_if_a_reset_answers_each_acknowledgement(tmp_path):
+    faults = [LinkFault(n, False, False, 3.5) for n in (4_000, 4_200, 4_500, 4_800)]
+    assert_budget_holds(tmp_path, faults, 9_230, has_ipv6=True, has_delayed_acknowledgements=False)
 
 
 def test_small_budget_holds_behind_a_load_balancer(tmp_path):

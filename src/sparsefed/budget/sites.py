@@ -27,6 +27,7 @@ from sparsefed.protocol.slack import (
     compute_download_slack_bytes,
     compute_ipv6_bytes,
     compute_margin_bytes,
+    compute_reset_bytes,
 )
 from sparsefed.telemetry.read_options import load_time_zone
 
@@ -125,7 +126,9 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
 
     def is_sufficient(size: int) -> bool:
         expansion = compute_payload_expansion(size)
-        response_bytes = compute_contact_bytes(download_bytes, expansion)
+        response_bytes = compute_contact_bytes(download_bytes, expansion) + compute_reset_bytes(
+            size
+        )
         response_bytes += compute_split_overhead_bytes(expansion) + compute_ipv6_bytes(size)
         has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes

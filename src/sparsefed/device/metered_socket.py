@@ -12,6 +12,8 @@ from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
 from sparsefed.protocol.slack import (
     FULL_SEGMENT_BYTES,
+    MAXIMUM_BUFFER_BYTES,
+    compute_buffer_bytes,
     compute_download_slack_bytes,
     compute_ipv6_bytes,
     compute_margin_bytes,
@@ -31,11 +33,11 @@ _SACK_OPTION_BYTES = 20
 _OPENING_WIRE_BYTES = 600
 # The reset that closes the connection, and one packet that crosses it.
 _CLOSING_PACKET_COUNT = 2
+# A FIN, its loss probe and its retransmissions within _CONNECT_TIMEOUT_SECONDS.
+_MAXIMUM_FIN_COUNT = 7
 _LOSS_SURCHARGE_DIVISOR = 14
 # A peer's segments have at most half the window, and this one does not split a handshake.
 _MINIMUM_HANDSHAKE_BUFFER_BYTES = 3_072
-_MINIMUM_BUFFER_BYTES = 16_384
-_MAXIMUM_BUFFER_BYTES = 65_536
 _SEND_CHUNK_BYTES = 16 * FULL_SEGMENT_BYTES
 # Below the kernel's minimum retransmission timeout, so that the meter sees each retransmission.
 _POLL_SECONDS = 0.1
@@ -121,9 +123,7 @@ class MeteredSocket:
         self._segment_bytes = self._choose_segment_bytes()
         self.is_gateway = is_gateway
         """Whether the TCP peer limits its retransmissions. A prediction until `connect`."""
-        self._buffer_bytes = min(
-            max(meter.daily_bytes // 8, _MINIMUM_BUFFER_BYTES), _MAXIMUM_BUFFER_BYTES
-        )
+        self._buffer_bytes = compute_buffer_bytes(meter.daily_bytes)
         self._written_bytes = self._read_bytes = self._committed_bytes = 0
         # A response is a run of full segments and one shorter one. Any other may be a duplicate.
         self._response_start = self._largest_response_bytes = self._earlier_segment_count = 0
@@ -232,7 +232,7 @@ class MeteredSocket:
 
     def receive(self) -> bytes:
         """Return at least one byte, or raise OSError."""
-        data: bytes = self._wait_for(self._socket.recv, _MAXIMUM_BUFFER_BYTES, 0)
+        data: bytes = self._wait_for(self._socket.recv, MAXIMUM_BUFFER_BYTES, 0)
         if not data:
             raise ConnectionResetError("the gateway closed the connection")
         self._read_bytes += len(data)
@@ -283,6 +283,8 @@ class MeteredSocket:
         is_idle = self._count_in_flight_bytes(counters) <= self._segment_bytes
         if counters.unacked or not counters.segs_in or not is_idle:
             return False
+        if not self._can_afford_fin(counters):
+            return False
         self.start_request()
         seconds = min(self._compute_timeout_seconds(counters), _CONNECT_TIMEOUT_SECONDS)
         with suppress(OSError):
@@ -300,6 +302,27 @@ class MeteredSocket:
                 time.sleep(_CLOSE_POLL_SECONDS)
         return self._read_counters().state in (_TCP_FIN_WAIT2, _TCP_CLOSE)
 
+    def _can_afford_fin(self, counters: _Counters) -> bool:
+        """Return whether the wait for a FIN's acknowledgement fits even if the uplink has stalled.
+
+        The open socket then repeats the FIN and acknowledges each retransmission. A peer that has
+        timed out resets each of those packets, and each delayed acknowledgement of the response.
+        """
+        packet_count = self._count_unconfirmed_acknowledgements(counters)
+        packet_count += count_retransmissions(self._meter.daily_bytes, self.is_gateway)
+        packet_count += _CLOSING_PACKET_COUNT * _MAXIMUM_FIN_COUNT
+        wire_bytes = self._count_wire_bytes(counters) - self._committed_bytes
+        wire_bytes += packet_count * self._header_bytes
+        response_bytes = counters.bytes_received - self._response_start
+        response_bytes += self._count_in_flight_bytes(counters)
+        wire_bytes += self._estimate_retransmitted_bytes(response_bytes)
+        return wire_bytes <= self._meter.get_remaining_bytes()
+
+    def _count_unconfirmed_acknowledgements(self, counters: _Counters) -> int:
+        """Return how many acknowledgements of the response may not have reached the peer."""
+        size = min(counters.bytes_received - self._response_start, self._buffer_bytes)
+        return _count_segments(size, self._get_segment_bytes(counters))
+
     def _bound_stray_bytes(self, counters: _Counters, wire_bytes: int, has_ended: bool) -> int:
         """Return the wire bytes that can follow a reset, which may be delayed or lost."""
         response_bytes = counters.bytes_received - self._response_start
@@ -307,6 +330,8 @@ class MeteredSocket:
         if not has_ended:
             size = self._estimate_stray_bytes(in_flight_bytes)
             size += counters.unacked * _CLOSING_PACKET_COUNT * self._header_bytes
+            if self.is_gateway:  # It times out within seconds, and then resets each of them.
+                size += self._count_unconfirmed_acknowledgements(counters) * self._header_bytes
             # A request that has not arrived has not acknowledged the previous response either.
             earlier_bytes = self._largest_response_bytes if counters.unacked else 0
             oldest_bytes = max(earlier_bytes, response_bytes + in_flight_bytes)

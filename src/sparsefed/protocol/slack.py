@@ -22,8 +22,14 @@ _MINIMUM_RETRANSMISSION_COUNT = 3
 _MAXIMUM_RETRANSMISSION_COUNT = 16
 _MINIMUM_RETRANSMISSION_TIMEOUT_SECONDS = 0.2
 _RETRANSMISSION_HEADER_BYTES = RETRANSMISSION_WIRE_BYTES - FULL_SEGMENT_BYTES
-# The device repeats its FIN, and a gateway that has given up resets each delayed packet.
+# A gateway that has given up resets each delayed packet.
 _ABORT_BYTES = 700
+_RESET_WIRE_BYTES = 54
+# The wait for a FIN's acknowledgement. A device that cannot pay for it closes with a reset.
+_MAXIMUM_FIN_BYTES = 1_300
+_FIN_BUDGET_DIVISOR = 75
+_MINIMUM_BUFFER_BYTES = 16_384
+MAXIMUM_BUFFER_BYTES = 65_536
 # The most retransmissions take a third of the budget, unless that needs even smaller segments,
 # whose headers would cost more than they save.
 _SLACK_DIVISOR = 3
@@ -89,6 +95,24 @@ def compute_retransmission_bytes(daily_bytes: int, is_gateway: bool = True) -> i
     wire_bytes = compute_segment_bytes(daily_bytes) + _RETRANSMISSION_HEADER_BYTES
     gateway_bytes = count_retransmissions(daily_bytes) * wire_bytes + _ABORT_BYTES
     return max(count_retransmissions(daily_bytes, is_gateway) * wire_bytes, gateway_bytes)
+
+
+def compute_buffer_bytes(daily_bytes: int) -> int:
+    """Return the size of a device's socket buffers, which bounds the payload in flight."""
+    return min(max(daily_bytes // 8, _MINIMUM_BUFFER_BYTES), MAXIMUM_BUFFER_BYTES)
+
+
+def compute_reset_bytes(daily_bytes: int) -> int:
+    """Return the bytes beyond the slack that a stalled close after a download can take."""
+    segment_bytes = compute_segment_bytes(daily_bytes)
+    segment_count = min(
+        (daily_bytes - _CONTACT_BYTES) // (segment_bytes + _RETRANSMISSION_HEADER_BYTES),
+        compute_buffer_bytes(daily_bytes) // segment_bytes,
+    )
+    spare_bytes = compute_download_slack_bytes(daily_bytes) + _ABORT_BYTES
+    spare_bytes -= compute_retransmission_bytes(daily_bytes)
+    fin_bytes = min(daily_bytes // _FIN_BUDGET_DIVISOR, _MAXIMUM_FIN_BYTES)
+    return max(segment_count * _RESET_WIRE_BYTES + fin_bytes - spare_bytes, 0)
 
 
 def compute_download_slack_bytes(daily_bytes: int, is_gateway: bool = True) -> int:

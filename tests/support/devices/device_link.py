@@ -77,6 +77,13 @@ def limit_retransmission_timeout():
     path.write_text("1000")
 
 
+def disable_delayed_acknowledgements(peer_address):
+    """Make the calling thread's namespace acknowledge each segment from `peer_address`."""
+    subprocess.run(
+        ["ip", "route", "add", peer_address, "dev", "link0", "quickack", "1"], check=True
+    )
+
+
 def read_interface_bytes():
     """Return the kernel's count of bytes in both directions, in the calling thread's namespace."""
     lines = Path("/proc/thread-self/net/dev").read_text().splitlines()

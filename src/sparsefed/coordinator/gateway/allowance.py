@@ -16,6 +16,7 @@ from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
     compute_download_slack_bytes,
     compute_margin_bytes,
+    compute_reset_bytes,
     count_retransmissions,
 )
 from sparsefed.units import SECONDS_PER_DAY
@@ -47,7 +48,7 @@ def compute_download_limit(
     expansion = compute_payload_expansion(daily_bytes)
     # The check-in has counted the meter's margin.
     reserve += compute_download_slack_bytes(daily_bytes) - compute_margin_bytes(daily_bytes)
-    reserve += compute_split_overhead_bytes(expansion)
+    reserve += compute_split_overhead_bytes(expansion) + compute_reset_bytes(daily_bytes)
     limit = compute_wire_limit(context, record, check_in, reserve)
     return math.floor(limit * (PAYLOAD_EXPANSION / expansion)) - record.ledger.replayed_bytes
 
