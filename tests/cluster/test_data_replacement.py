@@ -11,6 +11,7 @@ from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.database_file import get_database_path, read_applied_index
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
 from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
+from sparsefed.cluster.node.membership import REMOVE_NODE_PATH, RemovalStatus
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (
@@ -166,6 +167,22 @@ async def test_paused_learner_does_not_block_another_rejoin(cluster, client, del
     delay_path.unlink()
 
     await check_recovery(cluster, client)
+
+
+@pytest.mark.parametrize("node_count", [5])
+async def test_leaving_learner_does_not_block_another_rejoin(cluster, client, delay_path):
+    """Its removal is interrupted, so it keeps running and is never promoted."""
+    delay_path.touch()
+    start_learner(cluster, "node4")
+    with cluster.create_operator_client() as operator:
+        assert operator.request("POST", REMOVE_NODE_PATH, "node4", RemovalStatus).unrepaired_names
+    delay_path.unlink()
+    kill_nodes(cluster, "node3")
+
+    cluster.nodes["node3"].start()
+
+    cluster.wait_until_ready(TIMEOUT_SECONDS, ["node3"])
+    assert [item.is_learner for item in await list_members(client)] == [False] * 4
 
 
 async def test_incomplete_copy_is_no_log_in_a_cold_start(cluster, client, delay_path):

@@ -290,6 +290,8 @@ class MemberMonitor:
         membership = await self._node.membership.refresh(EtcdStore(self._client))
         if any(node.name == self._node.name for node in membership.remaining_nodes):
             await etcd_members.promote_learner(self._client, member_id)
+        else:  # etcd admits one learner, so an interrupted removal would block every other rejoin.
+            await etcd_members.remove_member_by_id(self._client, member_id)
 
     async def _adopt_history(self) -> None:
         """Give a new cluster the membership that its voters have agreed on, and report both."""
