@@ -8,12 +8,17 @@
 
 **Fix.** A row counts once. In 161 rows, `surge_probability` differed by over 0.1% in 72 before, and in 2 after.
 
-**What remains.** Those 2 are the rows at which a refit starts. The agent cannot know that more samples will follow, so
-it refits after the first one, and the row's later lines have the new fit (up to 7% in this run). The fit has also seen
-the partial value: with weights, `forecast` differed in 10 rows, by at most 1.7%. Waiting for the next row instead would
-leave an agent with one sample per row a row behind with every fit, unless the forecast waited for the refit. A file does not
-record when its lines were read, so `simulate` replays whole rows. `docs/simulation.md` says so.
+**Second cause.** Those 2 are the rows at which a refit starts. The agent cannot know that more samples will follow, so
+it refitted after the first one. The row's later lines had the new fit (up to 7% in this run), which had seen the partial value.
 
-**Cost.** None measured. Averaging agents refit less often.
+**Second fix.** The stream keeps its fits and their schedule from before a row's first forecast. Another sample of that row
+restores them, so the refit is repeated, and applies from the next row on. No output of 81 rows then differs by 0.1%, with or
+without weights, and also if the agent starts inside a row. Nothing is restored during training, which has no memory for a fit.
 
-**Test.** `test_partial_rows_keep_the_refit_interval`.
+**Rejected.** Waiting for the next row would leave an agent with one sample per row a row behind with every fit.
+
+**Cost.** A due refit runs once for each sample of its row, which is about as many refits as before the first fix.
+After a start, all lines of the first row have the provisional fits.
+
+**Test.** `test_partial_rows_give_the_outputs_of_whole_rows`. `test_agent_parity.py` announced a row again to get a line with
+the new fit. It now activates a version for that, with the same assertions.

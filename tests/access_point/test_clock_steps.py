@@ -169,14 +169,28 @@ def run_events(directory, events, is_averaged):
     assert series.device.host.get_surge_counts().minute_count == 5 * series.counted_row_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a late row of an unsorted file gives the same file"
-)
-def test_restart_forecasts_the_row_that_directly_precedes_future_dated_rows(tmp_path):
+@pytest.mark.parametrize("delay_seconds", [0, 1.5 * INTERVAL])
+def test_restart_forecasts_the_row_that_directly_precedes_future_dated_rows(
+    tmp_path, delay_seconds
+):
     series = CheckedSeries(tmp_path, is_averaged=False)
     series.step_clock(12)
     series.add_rows(5)
     series.step_clock(-12)
     series.add_rows(7)
     series.device.host.save_state()
+    series.device.time += delay_seconds
     series.check_origins(series.device.start_agent(), [series.index])
+    series.device.time -= delay_seconds
+    assert series.device.poll() == []
+    series.add_rows(7)
+
+
+@pytest.mark.parametrize("wall_index", [-1_000_000, 210, 220, 221, 5_000])
+def test_restart_after_a_late_row_forecasts_the_newest_row(tmp_path, wall_index):
+    device = AccessPoint(tmp_path, FIRST_ROW_COUNT)
+    device.time = late_time = device.time + INTERVAL
+    newest_time = device.add_rows(19)[-1]
+    device.write_sample(late_time, 30)
+    device.time = START_TIME + wall_index * INTERVAL
+    assert device.start_agent() == [newest_time]

@@ -3,6 +3,7 @@
 import io
 import json
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -42,7 +43,8 @@ def emit_forecast(directory, telemetry, row_count):
     while host.stream.update_calibration():
         pass
     first_line = json.loads(output.getvalue())
-    [line] = host.stream.poll(rows[-1:, 0])
+    with mock.patch.object(type(agent.model), "version", 1):  # A version repeats the last row.
+        [line] = host.stream.poll()
     assert line.origin_timestamp == first_line["origin_timestamp"]
     return line.forecast
 

@@ -14,7 +14,6 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.cli.main import main
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
-from sparsefed.forecasting.upper_forecast import CALIBRATION_INTERVAL_ROW_COUNT
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
@@ -61,9 +60,13 @@ def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_coun
     telemetry.values[-20:, 0] *= 1_000
     telemetry.values[row_count + np.array([2, 4, 5, 8]), 0] = 2.0**32 - 1, np.nan, np.nan, -5
     lines = emit_forecasts(tmp_path, telemetry, row_count)
-    model = BuiltInModel(Scenario(), MANIFEST, telemetry, row_count, tier=128)
-    predictor = model.create_agent_predictor(MODEL)
     rows = np.flatnonzero(~np.isnan(telemetry.values[:, 0]))[row_count - 1 :]
+    check_replay(telemetry, row_count, rows, lines)
+
+
+def check_replay(telemetry, training_row_count, rows, lines):
+    model = BuiltInModel(Scenario(), MANIFEST, telemetry, training_row_count, tier=128)
+    predictor = model.create_agent_predictor(MODEL)
     surges = predictor.predict_surges(rows)
     outputs = {
         "forecast": invert_log_scale(predictor.predict(rows)),
@@ -75,8 +78,22 @@ def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_coun
         np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
 
 
-def find_different_rows(tmp_path):
-    """Return, by output, the row indices at which two samples per row differ from whole rows."""
+@pytest.mark.parametrize("missing_column_count", [1, None])
+def test_agent_runs_through_a_gap_at_the_start_of_the_test_period(tmp_path, missing_column_count):
+    telemetry = generate_office(1, 3, 2, 20)
+    row_count = telemetry.row_count - 60
+    telemetry.values[row_count - 10 : row_count + 10, :missing_column_count] = np.nan
+    lines = format_lines(telemetry)
+    for row in np.flatnonzero(np.isnan(telemetry.values).all(axis=1)):
+        lines[row + 1] = ""
+    outputs = emit_line_forecasts(tmp_path, lines, row_count, WEIGHTS)
+    check_replay(telemetry, row_count, np.arange(row_count + 10, row_count + 60), outputs[1:])
+
+
+@pytest.mark.parametrize("weights", [None, WEIGHTS], ids=["regression", "network"])
+@pytest.mark.parametrize("first_sample_count", [1, 2])
+def test_partial_rows_give_the_outputs_of_whole_rows(tmp_path, weights, first_sample_count):
+    """The agent starts when its last row has `first_sample_count` of its two samples."""
     telemetry = generate_office(1, 3, 2, 20)
     row_count = telemetry.row_count - 80
     early_lines, late_lines = (
@@ -87,26 +104,13 @@ def find_different_rows(tmp_path):
         ]
     )
     lines = [line for pair in zip(early_lines, late_lines, strict=True) for line in pair][1:]
-    outputs = emit_line_forecasts(tmp_path, lines, 2 * row_count, None, interval_seconds=300)
-    assert len(outputs) == 1 + 2 * 80
-    outputs = outputs[::2]
-    expected = emit_forecasts(tmp_path, telemetry, row_count, None)
-    different_rows = {}
-    for name in ("upper_forecast", "surge_probability"):
-        values = ([line[name] for line in each] for each in (outputs, expected))
-        different_rows[name] = np.flatnonzero(~np.isclose(*values, 1e-3, 0)).tolist()
-    return different_rows
-
-
-def test_partial_rows_keep_the_refit_interval(tmp_path):
-    """A refit starts at a row's first sample, so that row's second line already has the new fit."""
-    for name, indices in find_different_rows(tmp_path).items():
-        assert indices == [CALIBRATION_INTERVAL_ROW_COUNT], name
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refit starts at the first sample")
-def test_partial_rows_give_the_outputs_of_whole_rows(tmp_path):
-    assert not any(find_different_rows(tmp_path).values())
+    sample_count = 2 * (row_count - 1) + first_sample_count
+    outputs = emit_line_forecasts(tmp_path, lines, sample_count, weights, interval_seconds=300)
+    assert len(outputs) == len(lines) - sample_count
+    expected = emit_forecasts(tmp_path, telemetry, row_count, weights)
+    for name in ("forecast", "upper_forecast", "surge_probability"):
+        values = [line[name] for line in outputs[2 - first_sample_count :: 2]]
+        np.testing.assert_allclose(values, [line[name] for line in expected], 1e-3, err_msg=name)
 
 
 @pytest.fixture

@@ -173,7 +173,9 @@ class ForecastHost(Host):
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
-            forecasts = self.stream.poll(new_times := self.source.pop_new_times())
+            new_times = self.source.pop_new_times()
+            current_time = self.source.find_current_time(self.get_wall_time())
+            forecasts = self.stream.poll(new_times, current_time)
             for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)

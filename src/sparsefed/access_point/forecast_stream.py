@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from sparsefed.access_point.guarded_predictor import ActiveModel, GuardedPredictor
+from sparsefed.access_point.guarded_predictor import ActiveModel, Fits, GuardedPredictor
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.bounds import limit_to_recorded_range
 from sparsefed.forecasting.features import Floats, Rows
@@ -48,6 +48,18 @@ class Forecast:
     """The baseline of the gain."""
 
 
+@dataclass(frozen=True)
+class _CalibrationSnapshot:
+    """The fits and their schedule before the first forecast of a row."""
+
+    fits: Fits
+    upper_factor: float | None
+    is_usable: bool
+    target_level: float
+    rows_until_guard: int
+    rows_until_calibration: int
+
+
 class ForecastStream:
     """Forecasts from each new or changed row, and again from the last one after an activation."""
 
@@ -78,29 +90,34 @@ class ForecastStream:
         self._rows_until_guard = self._rows_until_calibration = 0
         self._guard_steps: Iterator[bool] = iter(())
         self._calibration_steps: Iterator[bool] = iter(())
+        self._snapshot: _CalibrationSnapshot | None = None
 
     @property
     def has_backlog(self) -> bool:
         """Whether the last `poll` has left due forecasts for the next one."""
         return len(self._due_times) > 0
 
-    def poll(self, new_times: Values | None = None) -> list[Forecast]:
+    def poll(
+        self, new_times: Values | None = None, current_time: float | None = None
+    ) -> list[Forecast]:
         """Return the oldest of the due forecasts.
 
         `new_times` has the timestamps of the rows that are new or have changed since the last
         call. By default, those are the newest rows after the last one that it has seen.
+        The row at `current_time` is repeated instead of the last one, which is then dated ahead.
         """
         telemetry = self._get_telemetry()
         target = self._get_target(telemetry)
-        rows = self._select_rows(telemetry, np.flatnonzero(~np.isnan(target)), new_times)
+        observed_rows = np.flatnonzero(~np.isnan(target))
+        rows = self._select_rows(telemetry, observed_rows, new_times, current_time)
         if len(rows) == 0:
             return []
+        self._advance_refit_intervals(telemetry, rows)
         # A forecast during training sets the peak of memory, so no calibration may add to it.
         if self._model.training_slice is None:
             self._discard_outdated_calibration(target)
         else:
             self._cancel_calibration()
-        self._advance_refit_intervals(telemetry, rows)
         forecasts, source, baselines, surges = self._predictor.predict_with_surges(
             telemetry, rows, self._false_alarms_per_day
         )
@@ -163,14 +180,45 @@ class ForecastStream:
 
     def _advance_refit_intervals(self, telemetry: Telemetry, rows: Rows) -> None:
         """A partial row is forecast for each of its samples, but counts only once."""
+        is_training = self._model.training_slice is not None
+        if is_training:  # Training has no memory for a fit that the snapshot lacks.
+            self._snapshot = None
         if self._counted_time is not None:
             counted_row = telemetry.find_nearest_rows(self._counted_time)
+            if rows[-1] == counted_row:
+                self._restore_snapshot()
             if counted_row < telemetry.row_count:  # Otherwise the clock has gone back.
                 rows = rows[rows > counted_row]
         if len(rows):
             self._counted_time = float(telemetry.timestamps[rows[-1]])
-        self._rows_until_calibration -= len(rows)
-        self._rows_until_guard -= len(rows)
+            self._rows_until_calibration -= len(rows)
+            self._rows_until_guard -= len(rows)
+            self._snapshot = None if is_training else self._create_snapshot()
+
+    def _create_snapshot(self) -> _CalibrationSnapshot:
+        return _CalibrationSnapshot(
+            self._predictor.get_fits(),
+            self._upper_factor,
+            self._is_usable,
+            self._target_level,
+            self._rows_until_guard,
+            self._rows_until_calibration,
+        )
+
+    def _restore_snapshot(self) -> None:
+        """Undo a refit that was due at a row which has changed since, so that it is repeated.
+
+        No sample is known to be a row's last, so a refit cannot wait for that one.
+        """
+        snapshot = self._snapshot
+        if snapshot is None or 0 < snapshot.rows_until_guard == self._rows_until_guard:
+            return
+        self._cancel_calibration()
+        self._predictor.restore_fits(snapshot.fits)
+        self._upper_factor = snapshot.upper_factor
+        self._is_usable, self._target_level = snapshot.is_usable, snapshot.target_level
+        self._rows_until_guard = snapshot.rows_until_guard
+        self._rows_until_calibration = snapshot.rows_until_calibration
 
     def _discard_outdated_calibration(self, target: Floats) -> None:
         """Start over with the first trained version, and when the target's unit changes."""
@@ -191,7 +239,11 @@ class ForecastStream:
         self._rows_until_guard = self._rows_until_calibration = 0
 
     def _select_rows(
-        self, telemetry: Telemetry, observed_rows: Rows, new_times: Values | None
+        self,
+        telemetry: Telemetry,
+        observed_rows: Rows,
+        new_times: Values | None,
+        current_time: float | None,
     ) -> Rows:
         due_times, self._due_times = self._due_times, np.empty(0)
         if len(observed_rows) == 0:
@@ -209,11 +261,15 @@ class ForecastStream:
             new_times = telemetry.timestamps[new_rows[-_MAXIMUM_POLL_ROW_COUNT:]]
         due_rows = telemetry.find_nearest_rows(np.append(due_times, new_times))
         is_due = np.isin(observed_rows, due_rows)
+        last_index = len(observed_rows) - 1
+        if current_time is not None:
+            current_row = telemetry.find_nearest_rows(current_time)
+            last_index = int(np.sum(observed_rows <= current_row)) - 1
         # The last row is due at the start, and after a firmware clock has gone back.
-        is_due[-1] |= previous_time is None or previous_row >= telemetry.row_count
+        is_due[last_index] |= previous_time is None or previous_row >= telemetry.row_count
         if previous_time is not None and self._last_activation != previous_activation:
             # A new version also brings the next calibration nearer.
-            is_due[-1], self._rows_until_guard, self._counted_time = True, 0, None
+            is_due[last_index], self._rows_until_guard, self._counted_time = True, 0, None
         rows, later_rows = np.split(observed_rows[is_due], [_MAXIMUM_POLL_ROW_COUNT])
         self._due_times = telemetry.timestamps[later_rows]
         return rows

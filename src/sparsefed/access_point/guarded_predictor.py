@@ -19,6 +19,8 @@ from sparsefed.telemetry.measurements import Telemetry
 # The first forecast waits for a guard, so that one is fitted on fewer rows.
 _FIRST_GUARD_ROW_COUNT = 32
 
+Fits = tuple[Guard | None, SurgeClassifier | None]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -110,6 +112,12 @@ class GuardedPredictor:
         except Exception as error:
             self._log_error("the prior surge probability", error)
             return Surges.from_prior(len(rows))
+
+    def get_fits(self) -> Fits:
+        return self._guard, self._classifier
+
+    def restore_fits(self, fits: Fits) -> None:
+        self._guard, self._classifier = fits
 
     def discard_fits(self) -> None:
         self._guard = self._classifier = None

@@ -27,6 +27,8 @@ _FILE_FAULT_KINDS = {
 # The follower omits invalid and misdated rows.
 _UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS, FileFault.WRONG_DATES}
 _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
+# A row that is dated by the start of its interval is the newest one until it is this old.
+_CURRENT_ROW_INTERVAL_COUNT = 2
 
 
 def clean_newest_rows(rows: Telemetry, row_limit: int) -> tuple[CleanedTelemetry, Floats]:
@@ -82,6 +84,15 @@ class TelemetrySource:
         """Return the timestamps of the rows that were added or changed since the last call."""
         new_times, self._new_times = self._new_times, np.empty(0)
         return new_times
+
+    def find_current_time(self, wall_time: float) -> float | None:
+        """Return the time of the last written row, if `wall_time` shows later ones as dated ahead.
+
+        The file alone does not: a late row of an unsorted file gives the same lines.
+        """
+        rows, time = self._file_rows, self._follower.last_written_time
+        is_current = abs(wall_time - time) <= _CURRENT_ROW_INTERVAL_COUNT * rows.interval_seconds
+        return time if is_current and wall_time < rows.end_time else None
 
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""

@@ -50,6 +50,8 @@ class TelemetryFollower:
         """The timestamp of the newest row. It tells the two passes of a repeated hour apart."""
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that the last poll has added or changed."""
+        self.last_written_time = -math.inf
+        """The timestamp of the last sample with a target, in the order of measurement."""
         self._row_limit = row_limit
         self._path, self._lines = path, LineFollower(path)
         self._parser = SampleParser(columns, options)
@@ -127,6 +129,7 @@ class TelemetryFollower:
         if file.telemetry.row_count:
             self._telemetry, self.new_times = file.telemetry, file.new_times
             self.known_time = file.telemetry.end_time
+            self.last_written_time = file.last_written_time
             for samples in self._parser.batches:
                 samples["is_new"] = False
             self._discard_expired_samples()

@@ -51,6 +51,7 @@ class TelemetryFile(Diagnostics):
         self._misdated_interval: float | None = None
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that a sample with `is_new` has created or completed."""
+        self.last_written_time = -math.inf
         if not parser.batches:
             return
         # An earlier row can have moved to its grid by half an interval.
@@ -139,6 +140,8 @@ class TelemetryFile(Diagnostics):
                 kept_samples = _remove_rows(samples, is_misdated & ~is_distant)
                 parser.batches = [self._orient_last_file(kept_samples)]
             samples = _remove_rows(samples, is_misdated)
+        if (has_target := ~np.isnan(samples["values"][:, 0])).any():
+            self.last_written_time = float(samples["time"][-1 - has_target[::-1].argmax()])
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")

@@ -78,15 +78,19 @@ class AgentReplay:
         capacity = get_history_capacity(telemetry.interval_seconds)
         outputs = np.zeros(telemetry.row_count, _OUTPUT_TYPE)
         outputs["forecast"] = np.nan
-        rows, stream = np.flatnonzero(~np.isnan(telemetry.values[:, 0])), None
-        for row in rows[rows + config.horizon_steps >= self.training_row_count]:
+        is_observed, stream = ~np.isnan(telemetry.values), None
+        rows = np.flatnonzero(is_observed[:, 0])
+        rows = rows[rows + config.horizon_steps >= self.training_row_count]
+        # The agent's first fits precede the test period, even if that starts in a gap.
+        start_rows = np.flatnonzero(is_observed[: self.training_row_count].any(axis=1))[-1:]
+        for row in np.union1d(start_rows, rows):
             if stream is None or row < self.training_row_count:
                 stream = self._create_stream(config)
             known_rows = replace(telemetry, values=telemetry.values[: row + 1])
             self._cleaned, self._whole_target = clean_newest_rows(
                 known_rows.select_newest_rows(capacity), self.row_limit
             )
-            if lines := stream.poll(np.array([known_rows.end_time])):
+            if (lines := stream.poll(np.array([known_rows.end_time]))) and row in rows:
                 outputs["forecast"][row] = lines[-1].forecast
                 outputs["upper_forecast"][row] = lines[-1].upper_forecast
                 _store_surges(outputs, np.array([row]), stream.last_surges)
