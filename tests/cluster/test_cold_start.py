@@ -1,6 +1,6 @@
 """The choice of members for a cold start, and the exchange of the reports that it is based on."""
 
-from itertools import combinations
+from itertools import combinations, product
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -10,7 +10,11 @@ from hypothesis import strategies as st
 
 from sparsefed.cluster.config.cluster_config import NodeConfig
 from sparsefed.cluster.etcd import report_exchange
-from sparsefed.cluster.etcd.cold_start import is_new_cluster, plan_cold_start
+from sparsefed.cluster.etcd.cold_start import (
+    is_new_cluster,
+    needs_promotion_commit,
+    plan_cold_start,
+)
 from sparsefed.cluster.etcd.history import History
 from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.etcd.reports import HistoryConflictError, Report, select_logs
@@ -108,6 +112,52 @@ def test_a_quorum_starts_and_every_possible_quorum_has_the_highest_log(voter_cou
     assert len(starters) >= quorum
     for names in combinations(starters, quorum):
         assert max(logs[name].position[1] for name in names) == max(indices)
+
+
+PROMOTION_INDEX = 9
+
+
+def create_promotion_log(member_id, index, is_committed, voter_count):
+    """Return a log of a cluster whose learner, with the ID `voter_count`, is being promoted."""
+    latest_ids = range(voter_count + (index >= PROMOTION_INDEX))
+    return create_log(member_id, index, range(voter_count + is_committed), latest_ids)
+
+
+@pytest.mark.parametrize("voter_count", [2, 3, 4])
+def test_every_power_loss_during_a_promotion_has_a_safe_start(voter_count):
+    states = [(PROMOTION_INDEX - 1, False), *product(range(PROMOTION_INDEX, 12), [False, True])]
+    for member_states in product(states, repeat=voter_count + 1):
+        indices = sorted(index for index, _ in member_states[:-1])
+        commit_index = indices[(voter_count - 1) // 2]
+        if commit_index < PROMOTION_INDEX and any(state[1] for state in member_states):
+            continue
+        logs = {
+            str(member_id): create_promotion_log(member_id, *state, voter_count)
+            for member_id, state in enumerate(member_states)
+        }
+        if needs_promotion_commit(logs, name := str(voter_count)):
+            logs[name] = create_promotion_log(voter_count, member_states[-1][0], True, voter_count)
+
+        names = plan_cold_start(logs).starter_names
+
+        assert names, member_states
+        assert max(logs[name].position[1] for name in names) >= indices[-1]
+
+
+@pytest.mark.parametrize(
+    "states",
+    [
+        pytest.param([(9, False), (9, False)], id="a lost disk"),
+        pytest.param([(8, False), (8, False), (8, False)], id="all disks older than the promotion"),
+        pytest.param([(8, False), (8, False), (20, True)], id="two disks older than the promotion"),
+    ],
+)
+def test_log_of_the_fourth_voter_is_not_discarded_if_it_may_be_committed(states):
+    logs = {
+        str(index): create_promotion_log(index, *state, 3) for index, state in enumerate(states)
+    }
+
+    assert not plan_cold_start(logs | {"3": create_promotion_log(3, 99, True, 3)}).starter_names
 
 
 def test_reason_names_the_operator_command_for_logs_that_cannot_start():

@@ -1,7 +1,9 @@
 """No acknowledged metadata write is lost, whichever disks the voters restart with."""
 
 import asyncio
+import os
 from contextlib import ExitStack, suppress
+from itertools import pairwise
 
 import pytest
 from aetcd.rpc import rpc_pb2
@@ -9,8 +11,11 @@ from msgspec.structs import replace
 
 from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import save_config
+from sparsefed.cluster.etcd import log as etcd_log
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.administration import start_without_voters
+from sparsefed.cluster.etcd.data_directory import is_replacement_pending
+from sparsefed.cluster.etcd.database_file import get_database_path
 from sparsefed.cluster.etcd.log import SECTOR_BYTES, summarize_log
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.storage.etcd_store import EtcdStore
@@ -51,7 +56,9 @@ async def check_recovery(cluster, client, expected_value):
     cluster.start()
     cluster.wait_until_ready()
     assert await read_value(client, "key") == expected_value
-    assert [member.is_learner for member in await list_members(client)] == [False] * 3
+    assert [member.is_learner for member in await list_members(client)] == [False] * len(
+        cluster.nodes
+    )
 
 
 @pytest.mark.parametrize("disk_fault", ["restore_disk", "wipe_disk"])
@@ -154,6 +161,61 @@ async def test_power_loss_while_only_the_learner_has_the_entry_after_its_promoti
             delay_path.unlink()
 
             await check_recovery(cluster, client, b"acknowledged")
+
+
+@pytest.mark.parametrize("promotion_count", [1, 3])
+async def test_power_loss_while_only_the_fourth_voter_has_the_last_entry(
+    tmp_path, monkeypatch, promotion_count
+):
+    """`promotion_count` of the three other voters have the promotion, but not its commit."""
+    inject_patch(monkeypatch, tmp_path, delay_promotion, str(delay_path := tmp_path / "delay"))
+    with create_local_cluster(tmp_path, 5) as cluster:
+        directories = [node.data_directory / "etcd" for node in cluster.nodes.values()]
+        async with connect_etcd(cluster) as client:
+            delay_path.touch()
+            kill_nodes(cluster, "node3", "node4")
+            peer_url = etcd_members.get_peer_url(cluster.config.get_node("node4"))
+            await retry_until_available(lambda: etcd_members.remove_member(client, peer_url))
+            cluster.nodes["node3"].start()
+            wait_until(lambda: is_replacement_pending(directories[3]))
+            wait_until(lambda: not is_replacement_pending(directories[3]))
+            await write_value(client, "key", b"acknowledged")
+            databases = [read_database(cluster.nodes[f"node{index}"]) for index in range(3)]
+            learner_id = summarize_log(directories[3]).member_id
+            while any(member.is_learner for member in await list_members(client)):
+                with suppress(MetadataUnavailableError):
+                    await etcd_members.promote_learner(client, learner_id)
+            await write_value(client, "unused", b"")
+            for index in range(4):
+                await Member(cluster, client, f"node{index}").read_record("unused")
+
+            kill_nodes(cluster, *cluster.nodes)
+            for index, database in enumerate(databases):
+                get_database_path(directories[index]).write_bytes(database)
+                truncate_log_at_promotion(directories[index], index < promotion_count)
+            delay_path.unlink()
+
+            await check_recovery(cluster, client, b"acknowledged")
+
+
+def read_database(node):
+    node.pause()
+    node.wait_until_paused()
+    database = get_database_path(node.data_directory / "etcd").read_bytes()
+    node.resume()
+    return database
+
+
+def truncate_log_at_promotion(directory, keeps_promotion):
+    """End the log just after or before its last membership change."""
+    [path] = directory.glob("member/wal/*.wal")
+    offsets = [
+        (record if keeps_promotion else previous).end_offset
+        for previous, record in pairwise(etcd_log._read_records(path, is_last=True))
+        if record.record_type == etcd_log.ENTRY_RECORD
+        and etcd_log._decode_fields(record.data)[1] == etcd_log.CONFIGURATION_ENTRY
+    ]
+    os.truncate(path, offsets[-1])
 
 
 async def test_failed_recovery_does_not_keep_a_new_cluster_from_forming(tmp_path):

@@ -30,6 +30,32 @@ def is_new_cluster(logs: Logs) -> bool:
 
 
 def plan_cold_start(logs: Logs) -> StartPlan:
+    # Nodes of 0.3.0 compute only the first plan, so the second must never replace one that exists.
+    plan = _plan_from_highest_log(logs)
+    return plan if plan.starter_names else _plan_from_highest_log(_drop_fourth_voter(logs))
+
+
+def _drop_fourth_voter(logs: Logs) -> Logs:
+    """Omit the highest log if its member is being promoted, and all three other voters have logs.
+
+    It needs two more votes, but those two voters could elect each other. A commit by three or four
+    voters is on two of the other disks, and at most one of them is old: a cluster that tolerates
+    two failures already lacks its fifth voter.
+    """
+    highest_log = max(logs.values(), key=lambda log: log.position, default=None)
+    if highest_log is None or len(voter_ids := _get_voter_ids(highest_log)) != 4:
+        return logs
+    other_ids = voter_ids - {highest_log.member_id}
+    other_logs = {name: log for name, log in logs.items() if log.member_id in other_ids}
+    is_promotion_pending = other_ids != voter_ids and any(
+        (log.committed_voter_ids, log.latest_voter_ids) == (other_ids, voter_ids)
+        for log in other_logs.values()
+    )
+    is_complete = {log.member_id for log in other_logs.values()} == other_ids
+    return other_logs if is_promotion_pending and is_complete else logs
+
+
+def _plan_from_highest_log(logs: Logs) -> StartPlan:
     logs = {name: log for name, log in logs.items() if _may_have_voted(log, logs)}
     if not logs:
         return StartPlan()
