@@ -25,11 +25,14 @@ held only on A and C, so that transaction was confirmed.
 checks in both runs. Refusing would turn the run with an intact A into an outage, which B could not end by rejoining, because
 that needs a read. The wrong read takes two failures among three voters.
 
-**Still open.** Such a transaction is not confirmed, but A and C have applied it, and are one revision ahead. If their files
-pass their checks, B then counts as having skipped a write, and rejoins. Deciding at the first revision that differs would
-repair the test's case, but not the two kinds of damage that the real check misses. A deletion that was
-[turned into another key's](bug-flipped-deletion.md) leaves each side without one change, and a repeated entry on A looks like
-a skipped one on B. That was therefore not built.
+**Examined again.** Every rule on A and C alone either answers in both runs or refuses in both. Refusing is more than a
+cost: a healthy C gets a copy whenever it is one entry behind a restarted leader's snapshot, so the loss of B's disk alone
+would stop the cluster for good, although three voters must survive that. Only evidence on A's own disk can separate the runs,
+and that is a better check, not a better vote. Two were [added](bug-extra-write-replaces-intact-voter.md): the applied index
+against the log, and gaps between records. The log cannot cover all damage, because etcd keeps only its end, and a copy has none
+of it. With five voters, the wrong read needs the damaged voter and two silent ones, which is also one failure too many.
+
+A transaction that only A and C apply once [replaced B](bug-extra-write-replaces-intact-voter.md).
 
 **Cost.** Each process asks two nodes every 15 s or 1,000 revisions. While a file is unverified, and beside nodes of 0.3.0,
 reads go to all voters and wait for the slowest. A voter that stops answering then delays reads once, by 1 s (3 s for
@@ -37,5 +40,7 @@ ranges). If B is the damaged one, the disputed keys cannot be read until it has 
 
 **Tests.** `test_live_third_voter_contradicts_a_source_and_its_copy`, `test_source_and_its_copy_do_not_confirm_a_transaction`,
 `test_intact_source_and_its_copy_serve_without_the_third_voter` and `tests/storage/test_etcd_copies.py`.
-`test_source_and_its_unverified_copy_do_not_confirm_a_read`, with a dead B, and
-`test_intact_voter_is_kept_after_a_source_and_its_copy_apply_an_extra_write` are expected to fail.
+`test_source_and_its_unverified_copy_do_not_confirm_a_read`, with a dead B, is expected to fail.
+
+**Found by CI.** The second attempt of a refused read can start from B's answer. Its error then said `too few nodes`, although
+two members had contradicted it, and the first test failed now and then. The error now names such a member.

@@ -4,11 +4,13 @@ import asyncio
 import os
 import re
 import signal
+import struct
 from contextlib import ExitStack, asynccontextmanager, suppress
 
 import pytest
 from aetcd.rpc import kv_pb2, rpc_pb2
 
+from sparsefed.cluster.etcd.data_directory import is_database_verified
 from sparsefed.cluster.etcd.database_file import (
     REVISION_BUCKET,
     CorruptDatabaseError,
@@ -16,6 +18,7 @@ from sparsefed.cluster.etcd.database_file import (
     get_database_path,
     list_spans,
 )
+from sparsefed.cluster.etcd.database_records import RecordChecker
 from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import (
@@ -34,7 +37,11 @@ from tests.support.etcd import (
     write_value,
 )
 from tests.support.injection import inject_patch
-from tests.support.patches.node_patches import set_operation_limit, skip_record_checks
+from tests.support.patches.node_patches import (
+    set_operation_limit,
+    skip_record_checks,
+    skip_record_checks_and_compactions,
+)
 from tests.support.polling import wait_until
 
 KEY = "test/key"
@@ -96,6 +103,11 @@ async def wait_for_records(cluster, client, expected):
 def list_corrupt_names(cluster):
     logs = {name: node.log_path.read_text() for name, node in cluster.nodes.items()}
     return {name for name, log in logs.items() if "etcd_data_corrupt" in log}
+
+
+def wait_until_verified(cluster):
+    directories = [node.data_directory / "etcd" for node in cluster.nodes.values()]
+    wait_until(lambda: all(map(is_database_verified, directories)))
 
 
 def resume_and_wait_for_copy(node):
@@ -265,25 +277,36 @@ async def test_members_of_release_0_3_0_accept_the_largest_transaction(tmp_path,
 
 
 @asynccontextmanager
-async def copy_database(directory, damage_source):
-    """Yield a cluster in which node2 has a copy of node0's file, and neither node compares it."""
-    with create_local_cluster(directory) as cluster:
-        source, intact_node, lagging_node = cluster.nodes.values()
+async def copy_database(directory, damage_source, node_count=3):
+    """Yield a cluster in which node2 has a copy of node0's file, and neither node compares it.
+
+    Of five voters, node3 has a copy too, and node4 is paused.
+    """
+    with create_local_cluster(directory, node_count, voter_count=node_count) as cluster:
+        source, *others = cluster.nodes.values()
+        intact_nodes, lagging_nodes = [others[0], *others[3:]], others[1:3]
+        wait_until_verified(cluster)
         async with connect_etcd(cluster) as client:
-            lagging_node.pause()
+            for node in lagging_nodes:
+                node.pause()
             await truncate_etcd_log(cluster)
             await write_and_delete_key(cluster, client)
             source.drain()
             damage_source(source)
             source.start()
             wait_until(lambda: "etcd_restart" in source.log_path.read_text())
-            intact_node.pause()  # The source cannot compare its database before it is paused.
+            for node in intact_nodes:
+                node.pause()  # The source cannot compare its database before it is paused.
             wait_until(lambda: source.get_process_id("etcd"))
             with pause_process(source, "member"):
-                intact_node.resume()
+                for node in intact_nodes:
+                    node.resume()
                 await make_leader(cluster, client, source.name)
-                resume_and_wait_for_copy(lagging_node)
-                await Member(cluster, client, lagging_node.name).read_record(KEY)
+                for node in lagging_nodes:
+                    resume_and_wait_for_copy(node)
+                    await Member(cluster, client, node.name).read_record(KEY)
+                for node in intact_nodes[1:]:
+                    node.pause()
                 yield cluster
 
 
@@ -298,6 +321,10 @@ async def test_live_third_voter_contradicts_a_source_and_its_copy(tmp_path):
     async with copy_database(tmp_path, hide_deletion) as cluster:
         with pytest.raises(MetadataUnavailableError, match="contradicts"):
             await read_from_source_and_copy(cluster)
+        # A read's second attempt can start from the third voter's answer, as this does.
+        async with connect_etcd(cluster, "node1") as client:
+            with pytest.raises(MetadataUnavailableError, match="contradicts"):
+                await EtcdStore(client).transact({KEY: 0}, {})
 
         for node in cluster.nodes.values():
             node.resume()
@@ -323,21 +350,59 @@ async def test_source_and_its_copy_do_not_confirm_a_transaction(tmp_path):
         await compare_deleted_key(cluster)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a voter that is behind cannot tell its own skipped write from another's extra one",
-)
-@pytest.mark.usefixtures("without_record_checks")
-async def test_intact_voter_is_kept_after_a_source_and_its_copy_apply_an_extra_write(tmp_path):
-    async with copy_database(tmp_path, hide_deletion) as cluster:
+@pytest.mark.parametrize("node_count", [3, 5])
+async def test_intact_voter_is_kept_after_a_source_and_its_copy_apply_an_extra_write(
+    tmp_path, monkeypatch, node_count
+):
+    inject_patch(monkeypatch, tmp_path, skip_record_checks_and_compactions)
+    async with copy_database(tmp_path, hide_deletion, node_count) as cluster:
         await compare_deleted_key(cluster)
+
+        for name in cluster.nodes.keys() - {"node4"}:
+            cluster.nodes[name].resume()
+
+        wait_until(lambda: list_corrupt_names(cluster))
+        assert "node1" not in list_corrupt_names(cluster)
+        for node in cluster.nodes.values():
+            node.resume()
+        async with connect_etcd(cluster) as client:
+            await wait_for_records(cluster, client, None)
+            assert await read_value(client, "test/other") is None
+        assert list_corrupt_names(cluster).isdisjoint({"node1", "node4"})
+
+
+@pytest.mark.usefixtures("without_record_checks")
+@pytest.mark.parametrize("has_extra_write", [False, True])
+async def test_intact_voter_is_kept_if_the_first_difference_is_compacted(tmp_path, has_extra_write):
+    async with copy_database(tmp_path, hide_deletion) as cluster, connect_etcd(cluster) as client:
+        member = Member(cluster, client, "node1")
+        await write_value(client, "test/later", b"")
+        revision = (await member.read_record("test/later")).mod_revision
+        await client.write("Compact", rpc_pb2.CompactionRequest(revision=revision))
+        if has_extra_write:
+            await compare_deleted_key(cluster)
 
         for node in cluster.nodes.values():
             node.resume()
 
-        wait_until(lambda: list_corrupt_names(cluster))
+        pattern = "etcd_members_disagree|etcd_data_corrupt"
+        wait_until(lambda: re.search(pattern, member.node.log_path.read_text()))
         assert "node1" not in list_corrupt_names(cluster)
+
+
+@pytest.mark.parametrize("missing_indices", [[0], [1, 2, 3], [1], [2]])
+def test_missing_record_is_damage_unless_it_is_compacted(missing_indices):
+    checker, revisions = RecordChecker(), [(2, 0), (3, 0), (3, 1), (3, 2), (4, 0)]
+    for index, (revision, subrevision) in enumerate(revisions):
+        if index not in missing_indices:
+            record = kv_pb2.KeyValue(key=b"%d" % index, mod_revision=revision)
+            revision_key = struct.pack(">QcQ", revision, b"_", subrevision)
+            checker.add_record(revision_key, record.SerializeToString())
+    revision, _ = revisions[missing_indices[0]]
+
+    checker.check_gaps(compacted_revision=revision)
+    with pytest.raises(CorruptDatabaseError, match=f"revision {revision} lacks"):
+        checker.check_gaps(compacted_revision=revision - 1)
 
 
 async def test_intact_source_and_its_copy_serve_without_the_third_voter(tmp_path):

@@ -1,16 +1,18 @@
 """Decides between two etcd members whose copies of a key differ and both have a valid checksum.
 
 Damage can hide a write or a deletion, but it cannot create a value with a valid checksum. So the
-member that lacks a key's last change is the damaged one.
+member that lacks a change is the damaged one, but only at the first revision that differs. After
+it, the damaged member can apply a transaction that the intact one refuses.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, EtcdEndpoint
-from sparsefed.storage.metadata import MetadataUnavailableError
+from sparsefed.storage.etcd_history import map_events
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataUnavailableError
 
 # A member's value and revision of one key, or None if it lacks the key.
 Copy = tuple[bytes, int] | None
@@ -24,6 +26,8 @@ class Dispute(NamedTuple):
     other_copy: Copy
     opponent: EtcdEndpoint
     """A member that has `other_copy`."""
+    is_replaceable: bool
+    """Whether the member's file may be discarded without a proof of its damage."""
 
     @property
     def revisions(self) -> tuple[int, int]:
@@ -31,6 +35,63 @@ class Dispute(NamedTuple):
         return self.own_copy[1] if self.own_copy else 0, self.other_copy[
             1
         ] if self.other_copy else 0
+
+
+async def has_incomplete_revision(
+    member: EtcdEndpoint, opponent: EtcdEndpoint, disputed_keys: Collection[bytes], revision: int
+) -> bool:
+    """Return whether `member` only lacks changes at the first revision that differs.
+
+    A member that has applied another transaction there has a change of its own. Return False if
+    that revision is compacted. The `disputed_keys` differ at `revision`.
+    """
+    keys = set(disputed_keys)
+    while revision := await _find_first_difference(member, opponent, keys, revision):
+        key_count, revisions = len(keys), range(revision, revision + 1)
+        for endpoint in (member, opponent):  # Later changes may have made these keys equal again.
+            keys.update(await map_events(endpoint, revisions, lambda event: event.kv.key))
+        if len(keys) == key_count:
+            old = await _read_copies(member, keys, revision - 1)
+            own = await _read_copies(member, keys, revision)
+            other = await _read_copies(opponent, keys, revision)
+            return own != other and all(own[key] in (old[key], other[key]) for key in keys)
+    return False
+
+
+async def _find_first_difference(
+    member: EtcdEndpoint, opponent: EtcdEndpoint, keys: Collection[bytes], revision: int
+) -> int:
+    """Return the revision after one at which all `keys` are equal, or 0 if none is left."""
+    low, high, is_compacted = 1, revision, False
+    while high - low > 1:
+        middle = (low + high) // 2
+        try:
+            own = await _read_copies(member, keys, middle)
+            if own == await _read_copies(opponent, keys, middle):
+                low, is_compacted = middle, False
+            else:
+                high = middle
+        except MetadataUnavailableError as error:
+            if "compacted" not in str(error):
+                raise
+            low, is_compacted = middle, True
+    return 0 if is_compacted else high
+
+
+async def _read_copies(
+    member: EtcdEndpoint, keys: Collection[bytes], revision: int
+) -> dict[bytes, Copy]:
+    copies: dict[bytes, Copy] = dict.fromkeys(keys)
+    ordered_keys = list(keys)
+    for start in range(0, len(keys), MAXIMUM_OPERATION_COUNT):
+        request = rpc_pb2.TxnRequest()
+        for key in ordered_keys[start : start + MAXIMUM_OPERATION_COUNT]:
+            key_range = rpc_pb2.RangeRequest(key=key, revision=revision, serializable=True)
+            request.success.add(request_range=key_range)
+        for result in (await member.call("Txn", request, READ_TIMEOUT_SECONDS)).responses:
+            for item in result.response_range.kvs:
+                copies[item.key] = (item.value, item.mod_revision)
+    return copies
 
 
 async def has_skipped_writes(member: EtcdEndpoint, opponent: EtcdEndpoint) -> bool:
@@ -48,7 +109,7 @@ async def has_only_lost_records(
     Two members never both get True for the same keys, so one of them keeps its data.
     """
     for dispute in disputes:
-        key, own_copy, other_copy, opponent = dispute
+        key, own_copy, other_copy, opponent, _ = dispute
         own_revision, other_revision = dispute.revisions
         if own_copy and other_copy:
             is_lost = own_copy[0] != other_copy[0] and own_revision < other_revision

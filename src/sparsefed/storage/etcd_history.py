@@ -3,8 +3,9 @@
 A member applies no write while it reads its history, so the members are asked one at a time.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import Any, TypeVar
 
 import grpc
 from aetcd.rpc import rpc_pb2, rpc_pb2_grpc
@@ -18,6 +19,8 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 _MAXIMUM_HASHED_KEY_COUNT = 150_000
 _WATCHED_REVISION_COUNTS = (4, 8, 16, 32, 64, 128, 256, 512, 1024)
 _SUFFICIENT_EVENT_COUNT = 20_000
+
+Result = TypeVar("Result")
 
 
 async def is_history_outvoted(
@@ -61,16 +64,27 @@ async def _compare_events(endpoints: Sequence[EtcdEndpoint], revision: int) -> b
 
 async def _read_events(endpoint: EtcdEndpoint, revisions: range) -> list[int]:
     """Return a hash of each write and deletion in `revisions`, with the record that it replaced."""
+    hashes = await map_events(endpoint, revisions, lambda event: hash(event.SerializeToString()))
+    # This fails after a compaction, which silently removes the replaced records from the events.
+    request = rpc_pb2.RangeRequest(key=b"\0", revision=revisions.start - 1, serializable=True)
+    await endpoint.call("Range", request, RANGE_TIMEOUT_SECONDS)
+    return hashes
+
+
+async def map_events(
+    endpoint: EtcdEndpoint, revisions: range, convert_event: Callable[[Any], Result]
+) -> list[Result]:
+    """Return the result of `convert_event` for each write and deletion in `revisions`."""
     fields = {"key": b"\0", "range_end": b"\0", "start_revision": revisions.start, "prev_kv": True}
     stream = rpc_pb2_grpc.WatchStub(endpoint.channel).Watch(
         [rpc_pb2.WatchRequest(create_request=fields)], timeout=RANGE_TIMEOUT_SECONDS
     )
-    hashes = []
+    results: list[Result] = []
     try:
         # An unfinished iterator of the stream would keep its last response in memory.
         while response := await stream.read():
             events = [event for event in response.events if event.kv.mod_revision in revisions]
-            hashes += [hash(event.SerializeToString()) for event in events]
+            results += map(convert_event, events)
             last_revision = response.events[-1].kv.mod_revision if response.events else 0
             if response.canceled or last_revision >= revisions[-1]:
                 break
@@ -78,7 +92,4 @@ async def _read_events(endpoint: EtcdEndpoint, revisions: range) -> list[int]:
         raise MetadataUnavailableError(f"etcd at {endpoint.address}: {error.details()}") from None
     finally:
         stream.cancel()
-    # This fails after a compaction, which silently removes the replaced records from the events.
-    request = rpc_pb2.RangeRequest(key=b"\0", revision=revisions.start - 1, serializable=True)
-    await endpoint.call("Range", request, RANGE_TIMEOUT_SECONDS)
-    return hashes
+    return results

@@ -161,8 +161,9 @@ class EtcdBackend:
         except MetadataUnavailableError as error:
             client.demote_endpoint(answer.endpoint)
             await client.probe_quorum()
+            cause = f"{excluded[1].address} contradicts it" if len(excluded) > 1 else error
             raise FailoverError(
-                f"no other etcd member confirms the answer of {answer.endpoint.address}: {error}"
+                f"no other etcd member confirms the answer of {answer.endpoint.address}: {cause}"
             ) from None
         for endpoint in excluded[1:]:
             client.demote_endpoint(endpoint)

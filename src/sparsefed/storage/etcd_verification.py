@@ -3,7 +3,8 @@
 etcd sends a joining member the leader's database file as it is, so a learner is compared before
 it gets a vote. Until then it refuses linearizable reads, so it cannot confirm a corrupt leader.
 A voter that lags behind the leader's log gets that file too. Until such a copy has been verified,
-it and its source count as one witness.
+it and its source count as one witness. In a tie, a verified file is discarded only if its history
+proves the damage: a member that is behind may have refused a write that the others wrongly applied.
 """
 
 import asyncio
@@ -25,7 +26,13 @@ from sparsefed.storage.etcd_client import (
     EtcdClient,
     EtcdEndpoint,
 )
-from sparsefed.storage.etcd_disputes import Copy, Dispute, has_only_lost_records, has_skipped_writes
+from sparsefed.storage.etcd_disputes import (
+    Copy,
+    Dispute,
+    has_incomplete_revision,
+    has_only_lost_records,
+    has_skipped_writes,
+)
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS, EtcdStore
 from sparsefed.storage.metadata import (
@@ -161,6 +168,9 @@ class _Verification:
         self._witnesses = witnesses
         self._role = role
         self._disputes: list[Dispute] = []
+        self._equal_values: dict[bytes, bytes] = {}
+        """The disputed keys whose copies differ only in their revisions."""
+        self._has_revision_tie = False
 
     async def compare_keys(
         self,
@@ -182,9 +192,9 @@ class _Verification:
             # Each page has its own revision, because etcd compacts the old ones.
             probes = await _call_peers(self._peers, PROBE_REQUEST, READ_TIMEOUT_SECONDS, peer_count)
             request = rpc_pb2.RangeRequest(key=start, range_end=ends[0], limit=_PAGE_SIZE)
-            request.revision = min(probe.header.revision for probe in probes.values())
             request.serializable = True  # A learner serves no other reads.
-            await self._check_progress({key: item.header.revision for key, item in probes.items()})
+            revisions = {peer: probe.header.revision for peer, probe in probes.items()}
+            request.revision = await self._check_progress(revisions)
             page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
             pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
             self._peers = pages.keys()
@@ -197,7 +207,7 @@ class _Verification:
             key_count += len(page.kvs)
             start = page.kvs[-1].key + b"\0" if page.more else ends.popleft()
             await asyncio.sleep(delay_seconds_per_key * len(page.kvs) if ends else 0)
-        if self._disputes:
+        if self._disputes or self._has_revision_tie:
             await self._resolve_disputes(request.revision)
         if self._role is not _Role.LEARNER:
             await self._compare_history(request.revision, key_count)
@@ -216,10 +226,11 @@ class _Verification:
                 f"the history up to revision {revision} differs from the others'"
             )
 
-    async def _check_progress(self, revisions: Mapping[EtcdEndpoint, int]) -> None:
+    async def _check_progress(self, revisions: Mapping[EtcdEndpoint, int]) -> int:
         """Wait until the member has applied the `revisions` that its peers have reached.
 
         A flipped counter can put it ahead of the cluster, or make it skip the entries of its log.
+        Return the highest revision that all of them have, so that an extra write is compared too.
         """
         member, highest_revision = self._member, max(revisions.values())
         for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
@@ -236,13 +247,18 @@ class _Verification:
             probes = await _call_peers(revisions, PROBE_REQUEST, READ_TIMEOUT_SECONDS, 1)
             revisions = {peer: probe.header.revision for peer, probe in probes.items()}
             opponents = [peer for peer, revision in revisions.items() if revision < own_revision]
+        common_revision: int = min(own_revision, *revisions.values())
         if not opponents:
-            return
+            return common_revision
         addresses = await self._witnesses.list_verified_addresses()
         supporters = [member, *(revisions.keys() - opponents)]
         margin = _count_witnesses(opponents, addresses) - _count_witnesses(supporters, addresses)
         if is_behind:
-            is_refuted = margin == 0 and await self._check_databases(opponents)
+            is_refuted = (
+                margin == 0
+                and self._is_replaceable(supporters, addresses)
+                and await self._check_databases(opponents)
+            )
         else:  # Each revision takes a log entry, so one peer is enough to refute a much higher one.
             is_refuted = (
                 margin == 0 and own_revision > (await _fetch_status(opponents[0])).raftIndex
@@ -251,6 +267,16 @@ class _Verification:
             raise CorruptMemberError(
                 f"its revision is {own_revision}, not {revisions[opponents[0]]}"
             )
+        self._has_revision_tie |= margin == 0
+        return common_revision
+
+    def _is_replaceable(
+        self, supporters: Iterable[EtcdEndpoint], verified_addresses: Collection[str]
+    ) -> bool:
+        """Return True for a learner, after a crash, or for a copy that no verified file backs."""
+        return self._role is not _Role.VOTER or all(
+            endpoint.address not in verified_addresses for endpoint in supporters
+        )
 
     async def _resolve_differences(self, pages: Mapping[EtcdEndpoint, Any]) -> None:
         """Raise CorruptMemberError if the member's page is wrong. Keep the undecided keys."""
@@ -280,7 +306,8 @@ class _Verification:
                 # A crash alone is no proof, but preferring the newer copy cannot lose a write.
                 if self._role is _Role.CRASHED_VOTER and own_revision < other_revision:
                     raise CorruptMemberError(f"{key!r} is missing or old after a crash")
-                await _rewrite_equal_values(self._client, key, copies.values())
+                if dispute.own_copy and len({copy and copy[0] for copy in copies.values()}) == 1:
+                    self._equal_values[key] = dispute.own_copy[0]
                 self._disputes.append(dispute)
 
     def _find_dispute(
@@ -300,21 +327,38 @@ class _Verification:
         if margin > 0 or (self._role is _Role.LEARNER and len(own_holders) == 1 < len(copies) - 1):
             count = len(holders[other_copy])
             raise CorruptMemberError(f"{key!r} differs from the copy of {count} other members")
-        return Dispute(key, own_copy, other_copy, holders[other_copy][0]) if margin == 0 else None
+        if margin < 0:
+            return None
+        is_replaceable = self._is_replaceable(own_holders, verified_addresses)
+        return Dispute(key, own_copy, other_copy, holders[other_copy][0], is_replaceable)
 
     async def _resolve_disputes(self, revision: int) -> NoReturn:
         """Raise CorruptMemberError if the member has lost records that intact files have."""
-        key, opponents = self._disputes[0].key, {dispute.opponent for dispute in self._disputes}
+        opponents = {dispute.opponent for dispute in self._disputes}
         # Each check also starts the repair of a member that fails it.
-        _, are_opponents_intact = await asyncio.gather(
+        is_intact, are_opponents_intact = await asyncio.gather(
             self._check_databases([self._member]), self._check_databases(opponents)
         )
-        if are_opponents_intact and (
-            await has_skipped_writes(self._member, self._disputes[0].opponent)
-            or await has_only_lost_records(self._member, self._disputes, revision)
+        subject = repr(self._disputes[0].key) if self._disputes else "the revision"
+        if is_intact and are_opponents_intact:
+            if self._disputes and await self._has_lost_records(revision):
+                raise CorruptMemberError(f"it lacks a change, and differs at {subject}")
+            _logger.warning("etcd_members_disagree", subject=subject)
+        # The compaction of a rewrite would remove the revisions that decide any other difference.
+        if len(self._equal_values) == len(self._disputes) and not self._has_revision_tie:
+            for key, value in self._equal_values.items():
+                await _rewrite_equal_values(self._client, key, value)
+        raise MetadataUnavailableError(f"the etcd members disagree on {subject}")
+
+    async def _has_lost_records(self, revision: int) -> bool:
+        member, opponent = self._member, self._disputes[0].opponent
+        keys = [dispute.key for dispute in self._disputes]
+        if all(dispute.is_replaceable for dispute in self._disputes) and (
+            await has_skipped_writes(member, opponent)
+            or await has_only_lost_records(member, self._disputes, revision)
         ):
-            raise CorruptMemberError(f"it lacks the last change of {key!r}")
-        raise MetadataUnavailableError(f"the etcd members disagree on {key!r}")
+            return True
+        return await has_incomplete_revision(member, opponent, keys, revision)
 
     async def _check_databases(self, endpoints: Iterable[EtcdEndpoint]) -> bool:
         checks = [self._witnesses.check_database(endpoint.address) for endpoint in endpoints]
@@ -351,14 +395,11 @@ def _select_plausible(key: bytes, copies: Mapping[EtcdEndpoint, Copy]) -> dict[E
     }
 
 
-async def _rewrite_equal_values(client: EtcdClient, key: bytes, copies: Iterable[Copy]) -> None:
-    """If only the revisions of `copies` differ, give all members the same new one."""
-    values = {copy and copy[0] for copy in copies}
-    if len(values) == 1:
-        [value] = values
-        request = rpc_pb2.TxnRequest()
-        request.compare.add(key=key, target=rpc_pb2.Compare.VALUE, value=value)
-        request.success.add(request_put=rpc_pb2.PutRequest(key=key, value=value))
-        revision = (await client.write("Txn", request)).header.revision
-        # The wrong record would otherwise stay in the history of a leader and of its copy.
-        await client.write("Compact", rpc_pb2.CompactionRequest(revision=revision, physical=True))
+async def _rewrite_equal_values(client: EtcdClient, key: bytes, value: bytes) -> None:
+    """Give `key`, which has `value` on all members, the same new revision on each."""
+    request = rpc_pb2.TxnRequest()
+    request.compare.add(key=key, target=rpc_pb2.Compare.VALUE, value=value)
+    request.success.add(request_put=rpc_pb2.PutRequest(key=key, value=value))
+    revision = (await client.write("Txn", request)).header.revision
+    # The wrong record would otherwise stay in the history of a leader and of its copy.
+    await client.write("Compact", rpc_pb2.CompactionRequest(revision=revision, physical=True))

@@ -8,7 +8,14 @@ from pathlib import Path
 import psutil
 from aiohttp.web_protocol import RequestHandler
 
-from sparsefed.cluster.etcd import database_records, members, monitor, report_exchange, versions
+from sparsefed.cluster.etcd import (
+    compaction,
+    database_records,
+    members,
+    monitor,
+    report_exchange,
+    versions,
+)
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
@@ -84,6 +91,12 @@ def delay_promotion(path):
 def skip_record_checks():
     """Leave a damaged record to the comparison with the other members."""
     database_records.RecordChecker.add_record = lambda *_: None
+
+
+def skip_record_checks_and_compactions():
+    """Keep the revisions that decide a tie, however long the test takes."""
+    skip_record_checks()
+    compaction._RETENTION_SECONDS = 3600.0
 
 
 def report_etcd_version(text):

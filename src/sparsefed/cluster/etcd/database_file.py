@@ -69,6 +69,11 @@ def read_applied_index(data_directory: Path) -> int:
     return _read_counter(data_directory, b"consistent_index")
 
 
+def read_compacted_revision(data_directory: Path) -> int:
+    """Return the revision up to which etcd may have removed records, or 0."""
+    return _read_counter(data_directory, b"scheduledCompactRev")
+
+
 def _read_counter(data_directory: Path, name: bytes) -> int:
     return int.from_bytes(search_bucket(data_directory, b"meta", name + rb"(.{8})"), "big")
 
@@ -112,7 +117,7 @@ def _read_snapshot(file: BinaryIO, read: Callable[[mmap.mmap], Result]) -> Resul
     raise CorruptDatabaseError("the file is empty")
 
 
-def check_database_file(data_directory: Path) -> None:
+def check_database_file(data_directory: Path) -> RecordChecker:
     """Raise CorruptDatabaseError for a damaged tree or record. etcd may write meanwhile."""
     start_key: bytes | None = b""
     checker = RecordChecker()
@@ -122,7 +127,10 @@ def check_database_file(data_directory: Path) -> None:
             for revision_key, value in records:
                 checker.add_record(revision_key, value)
     # Read last, because a compaction may have begun meanwhile.
-    checker.check_deletions(_read_counter(data_directory, b"scheduledCompactRev"))
+    compacted_revision = read_compacted_revision(data_directory)
+    checker.check_deletions(compacted_revision)
+    checker.check_gaps(compacted_revision)
+    return checker
 
 
 def _read_records(

@@ -38,9 +38,7 @@ class DatabaseWitnesses:
 
     async def list_verified_addresses(self) -> Collection[str]:
         voters = self._get_voters_by_address()
-        answers = await asyncio.gather(
-            *(fetch_verification(self._session, node) for node in voters.values())
-        )
+        answers = await asyncio.gather(*map(self._is_verified, voters.values()))
         return {address for address, answer in zip(voters, answers, strict=True) if answer}
 
     async def check_database(self, address: str) -> bool:
@@ -58,6 +56,11 @@ class DatabaseWitnesses:
         if problem:
             self.check_request.set()
         return problem is None
+
+    async def _is_verified(self, node: NodeConfig) -> bool:
+        if node.name == self._node.name:  # A timeout must not make the own file look like a copy.
+            return is_database_verified(self._node.etcd_directory)
+        return bool(await fetch_verification(self._session, node))
 
     def _get_voters_by_address(self) -> dict[str, NodeConfig]:
         return {

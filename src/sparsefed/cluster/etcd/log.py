@@ -6,7 +6,7 @@ etcd has no interface for this without a quorum. The formats are those of its pa
 
 import os
 import struct
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -28,6 +28,8 @@ BOOTSTRAP_TERM = 1
 SECTOR_BYTES = 512
 MAXIMUM_FRAME_BYTES = 2**26  # Bounds the allocation for a corrupt length.
 FRAME_HEADER = struct.Struct("<Q")
+# A membership change and a request to etcd's v2 store lack it, and number their fields differently.
+_REQUEST_HEADER_FIELD = 100
 
 
 class CorruptLogError(Exception):
@@ -96,6 +98,28 @@ def read_cluster_id(log_path: Path) -> int:
         if record_type == METADATA_RECORD:
             return int(_decode_fields(data)[2])
     raise CorruptLogError(f"{log_path} has no metadata record")
+
+
+def read_last_requests(data_directory: Path, entry_count: int) -> dict[int, dict[int, Any]]:
+    """Return the request's fields for at most `entry_count` consecutive entries, by index."""
+    entries: deque[dict[int, Any]] = deque(maxlen=entry_count)
+    paths = sorted(data_directory.glob("member/wal/*.wal"))
+    for path in paths:
+        for record_type, data, _, _ in _read_records(path, is_last=path == paths[-1]):
+            if record_type == ENTRY_RECORD:  # `_apply_record` lists the field numbers.
+                entry = _decode_fields(data)
+                while entries and entries[-1][3] != entry[3] - 1:
+                    entries.pop()
+                entries.append(entry)
+            elif record_type == SNAPSHOT_RECORD:
+                snapshot = _decode_fields(data)
+                # A snapshot from the leader replaces the log, which may have uncommitted entries.
+                if not any((item[3], item[2]) == (snapshot[1], snapshot[2]) for item in entries):
+                    entries.clear()
+    requests = {entry[3]: _decode_fields(entry.get(4, b"")) for entry in entries}
+    return {
+        index: item if _REQUEST_HEADER_FIELD in item else {} for index, item in requests.items()
+    }
 
 
 def commit_membership_changes(data_directory: Path) -> None:

@@ -8,6 +8,7 @@ import time
 from contextlib import suppress
 from typing import NoReturn
 
+from sparsefed.cluster.etcd.applied_index import check_applied_index
 from sparsefed.cluster.etcd.database_file import (
     CorruptDatabaseError,
     check_database_file,
@@ -33,7 +34,9 @@ async def scrub_log(node: Node, check_request: asyncio.Event) -> NoReturn:
             await asyncio.sleep(RECHECK_SECONDS)
         else:
             with suppress(TimeoutError):
-                await asyncio.wait_for(check_request.wait(), seconds)
+                # Python 3.11's `wait_for` can swallow a cancellation.
+                async with asyncio.timeout(seconds):
+                    await check_request.wait()
         check_request.clear()
         problem, cpu_seconds = await asyncio.to_thread(
             _check_log, node, node.state.etcd_commit_index
@@ -44,13 +47,13 @@ async def scrub_log(node: Node, check_request: asyncio.Event) -> NoReturn:
         seconds = max(cpu_seconds / CORE_SHARE, MINIMUM_INTERVAL_SECONDS)
 
 
-async def find_damage(node: Node, commit_index: int = 0) -> str | None:
+async def find_damage(node: Node, commit_index: int = 0, is_stopped: bool = False) -> str | None:
     """Check the member's files once. `commit_index` is that of a running member."""
-    problem, _ = await asyncio.to_thread(_check_log, node, commit_index)
+    problem, _ = await asyncio.to_thread(_check_log, node, commit_index, is_stopped)
     return problem
 
 
-def _check_log(node: Node, commit_index: int) -> tuple[str | None, float]:
+def _check_log(node: Node, commit_index: int, is_stopped: bool = False) -> tuple[str | None, float]:
     """Return the problem, if there is one, and the CPU time of the check."""
     start_time = time.thread_time()
     problem = None
@@ -65,7 +68,9 @@ def _check_log(node: Node, commit_index: int) -> tuple[str | None, float]:
         # A running etcd keeps writing to its unlinked files.
         if commit_index and not (log and get_database_path(node.etcd_directory).exists()):
             problem = "the log or the database has been deleted"
-        check_database_file(node.etcd_directory)
+        records = check_database_file(node.etcd_directory)
+        if is_stopped:
+            check_applied_index(node.etcd_directory, records)
         read_history_times(node.etcd_directory)
     except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:
         problem = str(error)

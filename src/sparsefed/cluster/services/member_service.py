@@ -336,7 +336,9 @@ class MemberService:
         directory, log = self._node.etcd_directory, self._exchange.report.log
         if get_local_version() != self._last_run_version:
             check_cluster_version(read_cluster_version(directory))
-        if not self._is_damage_tolerated and (problem := await find_damage(self._node)):
+        if not self._is_damage_tolerated and (
+            problem := await find_damage(self._node, is_stopped=True)
+        ):
             logger.error("etcd_data_corrupt", path=str(directory), error=problem)
             self._failed_start_count = MAXIMUM_FAILED_START_COUNT
             return None
