@@ -6,6 +6,7 @@ import re
 import signal
 import struct
 from contextlib import ExitStack, asynccontextmanager, suppress
+from unittest.mock import AsyncMock
 
 import pytest
 from aetcd.rpc import kv_pb2, rpc_pb2
@@ -21,6 +22,11 @@ from sparsefed.cluster.etcd.database_file import (
 from sparsefed.cluster.etcd.database_records import RecordChecker
 from sparsefed.cluster.etcd.members import transfer_leadership
 from sparsefed.storage.etcd_store import EtcdStore
+from sparsefed.storage.etcd_verification import (
+    CorruptMemberError,
+    VerificationProgress,
+    verify_learner,
+)
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     MetadataUnavailableError,
@@ -388,6 +394,35 @@ async def test_intact_voter_is_kept_if_the_first_difference_is_compacted(tmp_pat
         pattern = "etcd_members_disagree|etcd_data_corrupt"
         wait_until(lambda: re.search(pattern, member.node.log_path.read_text()))
         assert "node1" not in list_corrupt_names(cluster)
+
+
+async def test_learner_that_has_applied_its_log_but_is_behind_is_corrupt(tmp_path, monkeypatch):
+    with create_local_cluster(tmp_path) as cluster:
+        async with connect_etcd(cluster) as client:
+            learner, *_ = client.list_endpoints()
+            call_member, witnesses = learner.call, AsyncMock()
+            witnesses.list_verified_addresses.return_value = set()
+
+            async def call_learner(method, request, seconds):
+                if method == "Range" and not request.serializable:
+                    raise MetadataUnavailableError("rpc not supported for learner")
+                response = await call_member(method, request, seconds)
+                if method == "Status":
+                    response.header.revision = 1
+                    response.raftAppliedIndex *= not is_slow
+                return response
+
+            async def verify_member():
+                split_keys, progress = AsyncMock(return_value=[]), VerificationProgress()
+                await verify_learner(client, learner.address, split_keys, progress, witnesses)
+
+            monkeypatch.setattr(learner, "call", call_learner)
+            is_slow = True
+            with pytest.raises(MetadataUnavailableError):
+                await verify_member()
+            is_slow = False
+            with pytest.raises(CorruptMemberError, match="its revision is 1,"):
+                await retry_until_available(verify_member)
 
 
 @pytest.mark.parametrize("missing_indices", [[0], [1, 2, 3], [1], [2]])

@@ -3,7 +3,6 @@
 import asyncio
 import os
 from contextlib import ExitStack, suppress
-from itertools import pairwise
 
 import pytest
 from aetcd.rpc import rpc_pb2
@@ -180,7 +179,7 @@ async def test_power_loss_while_only_the_fourth_voter_has_the_last_entry(
             wait_until(lambda: is_replacement_pending(directories[3]))
             wait_until(lambda: not is_replacement_pending(directories[3]))
             await write_value(client, "key", b"acknowledged")
-            databases = [read_database(cluster.nodes[f"node{index}"]) for index in range(3)]
+            databases = [read_database(cluster.nodes[f"node{index}"]) for index in range(4)]
             learner_id = summarize_log(directories[3]).member_id
             while any(member.is_learner for member in await list_members(client)):
                 with suppress(MetadataUnavailableError):
@@ -192,7 +191,8 @@ async def test_power_loss_while_only_the_fourth_voter_has_the_last_entry(
             kill_nodes(cluster, *cluster.nodes)
             for index, database in enumerate(databases):
                 get_database_path(directories[index]).write_bytes(database)
-                truncate_log_at_promotion(directories[index], index < promotion_count)
+                entry_count = 2 if index == 3 else int(index < promotion_count)
+                truncate_log_at_promotion(directories[index], entry_count)
             delay_path.unlink()
 
             await check_recovery(cluster, client, b"acknowledged")
@@ -206,16 +206,17 @@ def read_database(node):
     return database
 
 
-def truncate_log_at_promotion(directory, keeps_promotion):
-    """End the log just after or before its last membership change."""
+def truncate_log_at_promotion(directory, entry_count):
+    """Keep `entry_count` entries from the log's last membership change on, without their commit."""
     [path] = directory.glob("member/wal/*.wal")
-    offsets = [
-        (record if keeps_promotion else previous).end_offset
-        for previous, record in pairwise(etcd_log._read_records(path, is_last=True))
-        if record.record_type == etcd_log.ENTRY_RECORD
-        and etcd_log._decode_fields(record.data)[1] == etcd_log.CONFIGURATION_ENTRY
-    ]
-    os.truncate(path, offsets[-1])
+    records = etcd_log._read_records(path, is_last=True)
+    entries = [record for record in records if record.record_type == etcd_log.ENTRY_RECORD]
+    promotion_index = max(
+        index
+        for index, entry in enumerate(entries)
+        if etcd_log._decode_fields(entry.data)[1] == etcd_log.CONFIGURATION_ENTRY
+    )
+    os.truncate(path, entries[promotion_index + entry_count - 1].end_offset)
 
 
 async def test_failed_recovery_does_not_keep_a_new_cluster_from_forming(tmp_path):

@@ -46,6 +46,7 @@ from sparsefed.storage.scrubbing import repeat_check
 # As a key, the lowest one. As the end of a range, no limit.
 _UNBOUNDED = b"\0"
 _CATCH_UP_POLL_SECONDS = 0.02
+_CATCH_UP_POLL_COUNT = round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)
 _PAGE_SIZE = 4096
 # These spread a voter's first pass and its later ones, which would otherwise saturate every member.
 _FIRST_DELAY_SECONDS_PER_KEY = 1e-4
@@ -155,6 +156,19 @@ async def _fetch_status(endpoint: EtcdEndpoint) -> Any:
     return await endpoint.call("Status", rpc_pb2.StatusRequest(), READ_TIMEOUT_SECONDS)
 
 
+async def _fetch_learner_revision(learner: EtcdEndpoint, peer: EtcdEndpoint) -> int:
+    """Replace a linearizable read, which `learner` refuses: wait for the commit index of `peer`."""
+    commit_index = (await _fetch_status(peer)).raftIndex
+    for _ in range(_CATCH_UP_POLL_COUNT):
+        if (await _fetch_status(learner)).raftAppliedIndex >= commit_index:
+            # etcd reads a status's revision before its index.
+            return int((await _fetch_status(learner)).header.revision)
+        await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
+    raise MetadataUnavailableError(
+        f"etcd at {learner.address} has not applied entry {commit_index}"
+    )
+
+
 class _Verification:
     """One pass over the keys of the member at `address`."""
 
@@ -233,14 +247,17 @@ class _Verification:
         Return the highest revision that all of them have, so that an extra write is compared too.
         """
         member, highest_revision = self._member, max(revisions.values())
-        for _ in range(round(READ_TIMEOUT_SECONDS / _CATCH_UP_POLL_SECONDS)):
+        for _ in range(_CATCH_UP_POLL_COUNT):
             if (own_revision := (await _fetch_status(member)).header.revision) >= highest_revision:
                 break
             await asyncio.sleep(_CATCH_UP_POLL_SECONDS)
         else:  # A member that is only slow answers this after it has caught up, or not at all.
-            if self._role is not _Role.LEARNER or own_revision < min(revisions.values()):
+            if self._role is not _Role.LEARNER:
                 probe = await member.call("Range", PROBE_REQUEST, READ_TIMEOUT_SECONDS)
                 own_revision = probe.header.revision
+            elif own_revision < min(revisions.values()):
+                peer = max(revisions, key=revisions.__getitem__)
+                own_revision = await _fetch_learner_revision(member, peer)
         opponents = [peer for peer, revision in revisions.items() if revision > own_revision]
         is_behind = bool(opponents)
         if own_revision > highest_revision:
