@@ -14,7 +14,9 @@
 | An idle device's rows got no line after a step | The later of two equal rows was dropped as a copy, and the earlier one as misdated | A run that differs in one row has no copies |
 | The second fix refused a file that was sorted by another column | Its usual step is a multiple of the interval | That step counts only if the sorted gaps are uneven |
 
-A model that tested the device found the last two, whose tests are in `tests/telemetry/test_exports.py`.
+A model that tested the device found the last two, whose tests are in `tests/telemetry/test_exports.py`. Their first fixes
+forecast the equal rows of a revised export again, and still refused a resorted file with jitter. Two runs that are half an
+interval apart throughout equal two alternating pollers, and are read as one series.
 
 **The line of a restart.** The first row after a step back, and the row that closes the gap to a run dated ahead, are also late
 rows of an unsorted file. So the later rows stay, and a restart forecast the last of those. The device's clock now decides: if it

@@ -11,6 +11,7 @@ held all the traffic of the removed rows.
 
 **Cost.** One byte per stored sample, and one missing row per step.
 
-**Limit.** A step of less than one interval removes no row, and equals an early sample.
+**Limit.** A step of up to one interval equals an early or a repeated sample. Counting a repeated timestamp as a step was
+undone: a logger that rewrites each row then had no forecasts (`test_counter_follows_the_last_reading_of_a_timestamp`).
 
 **Test.** `test_backward_clock_step_invents_no_traffic_in_a_counter`.

@@ -7,6 +7,7 @@
 
 **Cause.** Any step of 0 or less counted as the end of daylight saving time.
 
-**Fix.** A step of 0 counts only if no rows are half an hour or less apart. It costs nothing.
+**Fix.** A step of 0 counts only if both neighbors are over half an hour away. A first rule used the whole file, and refused
+hourly rows with one stray row. It costs nothing.
 
 **Test.** `test_repeated_line_in_the_repeated_hour_counts_once`.

@@ -625,7 +625,7 @@ def test_change_to_a_similar_interval_is_followed(
     assert f"{interval} s instead of {earlier_interval} s" in note
 
 
-@pytest.mark.parametrize("step_seconds", [300, 3_600, 3_637, 28_837])
+@pytest.mark.parametrize("step_seconds", [600, 3_600, 3_637, 28_837])
 def test_backward_clock_step_invents_no_traffic_in_a_counter(tmp_path, step_seconds):
     totals = np.random.default_rng(0).integers(800, 1_200, 700).cumsum()
     times = START_TIME + 300 * np.arange(700) - step_seconds * (np.arange(700) >= 500)
@@ -672,3 +672,42 @@ def test_repeated_line_in_the_repeated_hour_counts_once(read_lines, repeated_row
         for row in sorted([*range(60), repeated_row])
     ]
     assert_has_loads(read_lines("time,load", lines, time_zone=zone.key), 300, start_time)
+
+
+def test_stray_row_does_not_hide_the_repeated_hour_of_hourly_rows(read_lines):
+    zone, start_time = ZoneInfo("Europe/Berlin"), 1_792_882_800 - 30 * 3600
+    lines = [
+        f"{datetime.fromtimestamp(start_time + 3600 * hours, zone):%F %T},{LOADS[int(hours)]}"
+        for hours in sorted([*range(60), 3.1])
+    ]
+    assert read_lines("time,load", lines, time_zone=zone.key).values[:, 0].tolist() == LOADS
+
+
+def test_jittered_rows_may_be_sorted_by_another_column(read_lines):
+    generator = np.random.default_rng(0)
+    times = START_TIME + 300 * np.arange(900) + generator.integers(-70, 70, 900)
+    rows = np.argsort(generator.poisson(5, 900), kind="stable")
+    telemetry = read_lines("time,load", [f"{times[row]},{LOADS[row % 60]}" for row in rows])
+    assert telemetry.values[:, 0].tolist() == 15 * LOADS
+
+
+def test_export_with_a_revised_row_has_no_other_new_copies(tmp_path):
+    lines = format_rows("{time},{load}\n")
+    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines[:59]]))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        follower.start()
+        with path.open("a") as file:
+            file.writelines([*lines[47:58], f"{START_TIME + 300 * 58},99\n", lines[59]])
+        follower.poll()
+        assert ((follower.new_times - START_TIME) / 300).tolist() == [58, 59]
+
+
+def test_counter_follows_the_last_reading_of_a_timestamp(tmp_path):
+    lines = [f"{START_TIME + 300 * row},{100 * (row + 1)}\n" for row in range(60)]
+    (path := tmp_path / "counter.csv").write_text("".join(["time,bytes\n", *lines]))
+    options = ReadOptions(counter_columns=("bytes",))
+    with closing(TelemetryFollower(path, ["bytes"], options)) as follower:
+        follower.start()
+        with path.open("a") as file:
+            file.write(f"{START_TIME + 300 * 59},6010\n")
+        assert follower.poll().values[-1, 0] == 110

@@ -15,6 +15,7 @@ _MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
 _ISOLATION_FACTOR = 100
 _HALF_HOUR_SECONDS = 1_800
 _MINIMUM_REGULAR_SHARE = 0.75
+_JITTER_SHARE = 0.2
 _MAXIMUM_BACKWARD_SHARE = 0.25  # Above it, a file's order says nothing about its clock.
 
 _Times = NDArray[np.float64]
@@ -30,8 +31,9 @@ def resolve_repeated_hour(times: _Times, time_zone: tzinfo, known_time: float) -
     `known_time` is that of the newest row from before the file.
     """
     # A repeated line keeps its pass. Only with a longer interval is it the next pass's row.
-    steps = np.diff(times, prepend=-np.inf)
-    is_first = (steps != 0) | (np.abs(steps[steps != 0]).min(initial=np.inf) > _HALF_HOUR_SECONDS)
+    is_first = np.diff(times, prepend=-np.inf) != 0
+    is_long = np.abs(np.diff(times[is_first], prepend=-np.inf, append=np.inf)) > _HALF_HOUR_SECONDS
+    is_first |= (is_long[:-1] & is_long[1:])[is_first.cumsum() - 1]
     _assign_passes(first_times := times[is_first], time_zone, known_time)
     times[:] = first_times[is_first.cumsum() - 1]
 
@@ -65,8 +67,12 @@ def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool
     if 0 < np.sum(steps < 0) <= max(2, _MAXIMUM_BACKWARD_SHARE * len(steps)):
         typical_gap = float(np.quantile(gaps[gaps > 0], 0.5, method="lower"))
         # Sorting interleaves two runs with different phases, which makes the gaps uneven.
-        is_even = np.isclose(gaps[gaps > 0], typical_gap, rtol=0.2).mean() >= _MINIMUM_REGULAR_SHARE
-        if not is_even and is_confirmed(times, typical_step := float(np.median(steps))):
+        typical_step = float(np.median(steps))
+        gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
+        step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
+        if gap_share < min(step_share, _MINIMUM_REGULAR_SHARE) and is_confirmed(
+            times, typical_step
+        ):
             typical_gap = max(typical_gap, typical_step)
         if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
             # A run that only continues a misdated one is misdated too.

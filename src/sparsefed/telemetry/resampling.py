@@ -145,10 +145,7 @@ class TelemetryFile(Diagnostics):
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")
-        is_last = np.diff(samples["time"][order], append=np.inf) > 0
-        samples = samples.take(order[is_last])
-        samples["has_predecessor"] &= np.roll(is_last, 1)[is_last]
-        return samples
+        return samples.take(order[np.diff(samples["time"][order], append=np.inf) > 0])
 
     def _drop_isolated_rows(self, samples: Samples) -> Samples:
         times = samples["time"]
@@ -196,7 +193,10 @@ class TelemetryFile(Diagnostics):
             # A clock that steps back repeats a period, not the timestamp of the previous line.
             is_clock = np.sum((later - earlier == 1) & ~is_copy) <= max(2, 0.4 * len(samples))
             self.report_fault(message, FileFault.WRONG_DATES if is_clock else FileFault.AMBIGUOUS)
-            # A run with another value is a new measurement, so its equal rows are no copies.
+            # A run with another value may be a new measurement, so its equal rows stay. It may
+            # also be a revised export, so only the file's last row is new for that reason.
+            is_known = is_copy & (later < len(samples) - 1)
+            samples["is_new"][later[is_known]] &= samples["is_new"][earlier[is_known]]
             runs = np.cumsum(np.diff(samples["time"], prepend=-np.inf) < 0)
             is_same_run = runs[later] == runs[earlier]
             is_copy &= is_same_run | ~np.isin(runs[later], runs[later[~is_copy & ~is_same_run]])
