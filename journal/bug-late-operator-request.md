@@ -32,3 +32,7 @@ with a timeout below 2 s, or behind a proxy that ends TLS, still needs the heade
 
 **Test.** `tests/operations/test_request_order.py`, which takes the routes from a running node, and
 `test_abandoned_requests.py`.
+
+A model that tested the revocations found that a delayed row still revived the key that a skipped row of `provision` had revoked.
+Any transaction that records a revocation now supersedes earlier enrollments
+(`test_delayed_row_does_not_revive_the_key_of_a_skipped_row`).

@@ -44,5 +44,6 @@ at the step itself was rejected: a wrong step of a minute would then renew the b
 `test_each_day_after_a_late_downtime_has_one_budget`.
 
 A model that tested the operator's tools found that a late downtime of 25 hours did not end the day: in cluster time, the last
-midnight preceded the day's start. A start from before the reboot is now compared in true time
-(`test_late_downtime_with_a_midnight_renews_the_budget_once`).
+midnight preceded the day's start. Comparing that start in true time fixed it, and was undone: a wrong step of 25 hours looks the
+same, and then renewed the budget twice (`test_wrong_step_of_over_a_day_after_a_reboot_renews_the_budget_once`). The renewal
+waits for the next midnight, so `test_late_downtime_with_a_midnight_renews_the_budget_once` has an expected failure.

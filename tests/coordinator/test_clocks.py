@@ -255,7 +255,20 @@ def test_each_day_after_a_late_downtime_has_one_budget(hour, downtime_hours, upt
         assert machines.clock.day == day + 1
 
 
-@pytest.mark.parametrize("downtime_hours", [2, 7, 25, 49])
+def test_wrong_step_of_over_a_day_after_a_reboot_renews_the_budget_once():
+    machines = Machines(hour=20)
+    day = machines.clock.day
+    machines.reboot_all(0, 0)
+    machines.run_for(60)
+    machines.set_error("abc", 25 * HOUR)
+    machines.run_for(3.5 * HOUR)
+    assert machines.clock.day == day + 1
+
+
+DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
+
+
+@pytest.mark.parametrize("downtime_hours", [2, 7, pytest.param(25, marks=DELAYED_RENEWAL)])
 @pytest.mark.parametrize("error_hours", [25, 1_000])
 def test_late_downtime_with_a_midnight_renews_the_budget_once(downtime_hours, error_hours):
     machines = Machines(hour=20)

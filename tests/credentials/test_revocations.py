@@ -437,3 +437,13 @@ def test_delayed_row_does_not_revive_the_key_of_a_replaced_unit(cluster):
 
     assert deliver_request() == 412
     assert list_valid_devices(cluster) == {"a": SPARE_KEY}
+
+
+def test_delayed_row_does_not_revive_the_key_of_a_skipped_row(cluster):
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=a")
+    deliver_request = abandon_enrollment(cluster.client, "renamed", "Oslo", KEY)
+    assert "skipped: 1" in provision_unit(cluster, "a", KEY)
+
+    assert deliver_request() == 412
+    assert list_valid_devices(cluster) == {}

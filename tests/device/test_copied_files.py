@@ -160,9 +160,13 @@ def test_repeated_enrollment_keeps_the_state_after_a_renewal(
         assert (directory / "state" / "rows").exists() == is_kept
 
 
-@pytest.mark.parametrize("changes", [{}, {"device_number": 1}, {"device_id": "other"}])
+@pytest.mark.parametrize(
+    "changes", [{}, {"device_number": 1}, {"device_id": "other"}, {"location_digest": b"other"}]
+)
 def test_device_of_the_first_release_is_identified_by_its_number_and_id(tmp_path, changes):
-    enrolled = dataclasses.replace(CREDENTIAL, secret=derive_device_secret(b"a", 0))
+    enrolled = dataclasses.replace(
+        CREDENTIAL, secret=derive_device_secret(b"a", 0), location_digest=b"site"
+    )
     write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
     with sparsefed.open_agent(directory) as agent:
         agent.storage.replace("rows", [b"data"])

@@ -711,3 +711,10 @@ def test_counter_follows_the_last_reading_of_a_timestamp(tmp_path):
         with path.open("a") as file:
             file.write(f"{START_TIME + 300 * 59},6010\n")
         assert follower.poll().values[-1, 0] == 110
+
+
+def test_slow_period_that_has_ended_is_no_change_of_the_interval(tmp_path):
+    gaps = [*[60] * 500, *[70] * 30, *np.random.default_rng(0).integers(53, 68, 2_000)]
+    lines = [f"{START_TIME + time},{LOADS[row % 60]}\n" for row, time in enumerate(np.cumsum(gaps))]
+    (path := tmp_path / "slow.csv").write_text("".join(["time,load\n", *lines]))
+    assert not any("instead of" in note for note in inspect_telemetry(path).notes)

@@ -25,6 +25,7 @@ from sparsefed.coordinator.state.records import (
     get_change_key,
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
+from sparsefed.operations.revocations import PAGE_PREFIX
 from sparsefed.storage.metadata import (
     ChangeHandler,
     Entry,
@@ -139,6 +140,8 @@ class ChangeGuard:
         puts: Mapping[str, bytes],
         delete_ranges: Sequence[KeyRange] = (),
     ) -> int | None:
+        if any(key.startswith(PAGE_PREFIX) for key in puts):
+            self._group = None  # A request for any other device can have the revoked factory key.
         async with _locks.setdefault(self._metadata, asyncio.Lock()):
             log_revision = await self.check_order()
             while True:

@@ -142,9 +142,9 @@ class OperatorHandlers:
     async def enroll_devices(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, EnrollmentRequest)
         assignments, reused_key_ids = assign_devices(body.describe_devices()), list[str]()
-        # A replacement revokes a factory key, which a row of any other device can have.
-        group = None if body.replace_units else "enrollment"
-        async with guard_change(request, self._context.metadata, assignments, group) as guard:
+        async with guard_change(
+            request, self._context.metadata, assignments, "enrollment"
+        ) as guard:
             secrets = await self._registrar.enroll(body, guard, reused_key_ids.append)
         view = await read_view(self._context)
         if not body.is_dry_run:

@@ -75,7 +75,11 @@ def find_small_interval_change(times: _Times, interval: float) -> tuple[float, i
     if not is_other.any():
         return None
     earlier_start, start = starts[np.flatnonzero(is_other)[-1] :][:2].tolist()
-    return estimate_interval(times[earlier_start:][: _CONFIRMING_GAP_COUNT + 1]), start
+    earlier_interval = estimate_interval(times[earlier_start:][: _CONFIRMING_GAP_COUNT + 1])
+    # Later rows with jitter may have returned to the earlier interval.
+    return (
+        None if estimate_interval(times[start:]) == earlier_interval else (earlier_interval, start)
+    )
 
 
 def is_regular(times: _Times, interval: float) -> bool:

@@ -43,17 +43,16 @@ def advance_budget_day(
     return replace(clock, day_seconds=day_seconds)
 
 
-def end_correction(clock: Clock, now: float, uptime: float) -> Clock:
+def end_correction(clock: Clock, now: float) -> Clock:
     """Stop taking steps for downtime. If that included a midnight, the day has ended there."""
-    reboot_offset, clock = clock.reboot_utc_offset, replace(clock, reboot_utc_offset=None)
-    if reboot_offset is None or clock.utc_offset <= reboot_offset:
-        return clock
+    has_downtime = (
+        clock.reboot_utc_offset is not None and clock.utc_offset > clock.reboot_utc_offset
+    )
+    clock = replace(clock, reboot_utc_offset=None)
     midnight = now - (now + clock.utc_offset) % SECONDS_PER_DAY
-    day_start = get_day_start(clock)
-    if day_start < now - uptime:  # The cluster time lacks the downtime since that start.
-        day_start -= clock.utc_offset - reboot_offset
-    if midnight - day_start >= _DAY_TOLERANCE_SECONDS:
-        clock = replace(clock, day_seconds=midnight - get_day_start(clock))
+    day_seconds = midnight - get_day_start(clock)
+    if has_downtime and day_seconds >= _DAY_TOLERANCE_SECONDS:
+        clock = replace(clock, day_seconds=day_seconds)
         return _start_day(clock, get_day_end(clock), midnight)
     return clock
 

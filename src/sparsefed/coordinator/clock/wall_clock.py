@@ -150,7 +150,7 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
         clock = replace(clock, reached_time=now)
     clock = advance_budget_day(replace(clock, boots=boots), now, wall_times, len(readings))
     if _has_correction_ended(clock, now, readings):
-        return end_correction(clock, now, max(reading.uptime for reading in reachable.values()))
+        return end_correction(clock, now)
     return clock
 
 

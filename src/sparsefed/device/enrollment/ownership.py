@@ -58,7 +58,8 @@ class _OwnerRecord:
     def is_same_enrollment(self, other: "_OwnerRecord") -> bool:
         """A rotation of the cluster secret changes a device's secret, but not its enrollment."""
         has_same_id = self.enrollment_id == other.enrollment_id != 0
-        has_same_id |= self.device_digest == other.device_digest != b""
+        if len({self.location_digest, other.location_digest} - {b""}) < 2:
+            has_same_id |= self.device_digest == other.device_digest != b""
         return has_same_id or self.secret_digest == other.secret_digest
 
     def select_foreign_names(self, names: set[str], successor: "_OwnerRecord") -> set[str]:
