@@ -15,5 +15,12 @@ return, which then trained alone with a quorum of 1, for up to 8 hours.
 **What remains.** Devices in their backoff and dead ones are equally silent. So if under half of the peak is back at the first seal,
 the quorum still rises, until half is. An outage under 30 s is not recorded, so with rounds under 15 s it can raise the quorum too.
 
-**Tests.** `test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`,
+**Why no fix exists.** Up to that seal, a fleet that will return sends the same requests as a remnant whose other devices are dead,
+and a remnant must publish nothing. In a second attempt the backoff was also excused at the seal: 80 of 240 devices then published a
+version, and their quorum fell from 5 to 3. Holding the seal without raising the quorum would be the same wait, with a false quorum
+in the status. The wait is no longer than needed: the quorum rose from 5 to 118, and the round in which the others returned had 5
+again and published a version.
+
+**Tests.** `test_quorum_is_restored_in_the_round_in_which_the_fleet_returns`,
+`test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`,
 `test_remnant_publishes_nothing_after_an_outage_of_the_cluster`.

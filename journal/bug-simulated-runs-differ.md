@@ -17,7 +17,7 @@ request; the likely cause is a reboot that races with its last request.
 A second reader found that comparison narrower than the old one. So another test compares a fleet with all device faults
 and ten times the budget, which then does not bind.
 
-**Cost.** Three more simulations. The tests are still less strict than the old one: with device faults, they compare neither
-the count of repeated requests, nor the results at the default budget and the automatic pace.
+**Cost.** Five more simulations. The tests are still less strict than the old one: they compare neither the count of repeated
+requests with reboots, nor the results with device faults at the default budget and the automatic pace.
 
 **Tests.** The same, and `test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_budget`.

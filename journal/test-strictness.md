@@ -20,3 +20,12 @@ These stay, because the stricter assertion would contradict another promise:
 - The surge count after a fault covers a week. Over 40 hours, 27 to 29 of 100 devices miss the bound
   ([measurements](surge-flag.md)). No release had the shorter test.
 - One wrong report among 10 or 30 devices may raise the threshold by 35%. Before, it withdrew the threshold from all.
+
+## Listed during 0.3.1
+
+| Test | Why the old assertion cannot return | What is checked instead |
+|---|---|---|
+| `test_no_shown_state_is_false` | The meter must [charge what can follow a timeout](bug-bytes-after-a-close.md), and a device cannot tell that a simulated link sends none of it. The old bound fails in both cases: 63,111 bytes against 9,045 | The old bound for each device without a timeout, and `STRAY_BYTES` more for each timeout |
+| `test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early` | With that charge, faulty devices reach the default budget, where [an acknowledgement decides a contact](bug-simulated-runs-differ.md). Three runs without a jump had 203, 203 and 204 updates | Exact results without faults, and with all faults and an ample budget. A third test compares `duplicate_requests` too, with all link faults. With reboots that count was equal in 6 runs, but had differed in 1 of 16 earlier ones, so it stays excluded there |
+| `test_model_with_other_columns_keeps_the_common_ones` | It required 100 rows without a target before the file's, which were [a false gap](bug-history-of-other-read-options.md) | `test_model_with_a_new_target_keeps_a_shared_feature`: the feature is restored from the target's first row on, and all its values stay stored |
+| `test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week` | Its devices all return in one round, and are next due a period of 17.1 rounds later. The first 16 rounds so have 1 or 7 versions, not over 8 | Each of the 16 rounds after that period publishes a version |

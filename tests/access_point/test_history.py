@@ -105,6 +105,18 @@ def test_model_with_other_columns_keeps_the_common_ones(storage):
     np.testing.assert_array_equal(values[:100, 0], TELEMETRY.values[:100, 1])
 
 
+@pytest.mark.parametrize("first_target_row", [0, 60, 100])
+def test_model_with_a_new_target_keeps_a_shared_feature(storage, first_target_row):
+    columns = ("uplink_mbps", TELEMETRY.columns[0])
+    expected = TELEMETRY.values[first_target_row:102, [1, 0]]
+    rows = replace(select_rows(first_target_row, 102), columns=columns, values=expected.copy())
+    rows.values[:-2, 1] = np.nan
+    history = TelemetryHistory(storage, columns)
+    np.testing.assert_array_equal(history.add_stored_rows(rows).values, expected)
+    history.save_rows(rows, 0)
+    np.testing.assert_array_equal(restore_values(storage, 102), TELEMETRY.values[:102])
+
+
 @pytest.mark.parametrize("gap_seconds", [600, 7_200, 108_000])
 @pytest.mark.parametrize("minimum_seconds", [0, SAVE_INTERVAL_SECONDS])
 def test_gap_between_the_first_two_rows_deletes_nothing(gap_seconds, minimum_seconds):

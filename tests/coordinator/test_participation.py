@@ -150,6 +150,9 @@ async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, re
     assert version_count > 0
     [record] = await read_versions(harness.context.metadata, held_version + 1, held_version + 1)
     assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
+    # Devices that have returned in the same round are next due one period later.
+    await fleet.run_rounds(DEVICE_COUNT, 1 + math.ceil(plan.tiers[128].period_slots) - 8)
+    assert await fleet.run_rounds(DEVICE_COUNT, 16) == (full_plan, 16)
 
 
 @pytest.mark.parametrize(
@@ -328,6 +331,12 @@ async def test_remnant_publishes_nothing_after_an_outage_of_the_cluster(
     await train_through_outage(fleet, monkeypatch)
     assert (await fleet.run_rounds(remnant_count, 8))[1] == 0
     assert (await fleet.run_rounds(DEVICE_COUNT, 8))[1] > 0
+
+
+async def test_quorum_is_restored_in_the_round_in_which_the_fleet_returns(fleet, monkeypatch):
+    initial_plan = await train_through_outage(fleet, monkeypatch)
+    assert (await fleet.run_rounds(DEVICE_COUNT // 3, 1))[1] == 0
+    assert await fleet.run_rounds(DEVICE_COUNT, 1) == (initial_plan, 1)
 
 
 @pytest.mark.xfail(

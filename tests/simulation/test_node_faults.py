@@ -53,16 +53,27 @@ def test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early(tmp_path):
     assert re.search(r'"is_early": ?true', (tmp_path / "jump" / "logs" / "node0.log").read_text())
 
 
-def test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_budget(tmp_path):
+def simulate_jump_with_ample_budget(tmp_path, **changes):
     fault = {"at_day": 0.1, "kind": "clock_jump", "target": "all", "phase": "collect"}
     pace = {"round_seconds": 2190.0, "cohort_size": 12}
-    options = {"training": {"daily_bytes": 400_000}, "rounds": pace}
+    options = {"training": {"daily_bytes": 400_000}, "rounds": pace, **changes}
     expected = simulate_scenario(tmp_path / "healthy", **options)
     report = simulate_scenario(tmp_path / "jump", cluster={"faults": [fault]}, **options)
     assert find_problems(report) == []
     assert expected["budget"]["over_budget_refusals"] == 0
+    return expected, report
+
+
+def test_jump_of_all_clocks_changes_no_result_of_faulty_devices_with_an_ample_budget(tmp_path):
+    expected, report = simulate_jump_with_ample_budget(tmp_path)
     for updates in (report["updates"], expected["updates"]):
         assert updates.pop("duplicate_requests") > 0  # A reboot races with its last request.
+    assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
+
+
+def test_jump_of_all_clocks_repeats_no_further_request_on_faulty_links(tmp_path):
+    expected, report = simulate_jump_with_ample_budget(tmp_path, fleet={"reboots_per_day": 0.0})
+    assert expected["updates"]["duplicate_requests"] > 0
     assert (report["updates"], report["rounds"]) == (expected["updates"], expected["rounds"])
 
 
