@@ -48,9 +48,8 @@ In a minute at 280 contacts/s, the gateways add 3.1 CPU seconds and etcd 2.1. Th
 
 ## Fewer updates under heavy loss
 
-In `scenarios/retry-storm.toml`, 40% of the responses are lost, and the budget is 40,000 bytes a day. By day 0.17, when both had
-nearly stopped training for the day, 0.3.0 had applied 763 updates and `38bd1e3` 312: **59% fewer**. `b6dbbdc` had 317 by day 0.21.
-These are the progress lines of one unfinished run each, so the final gain and the audit are unknown. The likely cause is
+In `scenarios/retry-storm.toml`, 40% of the responses are lost, and the budget is 40,000 bytes a day. `749a61f` applied 948
+updates and gained 9.7%, against the published 2,159 and 10.4% of 0.3.0: **56% fewer** updates, in one run each. The likely cause is
 [the charge for a timeout](bug-bytes-after-a-close.md), which was not measured by itself.
 
 ## Not measured again

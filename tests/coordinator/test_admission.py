@@ -292,3 +292,12 @@ async def test_commit_with_an_unknown_outcome_is_not_a_replayed_download(harness
     assert reply.action is Action.TRAIN
     assert sum(part.length for part in reply.parts) > 0
     assert (ledger.replayed_bytes, ledger.unmetered_bytes) == (0, 0)
+
+
+async def test_concurrent_copies_of_a_check_in_are_separate_repeats(harness):
+    device = harness.devices[0]
+    await harness.run_round(harness.devices[1:])
+
+    await asyncio.gather(*(device.request() for _ in range(4)))
+
+    assert (await harness.read_record(device)).ledger.transfer.repeat_count == 3

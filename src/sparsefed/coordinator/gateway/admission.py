@@ -88,7 +88,7 @@ class Admission:
         self._secrets = secrets
         self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
-        self._deciding_count = 0
+        self._deciding_count = self._failover_count = 0
         self._commit_seconds = self._maximum_slow_delay_seconds = 0.0
         self._has_simulated_clock = False
         self._publication = PublicationWait(context)
@@ -140,9 +140,11 @@ class Admission:
             decision = register_renewal_key(
                 decision, read.record, check_in.renewal_key_digest, read.context.time
             )
+            failover_count = self._failover_count
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
-            if decision.record != read.record:
+            # Without a failover, an equal record is that of a concurrent copy of the request.
+            if decision.record != read.record and self._failover_count > failover_count:
                 unconfirmed.append((decision, read.cache))
         raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")
 
@@ -192,12 +194,16 @@ class Admission:
         except FailoverError:
             # Like the device's own retry, but without its bytes. Both attempts compare the same
             # record, so at most one of them commits.
+            self._count_failover()
             return False
+
+    def _count_failover(self) -> None:
+        self._failover_count += 1
 
     async def _commit_writes(self, writes: list[Write]) -> Sequence[bool | Exception]:
         start_time = time.monotonic()
         try:
-            return await commit_writes(self._context, writes)
+            return await commit_writes(self._context, writes, self._count_failover)
         finally:
             self._commit_seconds = max(
                 time.monotonic() - start_time, _COMMIT_TIME_DECAY * self._commit_seconds

@@ -1,6 +1,6 @@
 """Commits a batch of decisions in one metadata transaction."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -55,11 +55,12 @@ class _WrittenSegment(NamedTuple):
 
 
 async def commit_writes(
-    context: CoordinatorContext, writes: Sequence[Write]
+    context: CoordinatorContext, writes: Sequence[Write], report_failover: Callable[[], None]
 ) -> list[bool | BlobUnavailableError]:
     """Make the payloads durable, then stage them and write all records atomically.
 
     Return for each write whether it was committed. If not, its request is decided again.
+    After a call of `report_failover`, a write may have committed although its result is False.
     """
     newest = max(map(_get_record_write, writes), key=lambda write: write.control_revision)
     condition = ControlCondition(
@@ -82,7 +83,10 @@ async def commit_writes(
             records += [update.write for update in updates]
         except BlobUnavailableError as error:
             results = dict.fromkeys(map(id, updates), error)
-    for record in await _commit_records(context.metadata, condition, records, segment):
+    committed = await _commit_records(
+        context.metadata, condition, records, segment, report_failover
+    )
+    for record in committed:
         results[id(selected[record.device_number])] = True
     return [results.get(id(write), False) for write in writes]
 
@@ -120,6 +124,7 @@ async def _commit_records(
     condition: ControlCondition,
     writes: list[RecordWrite],
     segment: _WrittenSegment | None,
+    report_failover: Callable[[], None],
 ) -> list[RecordWrite]:
     """Return the `writes` that were committed, together with their updates in `segment`."""
     while writes:
@@ -131,7 +136,9 @@ async def _commit_records(
             comparisons |= segment.comparisons | {key: 0}
             puts[key] = encode_value(Segment(segment.blob, staged))
         # A new decision would write the segment again, and on a slow disk cause another election.
-        if await transact_under_control(metadata, condition, comparisons, puts):
+        if await transact_under_control(
+            metadata, condition, comparisons, puts, (), report_failover
+        ):
             break
         writes = await _drop_conflicts(metadata, writes, segment)
     return writes

@@ -1,7 +1,6 @@
 """Compare-and-swap loops."""
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from typing import NamedTuple
 
 from sparsefed.coordinator.state.records import (
@@ -58,14 +57,17 @@ async def transact_across_failovers(
     comparisons: dict[str, int],
     puts: dict[str, bytes],
     delete_ranges: Sequence[KeyRange] = (),
+    report_failover: Callable[[], None] = lambda: None,
 ) -> int | None:
     """`puts` must change a key of `comparisons`, so that at most one attempt commits.
 
     After None, an earlier attempt may have committed.
     """
     for _ in range(_FAILOVER_RETRY_COUNT):
-        with suppress(FailoverError):
+        try:
             return await metadata.transact(comparisons, puts, delete_ranges)
+        except FailoverError:
+            report_failover()
     return await metadata.transact(comparisons, puts, delete_ranges)
 
 
@@ -75,6 +77,7 @@ async def transact_under_control(
     comparisons: dict[str, int],
     puts: dict[str, bytes],
     delete_ranges: Sequence[KeyRange] = (),
+    report_failover: Callable[[], None] = lambda: None,
 ) -> int | None:
     """Like `transact_across_failovers`, but commit only while `condition` is met.
 
@@ -83,7 +86,11 @@ async def transact_under_control(
     control_revision = condition.revision
     for _ in range(_CONTROL_ATTEMPT_COUNT):
         if revision := await transact_across_failovers(
-            metadata, comparisons | {CONTROL_KEY: control_revision}, puts, delete_ranges
+            metadata,
+            comparisons | {CONTROL_KEY: control_revision},
+            puts,
+            delete_ranges,
+            report_failover,
         ):
             return revision
         (entry,) = await metadata.read([CONTROL_KEY])
