@@ -275,6 +275,28 @@ async def test_remnant_waits_although_all_rounds_of_the_fleet_sealed_early(tmp_p
     assert plan.quorum == 4
 
 
+@pytest.mark.parametrize("is_trained", [False, True])
+async def test_plan_follows_returning_devices_whose_rounds_seal_early(tmp_path, is_trained):
+    settings = replace(AUTOMATIC_PACE, daily_bytes=10**9, round_seconds=4)
+    harness = await CoordinatorHarness.create(tmp_path, (128,) * 8, settings)
+    fleet = ScheduledFleet(harness)
+    await fleet.run_rounds(8, 3 * is_trained)
+    await fleet.run_rounds(2, 20)
+    assert (await harness.read_view()).control.participant_counts[128] == 2
+    for _ in range(2):
+        await harness.advance_time(1)
+        for device in harness.devices:
+            if (reply := await device.check_in()).action == Action.TRAIN:
+                await device.upload(*device.create_update(reply))
+        view = await harness.read_view()
+        await fleet.end_round(view.time)
+        await fleet.end_round(view.schedule.get_slot_start(view.schedule.get_slot(view.time) + 1))
+    control = (await harness.read_view()).control
+    await harness.context.metadata.close()
+
+    assert (control.participant_counts, control.plan.quorum) == (None, 3)
+
+
 async def test_norm_bound_that_admits_no_update_is_refused(fleet):
     settings = replace(FIXED_PACE, recipe=replace(FIXED_PACE.recipe, norm_bound=1e-300))
     with pytest.raises(InputError, match="norm_bound 1e-300 rounds to 0"):

@@ -57,6 +57,7 @@ class ParticipationMonitor:
         self._scan_time = -math.inf
         self._next_peak_scan_time = -math.inf
         self._scanned_deadline: float | None = None
+        self._scanned_version: int | None = None
         self._remnant_scan_time = -math.inf
         self._remnant_check: tuple[float, bool] | None = None
         """The deadline of the last round that was checked, and whether it had passed."""
@@ -86,8 +87,9 @@ class ParticipationMonitor:
             return False
         is_changed = control != view.control
         if not is_changed or await self._write_plan(view, control, now):
-            self._scan_time = now
-            self._scanned_deadline = None if was_deferred else view.head.deadline
+            self._scan_time, self._scanned_version = now, view.head.version
+            is_after_seal = was_deferred or _has_sealed_early(view, now)
+            self._scanned_deadline = None if is_after_seal else view.head.deadline
         return is_changed
 
     async def _hold_remnant(self, view: ClusterView, publisher: Publisher, now: float) -> bool:
@@ -144,7 +146,7 @@ class ParticipationMonitor:
         slot, enrolled_count = schedule.get_slot(now), sum(control.device_counts.values())
         if (
             view.head.sealed
-            or view.head.deadline != schedule.get_slot_start(slot + 2)
+            or not _has_sealed_early(view, now)
             or now < self._next_peak_scan_time
             or not can_peak_grow(peak, enrolled_count, now)
             or (scan := await self._fleet.poll_scan(dataclasses.replace(view, time=now))) is None
@@ -167,6 +169,10 @@ class ParticipationMonitor:
         can_shorten_round = control.participant_counts and control.settings.round_seconds is None
         if can_shorten_round and elapsed_seconds >= _REDUCED_PLAN_INTERVAL_SECONDS:
             return True
+        # An early seal reaches no deadline, and its complete cohort suggests that devices are back.
+        has_absent_devices = control.participant_counts or control.participation_peak.required_count
+        if has_absent_devices and _has_sealed_early(view, now):
+            return self._scanned_version != head.version
         if head.deadline is None or now < head.deadline or head.deadline == self._scanned_deadline:
             return False
         plan, update_count = (
@@ -256,6 +262,11 @@ def _compute_peak(
 ) -> ParticipationPeak:
     backing_off_count = scan.count_backing_off_contributors() if excuses_backoff else 0
     return update_peak(peak, *scan.count_contributors(requires_update), now, backing_off_count)
+
+
+def _has_sealed_early(view: ClusterView, now: float) -> bool:
+    """Return whether the round of the slot at the time `now` has already been sealed."""
+    return view.head.deadline == view.schedule.get_slot_start(view.schedule.get_slot(now) + 2)
 
 
 async def _is_seal_due(view: ClusterView, publisher: Publisher, now: float) -> bool:
