@@ -10,3 +10,10 @@ by device ID, so the row of a replacement hid that of the unit before it.
 **Fix.** These options are repeatable, and every pair of ID and key is revoked. It costs nothing.
 
 **Tests.** `test_restore_revokes_every_key_of_every_inventory`, `test_revoke_reads_every_inventory`.
+
+`enroll` and `provision` also read only the last file. They now refuse a second one
+(`test_second_inventory_is_refused_where_only_one_is_read`).
+
+**Open.** `restore --revoke ID` cannot revoke a key that was registered after the backup. If the ID is then enrolled again, a
+repeated `provision` gives it the old unit's key. Nothing that survives has that key, so the row equals that of a new unit.
+`test_unknown_key_of_a_revoked_device_does_not_take_over_its_replacement` is expected to fail.

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from sparsefed.cli.main import main
+from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
@@ -447,3 +448,25 @@ def test_delayed_row_does_not_revive_the_key_of_a_skipped_row(cluster):
 
     assert deliver_request() == 412
     assert list_valid_devices(cluster) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-lists-drop-units.md")
+def test_unknown_key_of_a_revoked_device_does_not_take_over_its_replacement(cluster, tmp_path):
+    options = "--device=a", "--site=Oslo", "--tier=128", "--output-directory", tmp_path / "a"
+    cluster.read_output("enroll", *options)
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    provision_unit(cluster, "a", KEY)
+    lose_all_disks(cluster)
+    cluster.read_output("restore", path, "--revoke=a")
+    cluster.read_output("enroll", *options, "--replace-revoked")
+
+    provision_unit(cluster, "a", KEY)
+
+    assert list_valid_devices(cluster) == {"a": None}
+
+
+@pytest.mark.parametrize("command", ["enroll", "provision"])
+def test_second_inventory_is_refused_where_only_one_is_read(command, capsys):
+    with pytest.raises(SystemExit):
+        main([command, "--inventory=a.csv", "--inventory=b.csv"])
+    assert "--inventory: may be given only once" in capsys.readouterr().err

@@ -22,6 +22,21 @@ _CONFIG_VARIABLE = "SPARSEFED_CONFIG"
 _RETRY_SECONDS = 10.0
 
 
+class StoreOnceAction(argparse.Action):
+    """For an option that other commands accept repeatedly. argparse would keep only the last."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: object,
+        option_string: str | None = None,
+    ) -> None:
+        if getattr(namespace, self.dest) is not None:
+            parser.error(f"argument {option_string}: may be given only once")
+        setattr(namespace, self.dest, values)
+
+
 def format_option(name: str) -> str:
     """Return the option that sets the argument `name`."""
     return f"--{name.replace('_', '-')}"

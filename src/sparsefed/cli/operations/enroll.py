@@ -4,7 +4,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.errors import InputError
@@ -26,7 +26,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--device", metavar="ID", help="enroll one device; needs --site and --tier")
     source.add_argument(
-        "--inventory", type=Path, metavar="CSV", help="a file with columns device_id, site and tier"
+        "--inventory",
+        action=StoreOnceAction,
+        type=Path,
+        metavar="CSV",
+        help="a file with columns device_id, site and tier",
     )
     parser.add_argument("--site", help="the site of --device")
     parser.add_argument("--tier", metavar="MB", help="the memory of --device: 128, 256 or 512")

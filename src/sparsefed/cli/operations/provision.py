@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.operations.revoke import save_revocations
-from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.errors import InputError
@@ -17,6 +17,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
     parser.add_argument(
         "--inventory",
+        action=StoreOnceAction,
         type=Path,
         metavar="CSV",
         help="a file with columns device_id, site, tier and factory_key",
