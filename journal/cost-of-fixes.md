@@ -52,12 +52,13 @@ In `scenarios/retry-storm.toml`, 40% of the responses are lost, and the budget i
 updates and gained 9.7%, against the published 2,159 and 10.4% of 0.3.0: **56% fewer** updates, in one run each. The likely cause is
 [the charge for a timeout](bug-bytes-after-a-close.md), which was not measured by itself.
 
+`dense-downlink` had 125 refusals over budget instead of 6, and 3 aborted rounds instead of none. It gained 13.6% instead of 13.3%.
+
 ## Not measured again
 
 | Figures | Why |
 |---|---|
 | A million devices, 9 nodes, slow nodes and the fleet on 1,000 machines | They need separate machines |
 | The simulated day of 24 devices | An eighth of a day exceeded the 120 s allowed in two of three runs of each commit. The others took 115 s with 0.3.0, and 116 s |
-| The four included scenarios | Two did not finish in 10 minutes on two cores, and the others were stopped |
 | `provision`, tokens, rotations and the dashboard | Their scripts import Playwright, which `make install` omits |
 | Flower, the roofline, `bench soak`, partitions, lease takeover and restarts, commands with 1,000,000 devices, the larger tiers, interface counters, telemetry, the campaign, bit flips, and the learning and surge figures | No time |

@@ -8,7 +8,6 @@ from types import SimpleNamespace
 import pytest
 
 from sparsefed.cli.main import main
-from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
