@@ -74,6 +74,11 @@ def read_compacted_revision(data_directory: Path) -> int:
     return _read_counter(data_directory, b"scheduledCompactRev")
 
 
+def read_finished_compaction_revision(data_directory: Path) -> int:
+    """Return the revision of the last compaction that etcd has completed, or 0."""
+    return _read_counter(data_directory, b"finishedCompactRev")
+
+
 def _read_counter(data_directory: Path, name: bytes) -> int:
     return int.from_bytes(search_bucket(data_directory, b"meta", name + rb"(.{8})"), "big")
 

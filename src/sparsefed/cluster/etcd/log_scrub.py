@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from sparsefed.cluster.etcd.applied_index import check_applied_index
+from sparsefed.cluster.etcd.compaction_revisions import check_compaction_revisions
 from sparsefed.cluster.etcd.database_file import (
     CorruptDatabaseError,
     check_database_file,
@@ -70,6 +71,7 @@ def _check_log(node: Node, commit_index: int, is_stopped: bool = False) -> tuple
             problem = "the log or the database has been deleted"
         records = check_database_file(node.etcd_directory)
         if is_stopped:
+            check_compaction_revisions(node.etcd_directory, records)
             check_applied_index(node.etcd_directory, records)
         read_history_times(node.etcd_directory)
     except (CorruptLogError, CorruptDatabaseError, CorruptFileError) as error:
