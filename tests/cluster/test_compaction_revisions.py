@@ -79,9 +79,11 @@ def create_compacted_database(directory, key_count, deleted_key_count=0, is_defr
 
 
 def set_counter(directory, name, revision):
-    path = get_database_path(directory)
-    pattern = rb"(?s)(?<=%b).{8}" % name
-    path.write_bytes(re.sub(pattern, lambda _: revision.to_bytes(8, "big"), path.read_bytes()))
+    """Write in place, because etcd 3.5 preallocates a large file."""
+    with get_database_path(directory).open("r+b") as file:
+        for match in re.finditer(name, file.read()):
+            file.seek(match.end())
+            file.write(revision.to_bytes(8, "big"))
 
 
 def check_directory(directory):
