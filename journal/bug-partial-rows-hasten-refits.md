@@ -22,3 +22,5 @@ After a start, all lines of the first row have the provisional fits.
 
 **Test.** `test_partial_rows_give_the_outputs_of_whole_rows`. `test_agent_parity.py` announced a row again to get a line with
 the new fit. It now activates a version for that, with the same assertions.
+
+With 14 days of rows, 15 samples of the first row after a start now take 5.1 s of CPU time instead of 0.7 s.

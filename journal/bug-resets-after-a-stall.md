@@ -17,3 +17,6 @@ The first attempt left no room for the FIN. A day without a fault then ended wit
 4,600 bytes more over IPv4. All are computed.
 
 **Test.** `test_small_budget_holds_if_a_reset_answers_each_acknowledgement`.
+
+A model that tested the fix measured another cost, at budgets of 9,230 to 22,600 bytes: behind a load balancer without faults,
+the meter counts 17 to 63% too much, instead of 2 to 6%.

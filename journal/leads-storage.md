@@ -41,3 +41,6 @@ Models that tested or read 0.3.0 listed these suspicions without showing them. "
 | The leader's memory grows by 0.3 kB a version | Not run again. It [leveled off](gateway-memory.md) over 20,480 versions |
 | An edited preset keeps the old lattice | [Earlier](bug-preset-with-another-lattice.md) |
 | The first upgraded node of 0.1.0 or 0.2.0 records its model digest unchecked | Not run. By reading, `register_model` has no stored digest to compare, and a node with other files then exits |
+| A damaged source and its copy both stop after 10 s, and cold starts then loop | Seen twice with a wrong compaction revision, which is now found before the start. Not run with other damage |
+| A tie is not logged on etcd 3.5 if the common revision is compacted | Seen with the same damage. Not fixed |
+| A leaving learner says that etcd has no quorum | Seen. Not fixed |

@@ -201,3 +201,12 @@ def test_restart_after_a_late_row_forecasts_the_newest_row(tmp_path, wall_index)
     device.write_sample(late_time, 30)
     device.time = START_TIME + wall_index * INTERVAL
     assert device.start_agent() == [newest_time]
+
+
+def test_row_that_is_dated_by_its_end_is_not_dated_ahead(tmp_path):
+    device = AccessPoint(tmp_path, FIRST_ROW_COUNT)
+    device.time = late_time = device.time + INTERVAL
+    [newest_time] = device.add_rows(1)
+    device.write_sample(late_time, 30)
+    device.time = newest_time - INTERVAL / 2
+    assert device.start_agent() == [newest_time]

@@ -268,8 +268,15 @@ def test_wrong_step_of_over_a_day_after_a_reboot_renews_the_budget_once():
 DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
 
 
-@pytest.mark.parametrize("downtime_hours", [2, 7, pytest.param(25, marks=DELAYED_RENEWAL)])
-@pytest.mark.parametrize("error_hours", [25, 1_000])
+@pytest.mark.parametrize(
+    ("downtime_hours", "error_hours"),
+    [
+        *[(2, 25), (2, 1_000), (7, 25), (7, 1_000), (49, 25)],
+        pytest.param(25, 25, marks=DELAYED_RENEWAL),
+        pytest.param(25, 1_000, marks=DELAYED_RENEWAL),
+        pytest.param(49, 1_000, marks=DELAYED_RENEWAL),
+    ],
+)
 def test_late_downtime_with_a_midnight_renews_the_budget_once(downtime_hours, error_hours):
     machines = Machines(hour=20)
     days = {machines.clock.day}

@@ -92,7 +92,8 @@ class TelemetrySource:
         """
         rows, time = self._file_rows, self._follower.last_written_time
         is_current = abs(wall_time - time) <= _CURRENT_ROW_INTERVAL_COUNT * rows.interval_seconds
-        return time if is_current and wall_time < rows.end_time else None
+        # A row that is dated by the end of its interval is ahead of a correct clock too.
+        return time if is_current and wall_time + rows.interval_seconds < rows.end_time else None
 
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""
