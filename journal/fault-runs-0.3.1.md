@@ -1,0 +1,24 @@
+# Campaigns and bit flips during the fixes for 0.3.1
+
+All ran on one busy machine, with etcd 3.4.23 unless noted.
+
+## `sparsefed campaign --kind operations`
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 40eb613, 0343d72 | From 6101 to 6145, and from 6301 to 6340 | About 80 passed; their logs are lost. [6130](bug-campaign-repairs-removed-node.md) and [6311](bug-missed-undo-logged-as-restore.md) failed |
+| e0f8373 | 6401 to 6427 | All 27 passed |
+
+Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single commit has had 100 seeds.
+
+## `python -m tools.bit_flips --with-failures`
+
+| Commit | Voters | Seed | Flips | Result |
+|---|---|---|---|---|
+| f437f18 | | | 16 | 5 failed; the log is lost |
+| d4198ca | 3 | 7201 | 35 | 27 rejoined, 8 intact |
+| d4198ca | 3 | 7202 | 35 | 24 rejoined, 11 intact |
+| d4198ca | 5 | 7203 | 30 | 26 rejoined, 4 intact |
+
+A model that tested storage ran 70 more flips (seeds 88101 to 88104). Two timed out while six clusters shared four cores. With
+fewer clusters, both seeds passed those trials.
