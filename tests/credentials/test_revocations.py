@@ -469,3 +469,15 @@ def test_second_inventory_is_refused_where_only_one_is_read(command, capsys):
     with pytest.raises(SystemExit):
         main([command, "--inventory=a.csv", "--inventory=b.csv"])
     assert "--inventory: may be given only once" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="only the commands send the recorded revocations")
+def test_api_does_not_enroll_a_revoked_id_that_the_backup_lacks(cluster, tmp_path):
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=a")
+    restore_backup(cluster, path)
+
+    cluster.client.send_enrollment(EnrollmentRequest([InventoryRow("a", "Oslo", 128)]))
+
+    assert list_valid_devices(cluster) == {}

@@ -317,3 +317,17 @@ def test_forked_worker_does_not_keep_the_directory_locked(directory):
     finally:
         worker.kill()
         worker.join()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-repeated-enroll-deletes-state.md")
+def test_device_of_the_first_release_takes_no_state_to_another_cluster(tmp_path):
+    enrolled = dataclasses.replace(CREDENTIAL, secret=derive_device_secret(b"a", 0))
+    write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
+    with sparsefed.open_agent(directory) as agent:
+        agent.storage.replace("rows", [b"data"])
+
+    changes = {"secret": derive_device_secret(b"b", 0), "addresses": ("127.0.0.1:2",)}
+    write_enrollment_directory(directory, dataclasses.replace(enrolled, **changes), MANIFEST)
+
+    with sparsefed.open_agent(directory):
+        assert not (directory / "state" / "rows").exists()

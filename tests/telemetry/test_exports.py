@@ -723,3 +723,31 @@ def test_slow_period_that_has_ended_is_no_change_of_the_interval(tmp_path):
     lines = [f"{START_TIME + time},{LOADS[row % 60]}\n" for row, time in enumerate(np.cumsum(gaps))]
     (path := tmp_path / "slow.csv").write_text("".join(["time,load\n", *lines]))
     assert not any("instead of" in note for note in inspect_telemetry(path).notes)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-unpadded-year-first-dates.md")
+def test_one_day_with_a_leading_year_and_a_month_name_is_not_misread(read_lines):
+    lines = [f"{format_time(row, '%y-%b-%d %R')},{load}" for row, load in enumerate(LOADS)]
+    with pytest.raises(InputError, match="date_order"):
+        read_lines("time,load", lines)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-backward-clock-steps.md")
+def test_backward_step_to_the_opposite_phase_is_named(tmp_path):
+    times = START_TIME + 300 * np.arange(200) - 28_950 * (np.arange(200) >= 100)
+    lines = [f"{time},{LOADS[row % 60]}\n" for row, time in enumerate(times)]
+    (path := tmp_path / "step.csv").write_text("".join(["time,load\n", *lines]))
+    with pytest.raises(InputError, match="contradict"):
+        inspect_telemetry(path)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-backward-clock-steps.md")
+def test_incomplete_rewrite_with_a_revised_row_has_no_new_rows(tmp_path):
+    lines = format_rows("{time},{load}\n")
+    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        follower.start()
+        lines[50] = f"{START_TIME + 300 * 50},99\n"
+        path.write_text("".join(["time,load\n", *lines[:-3]]))
+        follower.poll()
+        assert follower.new_times.tolist() == []
