@@ -751,3 +751,15 @@ def test_incomplete_rewrite_with_a_revised_row_has_no_new_rows(tmp_path):
         path.write_text("".join(["time,load\n", *lines[:-3]]))
         follower.poll()
         assert follower.new_times.tolist() == []
+
+
+@pytest.mark.xfail(strict=True, reason="a repeated line gives the same file")
+def test_first_equal_row_after_a_backward_clock_step_is_new(tmp_path):
+    lines = [f"{format_time(row)},0\n" for row in range(100)]
+    (path := tmp_path / "idle.csv").write_text("".join(["time,load\n", *lines]))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        follower.start()
+        with path.open("a") as file:
+            file.write(lines[88])
+        follower.poll()
+        assert follower.new_times.tolist() == [START_TIME + 300 * 88]
