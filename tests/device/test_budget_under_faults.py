@@ -3,6 +3,8 @@
 import contextlib
 import dataclasses
 import random
+import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,6 +25,7 @@ from tests.support.devices.device_doubles import (
     run_devices,
 )
 from tests.support.devices.device_link import GATEWAY_ADDRESS, LinkFault, run_in_thread
+from tests.support.polling import wait_until
 from tests.support.relays import Relay
 
 DAILY_BYTES = 100_000
@@ -31,14 +34,47 @@ RECIPE = Recipe(server_rate=64.0, full_rate_update_count=1, weight_decay=0.0, up
 SETTINGS = Settings(daily_bytes=100_000_000, round_seconds=3_600, quorum=1, recipe=RECIPE)
 # The last retransmission of a gateway, with this budget, comes 1.6 s after the one before it.
 QUIET_SECONDS = 2.0
+ERROR_PAGE_SCENARIOS = ("proxy", "portal")
+TCP_INFO_UNACKED = struct.Struct("=24xI")
 
 
 class ErrorPageProxy(Relay):
     """Answers with a page of 20 kB that has no Content-Length."""
 
+    def __init__(self):
+        self._acknowledged_clients = set()
+        super().__init__(host=GATEWAY_ADDRESS)
+
     def read_target(self, connection):
-        connection.recv(1_000)
-        connection.sendall(b"HTTP/1.0 503 Unavailable\r\n\r\n" + bytes(20_000))
+        def count_unacknowledged_segments():
+            data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_UNACKED.size)
+            return TCP_INFO_UNACKED.unpack(data)[0]
+
+        client_address = connection.getpeername()
+        try:
+            connection.recv(1_000)
+            connection.sendall(b"HTTP/1.0 503 Unavailable\r\n\r\n" + bytes(20_000))
+            connection.shutdown(socket.SHUT_WR)
+            wait_until(lambda: count_unacknowledged_segments() == 0)
+        finally:
+            self._acknowledged_clients.add(client_address)
+
+    def delay_reads(self, device):
+        """Fill the window before `device` reads. Otherwise its reset races with the page."""
+        create_socket = device.create_socket
+
+        def create_delayed_socket(family):
+            connection = create_socket(family)
+            receive = connection.recv
+
+            def receive_after_page(size):
+                wait_until(lambda: connection.getsockname() in self._acknowledged_clients)
+                return receive(size)
+
+            connection.recv = receive_after_page
+            return connection
+
+        device.create_socket = create_delayed_socket
 
 
 @pytest.fixture(autouse=True)
@@ -85,6 +121,7 @@ def measure_day(
     has_load_balancer=False,
     has_short_backoff=False,
     has_delayed_acknowledgements=True,
+    has_delayed_reads=True,
 ):
     """Return the bytes at the interface of one device on one day, and the device."""
     generator, manifest = random.Random(len(faults)), MANIFEST
@@ -101,7 +138,7 @@ def measure_day(
         if scenario == "offer":
             coordinator.restore_metadata(coordinator.copy_metadata())
             coordinator.manifest = MANIFEST  # The device's, whose host refuses any other.
-        elif scenario not in ("proxy", "portal"):
+        elif scenario not in ERROR_PAGE_SCENARIOS:
             train_model(coordinator)
         coordinator.set_daily_bytes(daily_bytes)
         credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=daily_bytes)
@@ -109,13 +146,15 @@ def measure_day(
         stack.callback(device.close)
         # Without an assignment, the download takes the whole budget.
         device.host.has_training_data = lambda: scenario == "training"
-        if scenario == "proxy":
-            proxy = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
-            device.proxy = Proxy(f"http://{proxy.address}")
-            device.reboot()
-        if scenario == "portal":
-            portal = stack.enter_context(ErrorPageProxy(host=GATEWAY_ADDRESS))
-            replace_credential(device, addresses=(portal.address,))
+        if scenario in ERROR_PAGE_SCENARIOS:
+            proxy = stack.enter_context(ErrorPageProxy())
+            if has_delayed_reads:
+                proxy.delay_reads(device)
+            if scenario == "proxy":
+                device.proxy = Proxy(f"http://{proxy.address}")
+                device.reboot()
+            else:
+                replace_credential(device, addresses=(proxy.address,))
         if has_load_balancer:
             load_balancer = stack.enter_context(Relay(credential.addresses[0], host))
             replace_credential(device, addresses=(load_balancer.address,))
@@ -182,6 +221,17 @@ def test_interface_counters_stay_within_a_spent_budget(tmp_path, name):
     assert interface_bytes <= meter.daily_bytes == SCENARIOS[name].get("daily_bytes", DAILY_BYTES)
     assert meter.get_spent_bytes() > meter.daily_bytes / 2
     assert interface_bytes > meter.daily_bytes / 5
+
+
+@pytest.mark.parametrize(
+    "name", [name for name in SCENARIOS if SCENARIOS[name].get("scenario") in ERROR_PAGE_SCENARIOS]
+)
+def test_budget_holds_if_the_reset_races_with_an_error_page(tmp_path, name):
+    options = SCENARIOS[name] | {"has_delayed_reads": False}
+    interface_bytes, device = run_in_thread(lambda: measure_day(tmp_path, **options))
+    meter = device.runner.meter
+    assert 0 < interface_bytes <= meter.daily_bytes
+    assert meter.get_spent_bytes() > meter.daily_bytes / 2
 
 
 def assert_budget_holds(tmp_path, faults, daily_bytes, **options):
