@@ -124,6 +124,29 @@ def test_every_prefix_of_an_append_is_the_old_state_or_the_new_one():
     assert (sequences, agent.observer.lost_names) == ({2, 3}, [])
 
 
+def test_append_whose_pages_land_out_of_order_is_the_old_state_or_the_new_one(monkeypatch):
+    trainer, appends = IntegerTrainer(), []
+    agent, _ = create_logged_agent(trainer, [Verdict.ACKNOWLEDGED, Verdict.REFUSED])
+    storage, append = agent.storage, agent.storage.append
+
+    def record_append(name, data):
+        appends.append((dict(storage.files), data))
+        append(name, data)
+
+    monkeypatch.setattr(storage, "append", record_append)
+    train_update(agent, trainer)
+    sequences = set()
+    for files, data in appends:
+        for start in range(0, len(data), PAGE_BYTES):
+            pages = np.frombuffer(data, np.uint8).copy()
+            pages[start : start + 3 * PAGE_BYTES] = 0
+            storage.files = files | {"update": files["update"] + pages.tobytes()}
+            agent = reboot(agent)
+            sequences.add(agent.updates.sequence)
+            assert np.count_nonzero(compute_lost_mass(agent, trainer)) == 0
+    assert (sequences, agent.observer.lost_names) == ({2, 3}, [])
+
+
 def test_sparse_changes_write_under_a_third_of_a_byte_per_value_across_rewrites():
     trainer = IntegerTrainer(-4, 4, 0.15)
     agent, file_sizes = create_logged_agent(trainer, [Verdict.ACKNOWLEDGED] * 30)
@@ -177,6 +200,23 @@ def test_unreadable_change_costs_only_that_change(verdict):
     lost = compute_lost_mass(agent, trainer)
     np.testing.assert_array_equal(lost[sent == 0], trainer.changes[3][sent == 0])
     assert not agent.updates.read_residual()[sent != 0].any()
+    assert agent.observer.lost_names == ["update"]
+
+
+@pytest.mark.parametrize("verdict", [Verdict.ACKNOWLEDGED, Verdict.REFUSED])
+def test_unreadable_refused_update_keeps_the_mass_that_no_other_update_has_sent(verdict):
+    trainer = IntegerTrainer(1, 100)
+    verdicts = [Verdict.ACKNOWLEDGED, verdict, Verdict.REFUSED, Verdict.ACKNOWLEDGED]
+    agent, file_sizes = create_logged_agent(trainer, verdicts)
+    agent = invert_bytes(agent, file_sizes[2] - 4 * PAGE_BYTES, file_sizes[2])
+    sent = np.zeros(SIZE, np.int32)
+    # Only the unreadable frame has the verdict of update 2.
+    for sequence in [2, 4] if verdict is Verdict.REFUSED else [4]:
+        add_payload(sent, agent.observer.updates[sequence][1])
+    lost = compute_lost_mass(agent, trainer)
+    assert np.count_nonzero(lost[sent == 0]) == 0
+    assert (lost >= 0).all()
+    assert (agent.updates.read_residual() >= 0).all()
     assert agent.observer.lost_names == ["update"]
 
 

@@ -32,7 +32,7 @@ class StateStorage(Protocol):
         """
 
     def append(self, name: str, data: bytes) -> None:
-        """Append to an existing file. A crash may leave any prefix of `data`."""
+        """Append to an existing file. A crash may leave any prefix or any pages of `data`."""
 
     def delete(self, name: str) -> None:
         """Delete a file if it exists."""

@@ -108,9 +108,10 @@ class UpdateLog:
         return entry
 
     def append_entry(self, entry: bytearray, commit: Commit) -> None:
-        for block in _encode_records([_FrameRecord(self._entry_count, commit=commit)]):
-            entry += block
+        # The pages of one append can land in any order, and a commit needs its whole change.
         self._storage.append(UPDATE_FILE_NAME, bytes(entry))
+        blocks = _encode_records([_FrameRecord(self._entry_count, commit=commit)])
+        self._storage.append(UPDATE_FILE_NAME, b"".join(blocks))
         self._read_entries(self._file_bytes)
 
     def read_payload(self) -> bytes:
@@ -162,22 +163,30 @@ class UpdateLog:
                 if record.commit is None:
                     changes[index].append(_ChangeLocation(frame.offset, record.start, record.stop))
                 elif index >= self._entry_count:
-                    self._adopt_entry(index, changes[index], record.commit, frame.offset)
+                    self._adopt_entry(index, changes, record.commit, frame.offset)
                     self._rewritten_bytes = self._rewritten_bytes if index else file.tell()
             self._file_bytes = file.tell()
         self._is_intact &= not self.has_torn_entry
 
     def _adopt_entry(
-        self, index: int, changes: list[_ChangeLocation], commit: Commit, commit_offset: int
+        self,
+        index: int,
+        changes_by_entry: defaultdict[int, list[_ChangeLocation]],
+        commit: Commit,
+        commit_offset: int,
     ) -> None:
+        changes, was_previous_refused = changes_by_entry[index], commit.was_previous_refused
         starts = [0, *(change.stop for change in changes)]
         stops = [*(change.start for change in changes), commit.change_size]
         lost_ranges = list(filter(None, map(range, starts, stops)))
         if index > self._entry_count:
-            # The unreadable update may have sent any of the earlier mass.
-            self._entries, lost_ranges = [], [range(commit.record.residual_size)]
-        entry = _Entry(changes, commit_offset, commit.was_previous_refused, lost_ranges)
-        self._entries.append(entry)
+            lost_ranges = [range(commit.record.residual_size)]
+            if index == self._entry_count + 1 and was_previous_refused:
+                # The unreadable update sent nothing, but had the verdict of the one before it.
+                changes, was_previous_refused = changes_by_entry[index - 1] + changes, False
+            else:  # An unreadable update may have sent any of the earlier mass.
+                self._entries = []
+        self._entries.append(_Entry(changes, commit_offset, was_previous_refused, lost_ranges))
         self.record: UpdateRecord = commit.record
         self._entry_count, self.has_torn_entry = index + 1, False
 
