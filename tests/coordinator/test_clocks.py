@@ -333,6 +333,9 @@ def test_boot_with_wrong_clocks_never_moves_the_cluster_time_back(seconds):
     machines.run_for(2 * DAY)
     assert (get_day_end(machines.clock) + machines.clock.utc_offset) % DAY == 0
     assert len(machines.renewal_times) <= 3
+    if seconds == 20 * HOUR:  # The day after its early renewal is long, and has not ended.
+        machines.run_for(DAY)
+    assert (get_day_start(machines.clock) + machines.clock.utc_offset) % DAY == 0
 
 
 def test_uptime_that_fell_behind_is_corrected():
