@@ -35,7 +35,7 @@ Behind a load balancer, a timeout in a download is charged 16 retransmissions at
 **Regressions**, found by a model that tested this change. A site's minimum budget omitted the slack behind a load balancer and
 IPv6's headers, so a first download could never end. And a raised budget sized a download for larger segments than the connection
 had, which cost the device that day. The gateway now first sends the budget alone, and the agent connects again
-(`test_download_for_a_raised_budget_has_full_segments`). A device's very first check-in is not covered: its budget is unknown.
+(`test_download_for_a_raised_budget_has_full_segments`). A first check-in and a lost reply needed [another fix](bug-raised-budget-unknown-to-device.md).
 
 **Open.** Below 14,000 bytes, the slack covers fewer than 16 retransmissions of another peer: 8 at 9,230 bytes, which is an
 uplink failure of about 25 s. Sixteen of 240 bytes take 5,760 wire bytes, and a contact takes 2,700, which leaves 500 payload

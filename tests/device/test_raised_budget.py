@@ -9,19 +9,9 @@ from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import VirtualDevice, run_devices
 
 
-@pytest.mark.parametrize(
-    "has_checked_in",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the ledger has no earlier budget"
-            ),
-        ),
-    ],
-)
-def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in):
+@pytest.mark.parametrize("is_reply_lost", [False, True])
+@pytest.mark.parametrize("has_checked_in", [True, False])
+def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in, is_reply_lost):
     with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
         train_model(coordinator)
         coordinator.set_daily_bytes(10_000)
@@ -31,6 +21,10 @@ def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in
         if has_checked_in:
             run_devices([device], device.host.time + 3_600)
         coordinator.set_daily_bytes(100_000)
+        device.response_loss = float(is_reply_lost)
+        while is_reply_lost and not device.observer.failures:
+            device.run_step()
+        device.response_loss, device.observer.failures = 0.0, []
         run_devices([device], device.host.time + 16 * 3_600)
         device.close()
     assert device.observer.failures == []

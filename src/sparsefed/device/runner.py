@@ -188,7 +188,11 @@ class Runner:
         self._transport.commit_bytes()
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
         message = self._agent.create_check_in(self.meter.day, 0, 0)
-        message = dataclasses.replace(message, address_checksum=self._addresses.checksum)
+        message = dataclasses.replace(
+            message,
+            address_checksum=self._addresses.checksum,
+            segment_bytes=compute_segment_bytes(self.meter.daily_bytes),
+        )
         message = self._reporter.add_reports(message)
         if self._renewal is not None:
             message = self._renewal.add_key_digest(message)

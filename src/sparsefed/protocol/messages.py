@@ -21,6 +21,7 @@ from enum import IntEnum
 
 from sparsefed.compression.update import Compression
 from sparsefed.protocol.binary import encode_record
+from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
 from sparsefed.protocol.surges import SurgeCounts
 
 DIGEST_BYTES = 16
@@ -150,6 +151,8 @@ class CheckIn:
     """Between two telemetry rows. 0: unknown."""
     renewal_key_digest: bytes | None = None
     """Of `SecretExchange.renewal_key`. Sent until a reply has `has_renewal_key`."""
+    segment_bytes: int = FULL_SEGMENT_BYTES
+    """`slack.compute_segment_bytes` of the budget with which the device has connected."""
 
 
 @dataclass(frozen=True, slots=True)

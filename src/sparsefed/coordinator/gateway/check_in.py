@@ -48,7 +48,7 @@ async def decide_check_in(
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
     metered = replace(metered, surge_report=report)
-    if ledger.has_outdated_reserve(record.ledger, metered.ledger):
+    if ledger.has_outdated_reserve(record.ledger, metered.ledger, check_in):
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.
         reply = context.create_reply(metered, action=Action.CHECK_IN)

@@ -104,10 +104,11 @@ def get_dated_bytes(ledger: Ledger) -> int:
     return max(ledger.metered_bytes - ledger.reserved_bytes, 0)
 
 
-def has_outdated_reserve(previous: Ledger, metered: Ledger) -> bool:
+def has_outdated_reserve(previous: Ledger, metered: Ledger, check_in: CheckIn) -> bool:
     """Return whether the reserve or segment size for another budget hinders the device's own."""
-    daily_bytes, earlier_bytes = metered.daily_bytes, previous.daily_bytes or metered.daily_bytes
-    if compute_segment_bytes(earlier_bytes) < compute_segment_bytes(daily_bytes):
+    daily_bytes = metered.daily_bytes
+    # Only a counted check-in updates `daily_bytes`.
+    if check_in.segment_bytes < compute_segment_bytes(daily_bytes) and not metered.unmetered_bytes:
         return True
     return (
         daily_bytes != previous.daily_bytes
