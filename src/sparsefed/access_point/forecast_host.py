@@ -113,9 +113,10 @@ class ForecastHost(Host):
             check_model_columns(self._telemetry_path, self._read_options, manifest)
 
     def get_interval_seconds(self) -> int:
-        # The first rows of a file do not show its interval reliably.
-        interval_seconds = max(round(self.source.get_telemetry().interval_seconds), 1)
-        return interval_seconds if self.forecaster.has_training_data() else 0
+        # Neither the first rows of a file nor an ambiguous file show the interval reliably.
+        if self.source.has_ambiguous_file() or not self.forecaster.has_training_data():
+            return 0
+        return max(round(self.source.get_telemetry().interval_seconds), 1)
 
     def get_faults(self) -> int:
         return int(self._fault_log.get_faults())

@@ -114,6 +114,9 @@ class TelemetrySource:
             message = f"{self._path}: {fault.message}; training {effect}"
             self._fault_log.record_fault(fault.kind, effect, message)
 
+    def has_ambiguous_file(self) -> bool:
+        return FileFault.AMBIGUOUS in self._follower.faults
+
     def allows_training(self) -> bool:
         """Return False while the newest rows would teach the shared model a fault."""
         telemetry, freshness_fault = self._cleaned.telemetry, self.freshness.find_fault()
