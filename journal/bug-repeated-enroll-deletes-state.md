@@ -12,8 +12,7 @@ draws a new one. Only `renewal` had the new secret.
 
 That missed a device of 0.1.0 that `remove-node` had locked out, so `owner` now identifies such a device by its number and ID.
 
-**Limits.** That needs one start of the agent of 0.3.1 with the old credential. And a unit that moves between two clusters of
-0.1.0 with the same number and ID keeps its state, as it did in 0.1.0, unless both credentials have a `location` and those differ.
+That let a unit [keep its state in another cluster](bug-state-kept-in-another-cluster.md), which is fixed too.
 
 **Cost.** One more file is read when the credential has changed.
 

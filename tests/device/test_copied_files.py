@@ -14,11 +14,13 @@ import pytest
 
 import sparsefed
 from sparsefed.access_point.history import TelemetryHistory
+from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.meter import WireMeter
 from sparsefed.device.state.origin import discard_copied_meter
 from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.operations.enrollment import IssuedSecret, compute_retired_secret_digests
 from sparsefed.operations.enrollment_directory import (
     write_enrollment_directories,
     write_enrollment_directory,
@@ -319,15 +321,40 @@ def test_forked_worker_does_not_keep_the_directory_locked(directory):
         worker.join()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-repeated-enroll-deletes-state.md")
-def test_device_of_the_first_release_takes_no_state_to_another_cluster(tmp_path):
+@pytest.mark.parametrize("address", ["127.0.0.1:1", "127.0.0.1:2"])
+def test_device_of_the_first_release_takes_no_state_to_another_cluster(tmp_path, address):
     enrolled = dataclasses.replace(CREDENTIAL, secret=derive_device_secret(b"a", 0))
     write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
     with sparsefed.open_agent(directory) as agent:
         agent.storage.replace("rows", [b"data"])
 
-    changes = {"secret": derive_device_secret(b"b", 0), "addresses": ("127.0.0.1:2",)}
+    changes = {"secret": derive_device_secret(b"b", 0), "addresses": (address,)}
+    changes["authority_certificate"] = "other"  # `init` generates one for each cluster.
     write_enrollment_directory(directory, dataclasses.replace(enrolled, **changes), MANIFEST)
 
     with sparsefed.open_agent(directory):
         assert not (directory / "state" / "rows").exists()
+
+
+@pytest.mark.parametrize("is_same_cluster", [True, False])
+def test_device_of_the_first_release_identifies_its_cluster_after_rotations_that_it_missed(
+    tmp_path, is_same_cluster
+):
+    enrolled = dataclasses.replace(CREDENTIAL, secret=derive_device_secret(b"a", 0))
+    write_enrollment_directory(directory := tmp_path / "ap", enrolled, MANIFEST)
+    with sparsefed.open_agent(directory) as agent:
+        agent.storage.replace("rows", [b"data"])
+
+    retired = RetiredSecret(b"a" if is_same_cluster else b"other", 0), RetiredSecret(b"b", 0)
+    issued = IssuedSecret(0, derive_device_secret(b"c", 0))
+    digests = compute_retired_secret_digests({"ap": issued}, ClusterSecrets(b"c", retired))
+    installed = dataclasses.replace(
+        enrolled,
+        secret=issued.secret,
+        authority_certificate="rotated",
+        retired_secret_digests=digests["ap"],
+    )
+    write_enrollment_directory(directory, installed, MANIFEST)
+
+    with sparsefed.open_agent(directory):
+        assert (directory / "state" / "rows").exists() == is_same_cluster

@@ -333,6 +333,7 @@ class OperatorClient:
                 day=response.day,
                 daily_bytes=response.site_daily_bytes.get(row.site, response.daily_bytes),
                 location_digest=compute_location_digest(row.device_id, row.site),
+                retired_secret_digests=response.retired_secret_digests.get(row.device_id, ()),
             )
             for row in body.devices
             if (issued := response.secrets.get(row.device_id))

@@ -31,8 +31,12 @@ from sparsefed.operations.registry import (
     change_devices,
 )
 from sparsefed.operations.revocations import create_revocation_puts
-from sparsefed.protocol.credentials import derive_device_secret, generate_enrollment_id
-from sparsefed.protocol.messages import DIGEST_BYTES
+from sparsefed.protocol.credentials import (
+    derive_device_secret,
+    generate_enrollment_id,
+    is_of_first_release,
+)
+from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
 
@@ -104,6 +108,8 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     accepts_large_batches: bool = False
     reused_key_ids: list[str] = []
     """The devices that the request gives the factory key of a revoked one."""
+    retired_secret_digests: dict[str, tuple[bytes, ...]] = {}
+    """`Credential.retired_secret_digests` of the devices that 0.1.0 has enrolled."""
 
 
 class _EnrollmentResult(NamedTuple):
@@ -153,6 +159,20 @@ def interleave_sites(rows: Sequence[InventoryRow]) -> list[InventoryRow]:
         return (seen_counts[group] - 0.5) / group_sizes[group]
 
     return sorted(rows, key=assign_position)
+
+
+def compute_retired_secret_digests(
+    secrets: dict[str, IssuedSecret], cluster_secrets: ClusterSecrets
+) -> dict[str, tuple[bytes, ...]]:
+    """Return what shows a device without an `enrollment_id` that its new secret is a rotation."""
+    return {
+        device_id: tuple(
+            compute_digest(derive_device_secret(retired.secret, issued.device_number))
+            for retired in cluster_secrets.retired
+        )
+        for device_id, issued in secrets.items()
+        if is_of_first_release(issued.secret)
+    }
 
 
 class Registrar:

@@ -26,6 +26,7 @@ from sparsefed.protocol.credentials import (
     INITIAL_WEIGHTS_FILE_NAME,
     LOCATION_FILE_NAME,
     MANIFEST_FILE_NAME,
+    SECRET_DIGESTS_FILE_NAME,
     STATE_DIRECTORY_NAME,
     Credential,
 )
@@ -116,6 +117,9 @@ def _write_device_files(
     (directory / INITIAL_WEIGHTS_FILE_NAME).unlink(missing_ok=True)  # An earlier model's.
     _write_private_file(directory / MANIFEST_FILE_NAME, manifest_text.encode())
     _write_private_file(directory / LOCATION_FILE_NAME, credential.encode_location())
+    if credential.retired_secret_digests:
+        content = credential.encode_secret_digests()
+        _write_private_file(directory / SECRET_DIGESTS_FILE_NAME, content)
     _write_private_file(credential_path, credential.to_json().encode())
 
 

@@ -15,14 +15,15 @@ from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
+from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
 from sparsefed.coordinator.state.epochs import read_stored_model
-from sparsefed.coordinator.state.records import CONTROL_KEY
+from sparsefed.coordinator.state.records import CONTROL_KEY, SECRETS_KEY
 from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.version_archive import read_version_history
 from sparsefed.coordinator.state.versions import check_version_is_retained
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.view import read_view, read_view_with
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.operations.change_guard import (
     assign_devices,
@@ -33,7 +34,12 @@ from sparsefed.operations.change_guard import (
 from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.connection import LAST_CHANGE_PATH
 from sparsefed.operations.device_status import describe_device
-from sparsefed.operations.enrollment import EnrollmentRequest, EnrollmentResponse, Registrar
+from sparsefed.operations.enrollment import (
+    EnrollmentRequest,
+    EnrollmentResponse,
+    Registrar,
+    compute_retired_secret_digests,
+)
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.json_bodies import create_json_response, read_json_body
 from sparsefed.operations.messages import (
@@ -146,7 +152,8 @@ class OperatorHandlers:
             request, self._context.metadata, assignments, "enrollment"
         ) as guard:
             secrets = await self._registrar.enroll(body, guard, reused_key_ids.append)
-        view = await read_view(self._context)
+        view, (secrets_entry,) = await read_view_with(self._context, [SECRETS_KEY])
+        cluster_secrets = decode_secrets(secrets_entry)
         if not body.is_dry_run:
             _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
         response = EnrollmentResponse(
@@ -160,6 +167,7 @@ class OperatorHandlers:
             },
             accepts_large_batches=await self._context.device_lookup.can_write_pages(),
             reused_key_ids=reused_key_ids,
+            retired_secret_digests=compute_retired_secret_digests(secrets, cluster_secrets),
         )
         return create_json_response(response)
 

@@ -17,13 +17,14 @@ from typing import Any
 
 from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import compute_digest
+from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
 
 CREDENTIAL_FILE_NAME = "credential.json"
 BOOTSTRAP_FILE_NAME = "bootstrap.json"
 FACTORY_KEY_FILE_NAME = "factory.key"
 LOCATION_FILE_NAME = "location"
+SECRET_DIGESTS_FILE_NAME = "secret-digests"
 MANIFEST_FILE_NAME = "manifest.json"
 INITIAL_WEIGHTS_FILE_NAME = "initial_weights.npy"
 STATE_DIRECTORY_NAME = "state"
@@ -52,14 +53,20 @@ class Credential:
     daily_bytes: int
     location_digest: bytes = dataclasses.field(default=b"", compare=False)
     """Empty if unknown. It has its own file, because an agent of 0.2.0 refuses a new field."""
+    retired_secret_digests: tuple[bytes, ...] = dataclasses.field(default=(), compare=False)
+    """Of its secrets before each rotation, if it has no `enrollment_id`. Also in their own file."""
 
     def encode_location(self) -> bytes:
         """The prefix invalidates a file that is left over from another credential."""
         return compute_digest(self.secret) + self.location_digest
 
+    def encode_secret_digests(self) -> bytes:
+        """It has the same prefix as `encode_location`."""
+        return b"".join([compute_digest(self.secret), *self.retired_secret_digests])
+
     def to_json(self) -> str:
         fields = dataclasses.asdict(self) | {"secret": self.secret.hex()}
-        del fields["location_digest"]
+        del fields["location_digest"], fields["retired_secret_digests"]
         return json.dumps({"format_version": _FORMAT_VERSION, **fields}, indent=2)
 
     @classmethod
@@ -92,11 +99,20 @@ def _check_fields(fields: dict[str, Any]) -> None:
 
 def load_credential(enrollment_directory: Path) -> Credential:
     credential = Credential.from_json(read_text(enrollment_directory / CREDENTIAL_FILE_NAME))
+    location = _read_prefixed_file(enrollment_directory / LOCATION_FILE_NAME, credential.secret)
+    data = _read_prefixed_file(enrollment_directory / SECRET_DIGESTS_FILE_NAME, credential.secret)
+    digests = (data[start : start + DIGEST_BYTES] for start in range(0, len(data), DIGEST_BYTES))
+    return dataclasses.replace(
+        credential, location_digest=location, retired_secret_digests=tuple(digests)
+    )
+
+
+def _read_prefixed_file(path: Path, secret: bytes) -> bytes:
+    """Return what follows the digest of `secret`, or nothing if `path` does not start with it."""
     with contextlib.suppress(OSError):
-        data = (enrollment_directory / LOCATION_FILE_NAME).read_bytes()
-        if data.startswith(prefix := credential.encode_location()):
-            return dataclasses.replace(credential, location_digest=data.removeprefix(prefix))
-    return credential
+        if (data := path.read_bytes()).startswith(compute_digest(secret)):
+            return data[DIGEST_BYTES:]
+    return b""
 
 
 def compute_location_digest(device_id: str, site: str) -> bytes:

@@ -43,11 +43,12 @@ class _OwnerRecord:
     enrollment_id: int = 0
     location_digest: bytes = b""
     device_digest: bytes = b""
-    """Of the number and the ID, only for an enrollment by 0.1.0, which could not be replaced."""
+    """Of the number, the ID and the cluster's authority, only for an enrollment by 0.1.0."""
 
     @classmethod
     def from_credential(cls, credential: credentials.Credential) -> "_OwnerRecord":
         secret, name = credential.secret, f"{credential.device_number}\0{credential.device_id}"
+        name += f"\0{credential.authority_certificate}"
         return cls(
             compute_digest(secret),
             credentials.get_enrollment_id(secret),
@@ -98,6 +99,8 @@ def discard_foreign_state(
             _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
         ):
             names = []
+        if stored_owner.secret_digest in credential.retired_secret_digests:
+            names = []  # The device has missed a rotation.
         for name in names:
             check_format(storage, name)
         for name in names:
