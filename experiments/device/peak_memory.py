@@ -41,15 +41,26 @@ def create_telemetry(column_count, day_count):
     return replace(parts[0], start_time=start_time, columns=columns, values=values)
 
 
-def measure_agent(command, telemetry_path, rows, version_count, replacement_commands):
+def append_row(path, row):
+    with path.open("a") as file:
+        file.write(row)
+
+
+def replace_file(path, row):
+    """Rename a copy to `path` that has `row` instead of the oldest one."""
+    header, _, *rows = path.read_text().splitlines(keepends=True)
+    path.with_suffix(".tmp").write_text("".join([header, *rows, row]))
+    path.with_suffix(".tmp").rename(path)
+
+
+def measure_agent(command, telemetry_path, rows, version_count, replacement_commands, write_row):
     """Return the agent's memory in MB after `version_count` versions of each model."""
     replacement_commands = list(replacement_commands)
     with start_process(*command, "--telemetry", telemetry_path) as agent:
         last_version = read_line_until(agent)["model_version"] + version_count
         for row in rows:
             time.sleep(0.4)
-            with telemetry_path.open("a") as file:
-                file.write(row)
+            write_row(telemetry_path, row)
             if read_line_until(agent)["model_version"] < last_version:
                 continue
             if replacement_commands:
@@ -70,6 +81,7 @@ def main():
     parser.add_argument("--day-count", type=int, default=30, help="in the telemetry file")
     parser.add_argument("--version-count", type=int, default=3)
     parser.add_argument("--replacement-count", type=int, default=0, help="for each interpreter")
+    parser.add_argument("--replace-file", action="store_true", help="at each row")
     parser.add_argument("--python", nargs="+", default=[sys.executable])
     arguments = parser.parse_args()
     telemetry = create_telemetry(arguments.column_count, arguments.day_count)
@@ -91,7 +103,10 @@ def main():
                 for _ in range(arguments.replacement_count)
             ]
             command = python, "-m", "sparsefed", "device", directory
-            memory = measure_agent(command, path, rows, arguments.version_count, replacements)
+            write_row = replace_file if arguments.replace_file else append_row
+            memory = measure_agent(
+                command, path, rows, arguments.version_count, replacements, write_row
+            )
             print(python, memory, flush=True)
 
 
