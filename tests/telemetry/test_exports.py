@@ -741,7 +741,6 @@ def test_backward_step_to_the_opposite_phase_is_named(tmp_path):
         inspect_telemetry(path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-backward-clock-steps.md")
 def test_incomplete_rewrite_with_a_revised_row_has_no_new_rows(tmp_path):
     lines = format_rows("{time},{load}\n")
     (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))

@@ -62,7 +62,8 @@ def join_replaced_files(parser: SampleParser, resolve_times: _TimeResolver) -> i
             joined = file
             break
         times = resolve_times(file[::direction], joined)
-        joined = _drop_revised_rows(joined, file[::direction], times) if len(joined) else joined
+        if len(joined):
+            joined = _drop_revised_rows(parser, joined, file[::direction], times)
         if files:
             file = file[::direction]
             file["time"], file["file_index"] = times, JOINED_FILE_INDEX
@@ -92,20 +93,45 @@ def compute_known_time(file: Samples, joined: Samples) -> float:
     return float(joined["time"][-1] + (not is_copy))
 
 
-def _drop_revised_rows(earlier: Samples, file: Samples, times: NDArray[np.float64]) -> Samples:
+def _drop_revised_rows(
+    parser: SampleParser, earlier: Samples, file: Samples, times: NDArray[np.float64]
+) -> Samples:
     """Return `earlier` without the rows that `file` repeats, and clear `is_new` of exact copies.
 
     A revised row stays new only if it was the last one, which may have been partial, or had no
     value in its first column. A device has forecast the others, and would count them twice.
     """
-    if times[-1] < earlier["time"][-1]:
-        return earlier  # The file is incomplete, or its clock has gone back and may return.
     _, earlier_rows, rows = np.intersect1d(earlier["time"], times, return_indices=True)
-    is_copy = np.ones(len(rows), np.bool_)
-    for earlier_column, column in zip(earlier["values"].T, file["values"].T, strict=True):
-        is_copy &= np.isclose(earlier_column[earlier_rows], column[rows], 0, 0, equal_nan=True)
+    is_copy = _compare_rows(earlier, earlier_rows, file, rows)
     was_complete = ~np.isnan(earlier["values"][earlier_rows, 0])
-    was_complete &= times[rows] < earlier["time"][-1]
+    # If `file` is newest first, an earlier poll may have read the last row from it.
+    was_complete &= times[rows] < times.max(initial=earlier["time"][-1], where=~file["is_new"])
     is_known = ~earlier["is_new"][earlier_rows] & (is_copy | was_complete)
+    if times[-1] < earlier["time"][-1]:
+        # The file is incomplete, or its clock has gone back and may return.
+        if _count_changes(file, rows[is_copy]) > np.sum(~is_copy):
+            parser.rewritten_file_index = int(file["file_index"][0])
+        ends_with_copy = is_copy[rows == len(file) - 1].any() and (np.diff(times) >= 0).all()
+        if ends_with_copy and parser.rewritten_file_index == file["file_index"][0]:
+            # It is incomplete. Its rows become copies, which leave the later rows in place.
+            earlier["values"][earlier_rows[~is_copy]] = file["values"][rows[~is_copy]]
+            earlier["is_new"][earlier_rows] = ~is_known
+        return earlier
     file["is_new"][np.isin(times, times[rows[is_known]])] = False
     return earlier.compress(~np.isin(earlier["time"], times)) if len(rows) else earlier
+
+
+def _compare_rows(
+    first: Samples, first_rows: NDArray[np.intp], second: Samples, second_rows: NDArray[np.intp]
+) -> NDArray[np.bool_]:
+    """Return which of `first_rows` have the values of the corresponding `second_rows`."""
+    is_equal = np.ones(len(first_rows), np.bool_)
+    # By column, to limit the size of the temporary arrays.
+    for column, other in zip(first["values"].T, second["values"].T, strict=True):
+        is_equal &= np.isclose(column[first_rows], other[second_rows], 0, 0, equal_nan=True)
+    return is_equal
+
+
+def _count_changes(file: Samples, rows: NDArray[np.intp]) -> int:
+    """Count the `rows` that differ from the previous one. Idle rows are equal under any clock."""
+    return int(np.sum(~_compare_rows(file, rows[:-1], file, rows[1:])))

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH, split_lines
 
-_SIGNATURE_BYTES = 256
+_SIGNATURE_BYTES = 16_384  # A rewrite in place can revise a row without changing its length.
 
 LineBatch = tuple[int, list[str]]
 """The number of the first line, and the lines without their line breaks."""
@@ -67,7 +67,7 @@ class LineFollower:
             if self._signature.endswith(b"\r") and data.startswith(b"\n"):
                 del lines[0]  # The rest of a line break.
             self._offset += len(data)
-            self._signature = data[-_SIGNATURE_BYTES:]
+            self._signature = (self._signature + data[-_SIGNATURE_BYTES:])[-_SIGNATURE_BYTES:]
             self._line_count += len(lines)
             yield self._line_count - len(lines) + 1, lines
 

@@ -50,6 +50,8 @@ class SampleParser:
         """Increases with each file that does not simply continue the previous one."""
         self.known_direction: int | None = None
         """-1 if the last file that showed its order was newest first, and otherwise 1."""
+        self.rewritten_file_index: int | None = None
+        """The last file that has repeated known rows. Those copies may have been discarded."""
         self.header: Header | None = None
         self._bound_header: Header | None = None
         self._is_below_header = False  # No row has followed the header or its last repetition.

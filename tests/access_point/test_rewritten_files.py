@@ -1,0 +1,83 @@
+"""A firmware rewrites its file in place with a revised row, and the agent polls meanwhile."""
+
+import pytest
+
+from sparsefed.protocol.faults import DeviceFault
+from tests.access_point.test_reboots import CONFIG, INTERVAL, AccessPoint
+
+
+def revise_and_add_row(device, lag_row_count):
+    """Return the rows of the next version. The revised one is `lag_row_count` before its last."""
+    device.write_row()
+    device.loads[device.time - lag_row_count * INTERVAL] += 3
+    return list(device.loads.items())
+
+
+def write_rows(device, rows):
+    device.empty_file()
+    for time, load in rows:
+        device.write_sample(time, load)
+
+
+def get_loads(device):
+    return device.host.source.get_telemetry().values[:, 0].tolist()
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("row_count", [40, 600])
+@pytest.mark.parametrize("stop_indices", [(-3,), (-1,), (5, -8, -4, -2)])
+def test_incomplete_rewrite_repeats_no_forecast(tmp_path, stop_indices, row_count, direction):
+    device = AccessPoint(tmp_path, row_count)
+    for _ in range(8):
+        rows, origins = revise_and_add_row(device, 5)[-row_count:][::direction], []
+        for stop_index in (*stop_indices, None):
+            write_rows(device, rows[:stop_index])
+            origins += device.poll()
+            assert not device.host.get_faults() & DeviceFault.WRONG_DATES
+        assert origins == [device.time]
+        assert get_loads(device) == list(device.loads.values())
+    write_rows(device, device.loads.items())
+    assert device.get_counts().minute_count == 5 * (9 - CONFIG.horizon_steps)
+
+
+def test_revision_of_equal_length_is_read_after_an_appended_row(tmp_path):
+    device = AccessPoint(tmp_path)
+    device.add_rows(1)
+    write_rows(device, revise_and_add_row(device, 100))
+    assert device.poll() == [device.time]
+    assert get_loads(device) == list(device.loads.values())
+
+
+def test_incomplete_rewrite_forecasts_a_filled_row_once(tmp_path):
+    device = AccessPoint(tmp_path)
+    device.time = filled_time = device.time + INTERVAL
+    device.write_sample(filled_time, "")
+    device.loads[filled_time] = 30
+    device.add_rows(5)
+    write_rows(device, list(device.loads.items())[:-2])
+    assert device.poll() == [filled_time]
+    write_rows(device, device.loads.items())
+    assert device.add_rows(1) == [device.time]
+
+
+def test_idle_rows_of_a_new_file_with_an_earlier_clock_are_no_rewrite(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0)
+    times = [device.time + INTERVAL * row for row in range(-99, 1)]
+    write_rows(device, [(time, 0) for time in times])
+    device.poll()
+    device.empty_file()
+    for time, load in zip(times[80:90], [9, *[0] * 9], strict=True):
+        device.write_sample(time, load)
+        assert device.poll() == [time]
+
+
+@pytest.mark.xfail(strict=True, reason="a backward clock step gives the same file")
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_rewrite_that_pauses_at_the_revised_row_repeats_no_forecast(tmp_path, is_restarted):
+    device = AccessPoint(tmp_path)
+    rows = revise_and_add_row(device, 5)
+    if is_restarted:
+        write_rows(device, rows[:-6])
+        device.start_agent()
+    write_rows(device, rows[:-5])
+    assert device.poll() == []
