@@ -15,16 +15,12 @@
 | The second fix refused a file that was sorted by another column | Its usual step is a multiple of the interval | That step counts only if the sorted gaps are uneven |
 
 A model that tested the device found the last two, whose tests are in `tests/telemetry/test_exports.py`. Their first fixes
-forecast the equal rows of a revised export again, and still refused a resorted file with jitter. Two runs that are half an
-interval apart throughout equal two alternating pollers, and are read as one series.
+forecast the equal rows of a revised export again, and still refused a resorted file with jitter.
 
-**The line of a restart.** The first row after a step back, and the row that closes the gap to a run dated ahead, are also late
-rows of an unsorted file. So the later rows stay, and a restart forecast the last of those. The device's clock now decides: if it
-is within two intervals of the last written row, and before the latest date, a start or a version repeats the last written row.
-The clock removes no row, because it may be wrong itself.
+The line of a restart and equal rows are in `bug-restart-repeats-misdated-row.md`, and the opposite phase is in
+`bug-interleaved-phases.md`.
 
-**What remains.** If the clock confirms neither row, as when it is unset, the row with the latest date is repeated.
-A file of a few rows with a third of its steps backward is also newest first, which can
+**What remains.** A file of a few rows with a third of its steps backward is also newest first, which can
 repeat a line. If one poll brings a whole second run for a period, only one run is read.
 
 **Cost.** One append to `history` for each step back. Rows that were dated ahead are stored with it, and fill their dates if

@@ -169,14 +169,7 @@ def run_events(directory, events, is_averaged):
     assert series.device.host.get_surge_counts().minute_count == 5 * series.counted_row_count
 
 
-AMBIGUOUS = pytest.mark.xfail(
-    strict=True, reason="a late row of an unsorted file gives the same file"
-)
-
-
-@pytest.mark.parametrize(
-    "delay_seconds", [0, 1.5 * INTERVAL, pytest.param(3 * INTERVAL, marks=AMBIGUOUS)]
-)
+@pytest.mark.parametrize("delay_seconds", [0, 1.5 * INTERVAL, 3 * INTERVAL])
 def test_restart_forecasts_the_row_that_directly_precedes_future_dated_rows(
     tmp_path, delay_seconds
 ):

@@ -732,7 +732,7 @@ def test_one_day_with_a_leading_year_and_a_month_name_is_not_misread(read_lines)
         read_lines("time,load", lines)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-backward-clock-steps.md")
+@pytest.mark.xfail(strict=True, reason="two pollers that take turns give the same file")
 def test_backward_step_to_the_opposite_phase_is_named(tmp_path):
     times = START_TIME + 300 * np.arange(200) - 28_950 * (np.arange(200) >= 100)
     lines = [f"{time},{LOADS[row % 60]}\n" for row, time in enumerate(times)]

@@ -175,7 +175,7 @@ class ForecastHost(Host):
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             new_times = self.source.pop_new_times()
-            current_time = self.source.find_current_time(self.get_wall_time())
+            current_time = self.source.current_row.find_current_time(self.get_wall_time())
             forecasts = self.stream.poll(new_times, current_time)
             for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"

@@ -270,8 +270,9 @@ def _find_current_rows(times: NDArray[np.float64]) -> NDArray[np.bool_]:
 
 
 def _estimate_interval(times: NDArray[np.float64]) -> float | None:
-    times = np.sort(times)
-    times = times[np.diff(times, prepend=-np.inf).round(3) > 0]
+    # Sorting would interleave the rows from before and after a backward clock step.
+    steps = np.diff(times).round(3)
+    times = np.append(0, steps[steps > 0].cumsum())
     if len(times) > 1 and time_grid.is_confirmed(
         times, estimate := time_grid.estimate_interval(times)
     ):

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.access_point.current_row import CurrentRowTracker
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.freshness import FreshnessMonitor
 from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
@@ -27,8 +28,6 @@ _FILE_FAULT_KINDS = {
 # The follower omits invalid and misdated rows.
 _UNTRAINABLE_FILE_FAULTS = frozenset(FileFault) - {FileFault.INVALID_ROWS, FileFault.WRONG_DATES}
 _UNTRAINABLE_VALUE_FAULTS = DeviceFault.COUNTER | DeviceFault.STUCK
-# A row that is dated by the start of its interval is the newest one until it is this old.
-_CURRENT_ROW_INTERVAL_COUNT = 2
 
 
 def clean_newest_rows(rows: Telemetry, row_limit: int) -> tuple[CleanedTelemetry, Floats]:
@@ -64,7 +63,9 @@ class TelemetrySource:
         self._fault_log = fault_log
         self._follower = TelemetryFollower(path, columns, read_options, HISTORY_ROW_COUNT)
         self._history = TelemetryHistory(storage, columns, read_options)
+        self._host = host
         self.freshness = FreshnessMonitor(host)
+        self.current_row = CurrentRowTracker(storage)
         self._follower.known_interval = self._history.estimate_interval()
         self._follower.known_time = self._history.get_last_time()
         self._new_times: NDArray[np.float64] = np.empty(0)
@@ -84,16 +85,6 @@ class TelemetrySource:
         """Return the timestamps of the rows that were added or changed since the last call."""
         new_times, self._new_times = self._new_times, np.empty(0)
         return new_times
-
-    def find_current_time(self, wall_time: float) -> float | None:
-        """Return the time of the last written row, if `wall_time` shows later ones as dated ahead.
-
-        The file alone does not: a late row of an unsorted file gives the same lines.
-        """
-        rows, time = self._file_rows, self._follower.last_written_time
-        is_current = abs(wall_time - time) <= _CURRENT_ROW_INTERVAL_COUNT * rows.interval_seconds
-        # A row that is dated by the end of its interval is ahead of a correct clock too.
-        return time if is_current and wall_time + rows.interval_seconds < rows.end_time else None
 
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""
@@ -162,6 +153,9 @@ class TelemetrySource:
         self.freshness.record_telemetry(rows)
         self._save_departing_rows(rows)
         self._recent_rows = rows = rows.select_newest_rows(HISTORY_ROW_COUNT)
+        time, new_times = self._follower.last_written_time, self._follower.new_times
+        if self.current_row.record_rows(rows, time, new_times, self._host.get_wall_time()):
+            self._new_times = np.append(self._new_times, time)  # Also if it equals an earlier row.
         all_rows = self._history.add_stored_rows(rows)
         self._cleaned, self._whole_target = clean_newest_rows(all_rows, self._row_limit)
         self._fault_log.record_value_faults(self._path, self._cleaned.faults)

@@ -59,8 +59,13 @@ def _convert_to_second_pass(time: float, time_zone: tzinfo) -> float:
     return convert_to_datetime(time).astimezone(time_zone).replace(fold=1).timestamp()
 
 
-def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool_]:
-    """Return which of `times`, in the order of measurement, contradict the last row's clock."""
+def find_misdated_rows(
+    times: _Times, interval: float | None, known_interval: float | None = None
+) -> NDArray[np.bool_]:
+    """Return which of `times`, in the order of measurement, contradict the last row's clock.
+
+    `known_interval` is that of the rows that a device has stored.
+    """
     is_misdated = np.zeros(len(times), bool)
     steps, sorted_times = np.diff(times), np.sort(times, kind="stable")
     gaps = np.diff(sorted_times)
@@ -70,9 +75,10 @@ def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool
         typical_step = float(np.median(steps))
         gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
         step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
-        if gap_share < min(step_share, _MINIMUM_REGULAR_SHARE) and is_confirmed(
-            times, typical_step
-        ):
+        is_uneven = gap_share < min(step_share, _MINIMUM_REGULAR_SHARE)
+        # Opposite phases give even gaps, as two pollers that take turns do at half the interval.
+        is_known = not interval and np.isclose(typical_step, known_interval or 0, _JITTER_SHARE)
+        if (is_uneven or is_known) and is_confirmed(times, typical_step):
             typical_gap = max(typical_gap, typical_step)
         if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
             # A run that only continues a misdated one is misdated too.

@@ -56,6 +56,7 @@ class TelemetryFile(Diagnostics):
             return
         # An earlier row can have moved to its grid by half an interval.
         known_time -= (interval or known_interval or 0) / 2
+        self._known_interval = known_interval
         ordered = self._order_rows(parser, self._select_series(parser, known_time), limit_seconds)
         all_samples = self._drop_isolated_rows(ordered)
         samples = _select_last_seconds(all_samples, limit_seconds)
@@ -113,13 +114,17 @@ class TelemetryFile(Diagnostics):
 
     def _order_rows(self, parser: SampleParser, samples: Samples, limit_seconds: float) -> Samples:
         """Sort `samples`, without misdated rows. Of rows with the same time, the last counts."""
+        if (has_target := ~np.isnan(samples["values"][:, 0])).any():
+            self.last_written_time = float(samples["time"][-1 - has_target[::-1].argmax()])
         if not (is_sorted := (np.diff(samples["time"]) > 0).all()):
             is_only_series = len(samples) == sum(map(len, parser.batches))
             samples = self._drop_repeated_rows(samples)
             if is_only_series and self.repeated_row_count > _MAXIMUM_KEPT_COPY_COUNT:
                 # A follower reads all rows again whenever its file is replaced.
                 parser.batches = [self._orient_last_file(samples)]
-        is_misdated = chronology.find_misdated_rows(samples["time"], self._options.interval_seconds)
+        is_misdated = chronology.find_misdated_rows(
+            samples["time"], self._options.interval_seconds, self._known_interval
+        )
         if count := is_misdated.sum():
             later_count = is_misdated[::-1].argmax()
             cause = (
@@ -140,8 +145,6 @@ class TelemetryFile(Diagnostics):
                 kept_samples = _remove_rows(samples, is_misdated & ~is_distant)
                 parser.batches = [self._orient_last_file(kept_samples)]
             samples = _remove_rows(samples, is_misdated)
-        if (has_target := ~np.isnan(samples["values"][:, 0])).any():
-            self.last_written_time = float(samples["time"][-1 - has_target[::-1].argmax()])
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")

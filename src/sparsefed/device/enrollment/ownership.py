@@ -19,7 +19,7 @@ from sparsefed.protocol.messages import compute_digest
 
 _OWNER_FILE_NAME = "owner"
 _UNIT_FILE_NAME = "unit"
-_TELEMETRY_FILE_NAMES = {"history", "surges"}
+_TELEMETRY_FILE_NAMES = {"current-row", "history", "surges"}
 # Bytes count across enrollments. The last four are here only if the enrollment is read-only.
 _KEPT_FILE_NAMES = {
     METER_FILE_NAME,
