@@ -31,4 +31,5 @@ Models that tested 0.3.0 and the later fixes left these leads. All runs used rea
 | A backup from an outdated directory ends the alert | [Fixed](bug-backup-from-outdated-directory.md) |
 | A restore fails below about 2 Mbit/s | [Fixed](bug-restore-fails-on-slow-link.md) |
 | `init --from` refuses an old budget | [Fixed](bug-move-refuses-old-budget.md). A budget that the planner cannot plan still needs an edit of `cluster.toml` |
+| `backup` of 0.2.0 shows a traceback on an upgraded cluster | Reproduced, and equally with a node of the released 0.3.0. It exits with 1 and writes no file. The released command cannot decode the optimizer `kronecker` in the control record, which a backup must hold unchanged. The upgrade procedure replaces the commands before the next backup |
 | `status` names no unfinished `remove-node` | True by reading, and not changed. No document promises it, and the interrupted command does not exit with 0 |

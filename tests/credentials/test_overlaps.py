@@ -6,13 +6,18 @@ from contextlib import ExitStack
 
 import pytest
 
+from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, create_operator_client
 from sparsefed.cluster.config.credential_files import encode_secrets, read_secrets
 from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret
 from sparsefed.coordinator.state import cluster_secrets
 from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.errors import InputError
-from sparsefed.operations.access.messages import CLUSTER_SECRET_PATH, SecretRotation
+from sparsefed.operations.access.messages import (
+    CLUSTER_SECRET_PATH,
+    REVOKE_TOKEN_PATH,
+    SecretRotation,
+)
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.credential_agents import exchange_secret, send_check_in
 from tests.support.devices.device_processes import SPARSEFED
@@ -150,3 +155,34 @@ def test_rotation_with_a_fallback_token_does_not_reopen_a_closed_overlap(cluster
         pytest.raises(InputError, match="another command has changed"),
     ):
         rotate_cluster_secret(cluster.config, rotation, [cluster.config.load_operator_token()])
+
+
+def test_rotation_whose_token_is_revoked_does_not_reopen_a_closed_overlap(cluster, monkeypatch):
+    rotation = SecretRotation(secrets.token_bytes(32), 30 * 86_400, is_exposed=True)
+    operator_token = cluster.config.load_operator_token()
+    named_token = cluster.read_output("token", "create", "--name=vera", "--role=operator")
+    monkeypatch.setenv(TOKEN_VARIABLE, named_token)
+
+    def close_overlap_and_revoke_token():
+        request = SecretRotation(rotation.secret, 0, is_overlap_only=True)
+        with create_operator_client(cluster.config, token=operator_token) as client:
+            client.request("PUT", CLUSTER_SECRET_PATH, request, object)
+            client.request("POST", REVOKE_TOKEN_PATH, "vera", object)
+
+    with (
+        lose_response(f"PUT {CLUSTER_SECRET_PATH}", close_overlap_and_revoke_token),
+        pytest.raises(InputError, match="another command has changed"),
+    ):
+        rotate_cluster_secret(cluster.config, rotation, [operator_token])
+
+
+@pytest.mark.parametrize("is_exposed", [False, True])
+def test_closed_overlap_is_reported_without_advice_to_close_it(cluster, is_exposed):
+    rotation = SecretRotation(secrets.token_bytes(32), 86_400, is_exposed=is_exposed)
+    rotate_cluster_secret(cluster.config, rotation)
+
+    output = rotate_secret(cluster, "--overlap-only", "--overlap-days=0")
+
+    assert "until" not in output
+    assert "--overlap-days 0" not in output
+    assert "No old secret can be exchanged" in output

@@ -94,18 +94,19 @@ class OperatorClient:
         return OperatorClient(self._addresses[index:] + self._addresses[:index], *self._options)
 
     @contextmanager
-    def order_changes(self) -> Iterator[dict[str, str]]:
+    def order_changes(self, headers: dict[str, str] | None = None) -> Iterator[dict[str, str]]:
         """Make each change in the block fail after a conflicting one since the block's start.
 
-        Yield the headers of those requests.
+        Yield the headers of those requests. `headers` continues the block that has yielded them.
         """
         if self._change_headers is not None:
             yield self._change_headers
             return
-        headers = {}
-        with suppress(UnknownRouteError):  # The node has a release before 0.3.1.
-            content = self._connection.send("GET", LAST_CHANGE_PATH, None, _TIMEOUT_SECONDS)
-            headers[LAST_CHANGE_HEADER] = msgspec.json.decode(content, type=str)
+        if headers is None:
+            headers = {}
+            with suppress(UnknownRouteError):  # The node has a release before 0.3.1.
+                content = self._connection.send("GET", LAST_CHANGE_PATH, None, _TIMEOUT_SECONDS)
+                headers[LAST_CHANGE_HEADER] = msgspec.json.decode(content, type=str)
         self._change_headers = headers
         try:
             yield headers

@@ -25,6 +25,9 @@ and is refused. Give it the files of a repeated 'enroll', or erase the removed n
 _KEYLESS_ADMISSION = """\
 Until then, the old secret alone opens a device with neither key, also for a removed node's files.
 To end that, run 'sparsefed rotate cluster-secret --overlap-only --overlap-days 0'."""
+_CLOSED_OVERLAP_NOTICE = """\
+No old secret can be exchanged any more. A device that still has one needs its factory key, or the
+files of a repeated 'enroll'."""
 
 print_progress = partial(print, flush=True)
 
@@ -119,6 +122,9 @@ def _apply_secret_rotation(
     config: ClusterConfig, rotation: SecretRotation, fallback_tokens: Sequence[str] = ()
 ) -> None:
     *earlier, last = rotate_cluster_secret(config, rotation, fallback_tokens).retired
+    if not rotation.overlap_seconds:
+        print(_CLOSED_OVERLAP_NOTICE)
+        return
     end_text = f"{datetime.fromtimestamp(last.expiry_time, UTC):%Y-%m-%d %H:%M:%S} UTC"
     if last.is_exposed:
         print(f"Each device gets its new secret with its renewal key, until {end_text},")

@@ -70,12 +70,17 @@ def _send_change(
 ) -> Response:
     """Use `fallback_tokens` if the default one is refused: a rotation may have replaced it."""
     errors = []
+    # An attempt may take effect before its token is refused, so the next one is no new change.
+    headers = None
     for token in (None, *fallback_tokens):
         try:
-            with create_operator_client(config, token=token) as client:
+            with (
+                create_operator_client(config, token=token) as client,
+                client.order_changes(headers) as headers,
+            ):
                 return client.request("PUT", path, body, response_type)
         except ChangeConflictError:
-            raise  # Another client's request would undo the later change.
+            raise  # The token was accepted.
         except InputError as error:
             errors.append(error)
     raise errors[0]
