@@ -10,7 +10,7 @@ and `provision` registered the revoked unit's factory key without a notice.
 **Fix.** Both match by ID if a key is missing. Such an ID without a record gets a revoked one, and its row's key is revoked too.
 
 **Cost.** `enroll` makes one more request, and fails for a corrupt file in `revocations/`. A later replacement of that device
-must be repeated before its row is provisioned; otherwise its key needs `replace-device`. A request to the API without
-`revoked_ids` still enrolls the ID, with a new secret.
+must be repeated before its row is provisioned; otherwise its key needs `replace-device`. The API had
+[the same bug](bug-api-ignores-recorded-revocations.md).
 
 **Test.** `test_revoked_device_without_a_key_that_the_backup_lacks_stays_revoked`.

@@ -14,6 +14,4 @@ by device ID, so the row of a replacement hid that of the unit before it.
 `enroll` and `provision` also read only the last file. They now refuse a second one
 (`test_second_inventory_is_refused_where_only_one_is_read`).
 
-**Open.** `restore --revoke ID` cannot revoke a key that was registered after the backup. If the ID is then enrolled again, a
-repeated `provision` gives it the old unit's key. Nothing that survives has that key, so the row equals that of a new unit.
-`test_unknown_key_of_a_revoked_device_does_not_take_over_its_replacement` is expected to fail.
+A key that is newer than the backup has [its own file](bug-restore-misses-newer-factory-key.md).

@@ -140,7 +140,8 @@ def test_revocation_does_not_hit_a_device_that_gets_its_number_after_a_restore(c
     cluster.enroll([("b", "Oslo", 128)])
     cluster.read_output("revoke", "--device=b")
     restore_backup(cluster, path)
-    cluster.enroll([("b", "Oslo", 128)])
+    (successor,) = cluster.client.enroll_devices([("b", "Oslo", 128)], replace_revoked=True)
+    assert successor.device_number == 1
     cluster.read_output("backup", "--output", path)
 
     restore_backup(cluster, path)
@@ -207,7 +208,8 @@ def test_revocation_by_a_restore_reaches_the_nodes_directories(cluster, tmp_path
     )
     lose_all_disks(cluster)
     assert main(["restore", str(path), "--revoke=a", f"--config={own}"]) == 0
-    assert len(decode_pages(cluster.client.list_revocation_pages())) == 1
+    revocations = decode_pages(cluster.client.list_revocation_pages())
+    assert [item.device_id for item in revocations if not item.has_unknown_key] == ["a"]
     wait_until(lambda: load_pages(cluster.config))
 
     restore_backup(cluster, path)
@@ -449,7 +451,6 @@ def test_delayed_row_does_not_revive_the_key_of_a_skipped_row(cluster):
     assert list_valid_devices(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-revocation-lists-drop-units.md")
 def test_unknown_key_of_a_revoked_device_does_not_take_over_its_replacement(cluster, tmp_path):
     options = "--device=a", "--site=Oslo", "--tier=128", "--output-directory", tmp_path / "a"
     cluster.read_output("enroll", *options)
@@ -471,7 +472,6 @@ def test_second_inventory_is_refused_where_only_one_is_read(command, capsys):
     assert "--inventory: may be given only once" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, reason="only the commands send the recorded revocations")
 def test_api_does_not_enroll_a_revoked_id_that_the_backup_lacks(cluster, tmp_path):
     cluster.read_output("backup", "--output", path := tmp_path / "backup")
     cluster.enroll([("a", "Oslo", 128)])
@@ -481,3 +481,57 @@ def test_api_does_not_enroll_a_revoked_id_that_the_backup_lacks(cluster, tmp_pat
     cluster.client.send_enrollment(EnrollmentRequest([InventoryRow("a", "Oslo", 128)]))
 
     assert list_valid_devices(cluster) == {}
+
+
+def register_key(cluster, device_id, key):
+    """Send a row without the recorded revocations, as the commands of release 0.3.0 do."""
+    rows, digest = [InventoryRow(device_id, "Oslo", 128)], compute_factory_key_digest(key)
+    return cluster.client.send_enrollment(EnrollmentRequest(rows, False, {device_id: digest}))
+
+
+def test_api_revives_a_key_that_the_backup_lacks_only_for_a_new_id(cluster, tmp_path):
+    cluster.enroll([("existing", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    provision_unit(cluster, "later", KEY)
+    cluster.read_output("revoke", "--device=later")
+    restore_backup(cluster, path)
+
+    for device_id in ("existing", "later"):
+        assert register_key(cluster, device_id, KEY).secrets == {}
+    assert register_key(cluster, "new", KEY).reused_key_ids == ["new"]
+    assert list_valid_devices(cluster) == {"existing": None, "new": KEY}
+
+
+def test_api_applies_a_revocation_that_only_the_backup_has(cluster, tmp_path):
+    cluster.enroll([("kept", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    cluster.enroll([("a", "Oslo", 128)])
+    cluster.read_output("revoke", "--device=a")
+    restore_backup(cluster, path)
+    cluster.read_output("backup", "--output", path)
+    cluster.cluster.stop()
+    shutil.rmtree(cluster.config.directory / "revocations")
+    lose_all_disks(cluster)
+    rows = [InventoryRow("a", "Oslo", 128)]
+    cluster.client.send_enrollment(EnrollmentRequest(rows, is_dry_run=True))  # Fills the cache.
+
+    cluster.read_output("restore", path)
+
+    assert cluster.client.send_enrollment(EnrollmentRequest(rows)).secrets == {}
+
+
+def test_only_replace_device_gives_a_key_to_an_id_whose_revoked_key_is_unknown(cluster, tmp_path):
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    replace_unit(cluster, "a", SPARE_KEY)
+    restore_backup(cluster, path, "--revoke=a")
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+    cluster.read_output("backup", "--output", path)
+    restore_backup(cluster, path)
+
+    assert "skipped: 1. See replace-device" in provision_unit(cluster, "a", SPARE_KEY)
+    assert list_valid_devices(cluster) == {"a": None}
+
+    replace_unit(cluster, "a", SPARE_KEY)
+    assert provision_unit(cluster, "a", SPARE_KEY) == ""
+    assert list_valid_devices(cluster) == {"a": SPARE_KEY}

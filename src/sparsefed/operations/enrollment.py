@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, Self
 
 import msgspec
 import structlog
@@ -15,6 +15,7 @@ from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.device_lookup import StoredDevice
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
+    EPOCH_KEY,
     SECRETS_KEY,
     ClusterSecrets,
     DeviceRecord,
@@ -30,7 +31,13 @@ from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
 from sparsefed.operations.registry import (
     change_devices,
 )
-from sparsefed.operations.revocations import create_revocation_puts
+from sparsefed.operations.revocations import (
+    LAST_PAGE_KEY,
+    RevocationIndex,
+    create_revocation_puts,
+    decode_pages,
+    read_pages,
+)
 from sparsefed.protocol.credentials import (
     derive_device_secret,
     generate_enrollment_id,
@@ -38,7 +45,7 @@ from sparsefed.protocol.credentials import (
 )
 from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
-from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataStore
+from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, Entry, MetadataStore
 
 BATCH_SIZE = 1000
 """The devices that always fit one request. Each takes up to two of a transaction's writes."""
@@ -75,11 +82,32 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """The keys of this request that were revoked with any device, maybe before a restore."""
     revoked_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
     """The devices that count as revoked if they have no record, which a restore may have lost."""
+    unknown_key_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
+    """The devices whose key of this request may be that of a unit that a restore has revoked."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
         if len(set(digests.values())) < len(digests):
             raise ValueError("two devices have the same factory key")
+
+    def add_revocations(self, index: RevocationIndex) -> Self:
+        """Return the request with those revocations of `index` that concern its rows."""
+        digests, device_ids = self.factory_key_digests, {row.device_id for row in self.devices}
+        # Keys are compared if both the row and the revocation have one, and else IDs.
+        revoked_ids = {
+            device_id
+            for device_id in device_ids & index.device_ids
+            if device_id not in digests or (device_id, None) in index.units
+        }
+        revoked_key_ids = {device_id for device_id, _ in index.units.intersection(digests.items())}
+        revoked_digests = index.key_digests.intersection(digests.values())
+        return replace(
+            self,
+            revoked_key_ids=self.revoked_key_ids | revoked_key_ids,
+            revoked_key_digests=self.revoked_key_digests | revoked_digests,
+            revoked_ids=self.revoked_ids | revoked_ids,
+            unknown_key_ids=self.unknown_key_ids | (index.unknown_key_ids & device_ids),
+        )
 
     def describe_devices(self) -> dict[str, object]:
         """Return what the request changes, by device ID."""
@@ -182,6 +210,8 @@ class Registrar:
         self._context = context
         # Every enrollment compares the control record, so concurrent ones would only conflict.
         self._lock = asyncio.Lock()
+        self._revocations = RevocationIndex()
+        self._revocation_entries: list[Entry | None] = []
 
     async def enroll(
         self,
@@ -216,7 +246,14 @@ class Registrar:
         self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
     ) -> _EnrollmentResult:
         # The view is read first, so its revision also guards the absence of the IDs.
-        view, (secrets,) = await read_view_with(self._context, [SECRETS_KEY])
+        keys = [SECRETS_KEY, LAST_PAGE_KEY, EPOCH_KEY]
+        view, (secrets, *revocation_entries) = await read_view_with(self._context, keys)
+        # A restore writes the backup's pages without `LAST_PAGE_KEY`, and then starts an epoch.
+        if revocation_entries != self._revocation_entries:
+            pages = await read_pages(metadata)
+            index = await asyncio.to_thread(lambda: RevocationIndex(decode_pages(pages)))
+            self._revocations, self._revocation_entries = index, revocation_entries
+        request = request.add_revocations(self._revocations)
         lookup = self._context.device_lookup
         known, revoked_digests = await asyncio.gather(
             lookup.find_by_ids([row.device_id for row in rows]), self._check_key_holders(request)
@@ -300,6 +337,7 @@ class _EnrollmentBatch:
             return
         was_revoked_with_key = row.device_id in request.revoked_key_ids
         is_key_revoked = was_revoked_with_key or key_digest in self._revoked_digests
+        may_be_revoked_key = key_digest is not None and row.device_id in request.unknown_key_ids
         record = device.record if device and not device.record.revoked else None
         if is_key_revoked and (record is None or record.factory_key_digest != key_digest):
             # Only `replace_units` or a new ID asks for the reuse of a unit. Other rows are old.
@@ -322,7 +360,7 @@ class _EnrollmentBatch:
             self._change_record(device, replace(device.record, revoked=True))
             self._add_new_device(row, key_digest)
             self.replaced_records[device.number] = device.record
-        else:
+        elif not (may_be_revoked_key and device.record.factory_key_digest is None):
             self._add_known_device(row, device, key_digest or device.record.factory_key_digest)
 
     def _add_new_device(

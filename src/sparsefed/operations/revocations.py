@@ -4,7 +4,7 @@ It consists of immutable pages that are named by their hash, so copies merge wit
 It can only deny: no page makes a credential valid.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Literal, Self
 
 import msgspec
@@ -37,10 +37,31 @@ class Revocation(msgspec.Struct, frozen=True):
         """Return the revocation of a unit whose record is lost. No device has its number."""
         return cls(-1, device_id, 0, factory_key_digest)
 
+    @classmethod
+    def from_device_id(cls, device_id: str) -> Self:
+        """Return the revocation of any factory key that `device_id` got after a restored backup."""
+        return cls(-1, device_id, 0, None)
+
+    @property
+    def has_unknown_key(self) -> bool:
+        return self == self.from_device_id(self.device_id)
+
     @property
     def enrollment(self) -> tuple[int, str, int]:
         """The first release had no enrollment IDs, so the number and the ID are part of it."""
         return self.device_number, self.device_id, self.enrollment_id
+
+
+class RevocationIndex:
+    """The device IDs and the factory keys of some revocations."""
+
+    def __init__(self, revocations: Collection[Revocation] = ()) -> None:
+        self.device_ids = frozenset(item.device_id for item in revocations)
+        self.units = frozenset((item.device_id, item.factory_key_digest) for item in revocations)
+        self.key_digests = frozenset(digest for _, digest in self.units if digest)
+        self.unknown_key_ids = frozenset(
+            item.device_id for item in revocations if item.has_unknown_key
+        )
 
 
 class _Page(msgspec.Struct, frozen=True):

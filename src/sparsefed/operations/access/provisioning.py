@@ -17,7 +17,7 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.parallel_requests import send_in_parallel
-from sparsefed.operations.revocations import Revocation
+from sparsefed.operations.revocations import Revocation, RevocationIndex
 from sparsefed.protocol.credentials import (
     BOOTSTRAP_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,
@@ -43,13 +43,7 @@ def provision_devices(
     revocations: Collection[Revocation] = (),
 ) -> ProvisioningResult:
     """Let each row's factory key enroll it. `revocations` include those that a restore has lost."""
-    revoked_key_ids = frozenset(
-        item.device_id
-        for item in revocations
-        if item.factory_key_digest and item.factory_key_digest == key_digests.get(item.device_id)
-    )
-    revoked_digests = frozenset(filter(None, (item.factory_key_digest for item in revocations)))
-    keyless_ids = frozenset(item.device_id for item in revocations if not item.factory_key_digest)
+    index = RevocationIndex(revocations)
     # A row that is already registered is sent too, because it supersedes a delayed request.
     rows = interleave_sites(rows)
     is_large = (
@@ -64,10 +58,7 @@ def provision_devices(
             replace_revoked=replace_units,
             factory_key_digests=digests,
             replace_units=replace_units,
-            revoked_key_ids=revoked_key_ids.intersection(digests),
-            revoked_key_digests=revoked_digests.intersection(digests.values()),
-            revoked_ids=keyless_ids.intersection(digests),
-        )
+        ).add_revocations(index)
 
     requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
     client.check_enrollments(requests)

@@ -24,7 +24,7 @@ class _Units:
         if item.factory_key_digest:
             self.key_digests.add(item.factory_key_digest)
             self._keyed_ids.add(item.device_id)
-        else:
+        elif not item.has_unknown_key:  # The device's record has a revocation of its own.
             self._keyless_ids.add(item.device_id)
 
     def __contains__(self, item: Revocation) -> bool:

@@ -115,7 +115,9 @@ def restore_backup(
     revoked_ids, changes = set(revoked_ids), dict(setting_changes or {})
     keys = sorted(revoked_keys)
     revocations = [*revocations, *itertools.starmap(Revocation.from_factory_key, keys)]
-    index = verify_backup(path, revoked_ids - dict(keys).keys(), report_repair, revocations)
+    keyless_ids = revoked_ids - dict(keys).keys()
+    revocations += map(Revocation.from_device_id, keyless_ids)
+    index = verify_backup(path, keyless_ids, report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
     _check_release(client, header)
     options = [header.backup_id, revoked_ids, changes, *keys]
