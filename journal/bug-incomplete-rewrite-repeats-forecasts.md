@@ -11,13 +11,15 @@ lines, one of them at its start.
 | A file that ended before the newest row revised nothing, so one different value made it a backward clock step | It is an incomplete version if it is sorted, ends with a copy, and repeats more changes of value than it has different rows. Idle rows are no evidence |
 | In a file that is newest first, a revised row directly after the part already read counted as the last row | The rows already read from that file count too |
 | Only the last 256 bytes, or the last appended line, showed a rewrite. A revision of equal length before them was missed until a restart, which then read other values | The last 16,384 bytes are compared |
+| After a restart in the rewrite, a revised row was new because the history had another value | The rule for an incomplete version also applies to the stored rows |
 
 **Failed attempt.** Judging each poll by itself failed in files of over 500 rows, whose copies are discarded. The result now
 holds for the rest of the file.
 
 **What stays.** A poll that ends exactly at a revised row repeats its line, as in 0.3.0. A store that is keyed by time, and
 exported up to the present, gives the same file after a backward clock step, and then that row needs its forecast. A poll within
-the first few rows of a version can have too few copies. A revision of equal length over 16,384 bytes before the end is read at
+the first few rows of a version can have too few copies. After a restart in a rewrite, each poll before its end
+forecasts the last row so far, as a start does, and may count it again. A revision of equal length over 16,384 bytes before the end is read at
 the next start or rename: noticing it would take a read of the whole file for each appended row.
 
 **Cost.** 16 kB of memory, and a read of that size at each poll.

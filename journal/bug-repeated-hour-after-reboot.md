@@ -14,3 +14,8 @@ began early in the first pass, the rows are read as the first pass until 03:00: 
 **Cost.** None.
 
 **Test.** `test_reboot_in_a_repeated_hour_keeps_the_timestamps`.
+
+**A file without earlier rows.** Rows from 02:00 to 02:55 are the same text in both passes, and no option selects one. An error
+would end each agent that starts with such a file. They are read as the first pass, and a note now says so
+(`test_file_within_the_repeated_hour_has_a_note`). The time of writing cannot decide an hourly row either: at the second 02:00, a
+collector writes `02:00` for the hour that has ended, or for the present.

@@ -71,6 +71,20 @@ def test_idle_rows_of_a_new_file_with_an_earlier_clock_are_no_rewrite(tmp_path):
         assert device.poll() == [time]
 
 
+@pytest.mark.parametrize("stop_index", [0, 100, -20])
+def test_rewrite_that_continues_after_a_restart_repeats_no_forecast(tmp_path, stop_index):
+    device = AccessPoint(tmp_path)
+    device.host.save_state()
+    rows = revise_and_add_row(device, 5)
+    write_rows(device, rows[:stop_index])
+    device.start_agent()
+    write_rows(device, rows)
+    assert device.poll() == [device.time]
+    assert get_loads(device) == list(device.loads.values())
+    device.add_rows(7)
+    assert device.get_counts().minute_count == 5 * (9 - CONFIG.horizon_steps)
+
+
 @pytest.mark.xfail(strict=True, reason="a backward clock step gives the same file")
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_rewrite_that_pauses_at_the_revised_row_repeats_no_forecast(tmp_path, is_restarted):

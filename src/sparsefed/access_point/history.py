@@ -94,6 +94,17 @@ class TelemetryHistory:
         is_stored = np.isclose(self._align_rows(telemetry, 0), values, _RELATIVE_TOLERANCE)
         return np.flatnonzero(~(is_stored | np.isnan(values)).all(axis=1))
 
+    def find_revised_rows(self, telemetry: Telemetry, rows: Rows) -> Rows:
+        """Return those of the sorted `rows` that are stored, if `rows` are an export of the past.
+
+        They then repeat more changes of the stored target than they have different values.
+        """
+        stored, target = self._align_rows(telemetry, 0)[rows, 0], telemetry.values[rows, 0]
+        is_copy = stored == target
+        is_revised = ~np.isnan(stored) & (rows < rows.max(initial=-1, where=is_copy))
+        is_export = np.count_nonzero(np.diff(target[is_copy])) > np.sum(is_revised & ~is_copy)
+        return rows.compress(is_revised & is_export)
+
     def save_rows(self, telemetry: Telemetry, minimum_seconds: float) -> None:
         """Store the new rows of `telemetry`, if they cover at least `minimum_seconds`."""
         indices = self.find_new_rows(telemetry)

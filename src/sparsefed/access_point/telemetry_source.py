@@ -132,6 +132,7 @@ class TelemetrySource:
         times = self._follower.new_times
         indices, earlier = rows.find_nearest_rows(times), self._recent_rows
         is_new = np.isin(indices, self._history.find_new_rows(rows))
+        is_new &= ~np.isin(indices, self._history.find_revised_rows(rows, indices[indices >= 0]))
         if earlier.row_count and len(times):
             # The history may have a similar value: of a partial row, or from before a clock step.
             earlier_indices = earlier.find_nearest_rows(times)

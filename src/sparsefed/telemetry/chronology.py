@@ -55,6 +55,12 @@ def _assign_passes(times: _Times, time_zone: tzinfo, known_time: float) -> None:
             times[row] = time
 
 
+def is_within_first_pass(times: _Times, time_zone: tzinfo) -> bool:
+    """Return whether all `times` recur at the end of daylight saving time."""
+    first, last = times.min(), times.max()
+    return all(_convert_to_second_pass(time, time_zone) > last + 1 for time in (first, last))
+
+
 def _convert_to_second_pass(time: float, time_zone: tzinfo) -> float:
     return convert_to_datetime(time).astimezone(time_zone).replace(fold=1).timestamp()
 

@@ -128,6 +128,12 @@ def infer_date_order(
     if not any(needs_date_order(split_date(cell)) for cell in cells[:3]):
         return None
     row_dates = list(filter(needs_date_order, map(split_date, cells)))
+    # No format writes a year with one digit. A few such dates may be truncated.
+    short_count = sum(len(fields[2]) == 1 for fields in row_dates)
+    if short_count > _MAXIMUM_CORRUPT_SHARE * len(row_dates) and all(
+        len(fields[0]) == 2 for fields in row_dates
+    ):
+        return "year_first"
     dates = set(row_dates) - _find_doubtful_dates(row_dates)
     readings = {order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)}
     # Most forms that start with the year are padded numbers. The others need consecutive days.

@@ -94,6 +94,11 @@ class TelemetryFile(Diagnostics):
             if zone != "UTC":
                 samples, count = samples.copy(), _count_joined_rows(samples)
                 samples["time"][count:] = resolve_times(samples[count:], samples[:count])
+                if chronology.is_within_first_pass(samples["time"], load_time_zone(zone)):
+                    self.notes.add(
+                        "All rows are in the hour that the end of daylight saving time repeats, "
+                        "and are read as its first pass. For the second, write UTC offsets."
+                    )
         return samples
 
     def _resolve_times(
@@ -227,6 +232,12 @@ class TelemetryFile(Diagnostics):
             self.notes.add(
                 f"From {_describe_row(samples, first)} on, the interval is {interval:g} s instead "
                 f"of {other_interval:g} s. All rows are read at {interval:g} s (interval_seconds)."
+            )
+        elif len(close_rows := np.flatnonzero(np.diff(times) < interval / 2) + 1):
+            self.notes.add(
+                f"{len(close_rows):,} of the rows, from {_describe_row(samples, close_rows[0])} "
+                "on, follow another within half an interval. Rows that share a grid row are "
+                "averaged. If they belong to another series, set row_filter."
             )
         if not time_grid.is_regular(times, interval):
             self.report_fault(

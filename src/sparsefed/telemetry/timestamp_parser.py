@@ -73,6 +73,8 @@ class TimestampParser:
         if self._date_order is None and (date_order := infer_date_order(cells, _split_date)):
             self._date_order = date_order
             self._diagnostics.notes.add(f"Dates are read as {date_order} (date_order).")
+        elif self._date_order is None and needs_date_order(_split_date(cells[0])):
+            self._diagnostics.notes.add("Dates are read with the year last (date_order).")
         times = np.full(len(cells), np.nan)
         for row, cell in enumerate(cells):
             try:
