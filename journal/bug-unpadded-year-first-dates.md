@@ -14,7 +14,9 @@ with one day of such dates has no such evidence, and is read with the year last 
 **Cost.** Monthly rows of several years, such as `01-Jan-25`, can now be ambiguous.
 
 **One day.** No format writes a year with one digit, so `26/1/5` and `26-Jan-5` are now read with the year first
-(`test_year_of_one_day_has_two_digits_and_a_note`). They had been read as 2005.
+(`test_year_of_one_day_has_two_digits_and_a_note`). They had been read as 2005. In the first version, one truncated line, `21-Oct-2`,
+changed the order of a followed file. Only a file's first rows count now, and only with a time of day
+(`test_damaged_year_does_not_change_the_date_order`).
 
 **What stays.** One day of `26-Oct-21` is a spreadsheet's export of 26 October 2021, and also a year-first one of 21 October 2026.
 The same holds for `26/1/15`. The files are equal, and an error would refuse the common form, which 0.3.0 reads, and end an agent

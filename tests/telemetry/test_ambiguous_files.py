@@ -1,9 +1,11 @@
 """Files with two readings, of which ordinary exports need one. A note names the assumption."""
 
+from contextlib import closing
 from datetime import UTC, datetime
 
 import pytest
 
+from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import inspect_telemetry
 
@@ -53,3 +55,17 @@ def test_averaged_row_of_another_series_has_a_note(inspect_lines):
 def test_file_within_the_repeated_hour_has_a_note(inspect_lines, hours):
     notes = inspect_lines(format_day("2026-10-25", hours), time_zone="Europe/Berlin").notes
     assert any("first pass" in note for note in notes) == (hours == [2])
+
+
+@pytest.mark.parametrize(
+    ("row_count", "damaged_line"),
+    [(0, "21-Oct-2"), (2, "21-Oct-2"), (6, "21-Oct-2"), (6, "21-Oct-2 11:00,3")],
+)
+def test_damaged_year_does_not_change_the_date_order(tmp_path, row_count, damaged_line):
+    lines, path = format_day("21-Oct-26"), tmp_path / "export.csv"
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        for line in ["time,load", *lines[:row_count], damaged_line, *lines[row_count:]]:
+            with path.open("a") as file:
+                print(line, file=file)
+            telemetry = follower.poll()
+    assert telemetry.end_time == datetime(2026, 10, 21, 11, 30, tzinfo=UTC).timestamp()

@@ -121,18 +121,25 @@ def _list_plausible_orders(
     return [order for order in readings if order == best_order or is_plausible(order)]
 
 
-def infer_date_order(
+def _have_one_digit_days(
     cells: Sequence[str], split_date: Callable[[str], tuple[str, ...]]
+) -> bool:
+    """Return whether many dates end with a field of one digit, which is a year in no format."""
+    # A date without a time of day may be truncated.
+    dates = list(filter(needs_date_order, (split_date(cell) for cell in cells if ":" in cell)))
+    count = sum(len(fields[2]) == 1 for fields in dates)
+    has_years = all(len(fields[0]) == 2 for fields in dates)
+    return has_years and count > _MAXIMUM_CORRUPT_SHARE * len(cells)
+
+
+def infer_date_order(
+    cells: Sequence[str], split_date: Callable[[str], tuple[str, ...]], has_earlier_rows: bool
 ) -> DateOrder | None:
     """Return the order with more consecutive days, or else more valid dates or fewer years."""
     if not any(needs_date_order(split_date(cell)) for cell in cells[:3]):
         return None
     row_dates = list(filter(needs_date_order, map(split_date, cells)))
-    # No format writes a year with one digit. A few such dates may be truncated.
-    short_count = sum(len(fields[2]) == 1 for fields in row_dates)
-    if short_count > _MAXIMUM_CORRUPT_SHARE * len(row_dates) and all(
-        len(fields[0]) == 2 for fields in row_dates
-    ):
+    if not has_earlier_rows and _have_one_digit_days(cells, split_date):
         return "year_first"
     dates = set(row_dates) - _find_doubtful_dates(row_dates)
     readings = {order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)}

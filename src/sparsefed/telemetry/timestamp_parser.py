@@ -52,7 +52,7 @@ class TimestampParser:
         self._date_order, self._numeric_format = options.date_order, options.timestamp_format
         self._time_zone, self._diagnostics = load_time_zone(options.time_zone), diagnostics
         self._has_ranges: bool | None = None
-        self._has_text_times = False
+        self._has_text_times = self._has_earlier_rows = False
         self.has_local_times = False
         """Whether a timestamp had no offset, so that `ReadOptions.time_zone` applied."""
 
@@ -70,11 +70,14 @@ class TimestampParser:
             if ((times >= _PLAIN_UNIX_SECONDS[0]) & (times < _PLAIN_UNIX_SECONDS[1])).all():
                 return times.round(3)
 
-        if self._date_order is None and (date_order := infer_date_order(cells, _split_date)):
+        if self._date_order is None and (
+            date_order := infer_date_order(cells, _split_date, self._has_earlier_rows)
+        ):
             self._date_order = date_order
             self._diagnostics.notes.add(f"Dates are read as {date_order} (date_order).")
         elif self._date_order is None and needs_date_order(_split_date(cells[0])):
             self._diagnostics.notes.add("Dates are read with the year last (date_order).")
+        self._has_earlier_rows = True
         times = np.full(len(cells), np.nan)
         for row, cell in enumerate(cells):
             try:
