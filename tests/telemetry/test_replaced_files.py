@@ -1,7 +1,6 @@
 """A firmware that writes an export of its newest rows again at each row."""
 
 import math
-import tracemalloc
 from contextlib import closing
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
@@ -124,27 +123,6 @@ def test_rotation_beside_the_repeated_hour_misdates_no_row(
         telemetry = follower.poll()
         np.testing.assert_array_equal(telemetry.timestamps, times[:stop])
         np.testing.assert_array_equal(telemetry.values[:, 0], [load for _, load in rows[:stop]])
-
-
-@pytest.mark.xfail(strict=True, reason="both versions are in memory during a poll")
-def test_replacement_fits_the_spare_memory_of_the_smallest_tier(path):
-    columns = [f"c{index}" for index in range(10)]
-    header = ",".join(["timestamp", *columns]) + "\n"
-    lines = [f"{ORDINARY_TIME + 300 * row:.0f}{f',{row % 7}.25' * 10}\n" for row in range(8_066)]
-    path.write_text("".join([header, *lines[:-2]]))
-    peak_sizes = []
-    tracemalloc.start()
-    try:
-        with closing(TelemetryFollower(path, columns)) as follower:
-            follower.start()
-            for new_lines in (lines[:-1], lines[2:]):
-                path.write_text("".join([header, *new_lines]))
-                tracemalloc.reset_peak()
-                follower.poll()
-                peak_sizes.append(tracemalloc.get_traced_memory()[1])
-    finally:
-        tracemalloc.stop()
-    assert peak_sizes[1] - peak_sizes[0] < 700_000  # With appended rows, the agent takes 63.3 MB.
 
 
 @pytest.mark.xfail(strict=True, reason="the other history gives the same files")

@@ -117,8 +117,14 @@ def _drop_revised_rows(
             earlier["values"][earlier_rows[~is_copy]] = file["values"][rows[~is_copy]]
             earlier["is_new"][earlier_rows] = ~is_known
         return earlier
-    file["is_new"][np.isin(times, times[rows[is_known]])] = False
-    return earlier.compress(~np.isin(earlier["time"], times)) if len(rows) else earlier
+    file["is_new"][_mark_members(times, times[rows[is_known]])] = False
+    return earlier.compress(~_mark_members(earlier["time"], times)) if len(rows) else earlier
+
+
+def _mark_members(times: NDArray[np.float64], members: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Like `np.isin`, whose import of `numpy.ma` would exceed the smallest tier's memory."""
+    members = np.sort(members)
+    return members.searchsorted(times, "right") > members.searchsorted(times)
 
 
 def _compare_rows(

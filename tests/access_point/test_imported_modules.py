@@ -1,0 +1,42 @@
+"""Some NumPy functions import `numpy.ma`, which takes the smallest tier's spare memory."""
+
+import subprocess
+import sys
+
+import pytest
+
+SCRIPT = """
+import io, sys
+from pathlib import Path
+from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.device.agent import Agent
+from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.credentials import Credential
+from sparsefed.telemetry.read_options import ReadOptions
+
+path, direction, jitter_seconds = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
+times = [1_800_000_000 + 300 * row + jitter_seconds * (row * row % 3) for row in range(1_003)]
+lines = [f"{time},{10 + row * row % 17}\\n" for row, time in enumerate(times)]
+
+class SimulatedClockHost(ForecastHost):
+    get_uptime = get_wall_time = lambda _: times[start + 999]
+
+manifest = create_manifest(ForecasterConfig(15_000, "load", ("load",)))
+agent = Agent(Credential("ap", 0, 128, b"", (), "", 0, 100_000), manifest, MemoryStorage())
+host, output = None, io.TextIOWrapper(io.BytesIO())
+for start in range(4):
+    path.unlink(missing_ok=True)
+    path.write_text("".join(["timestamp,load\\n", *lines[start : start + 1_000][::direction]]))
+    host = host or SimulatedClockHost(agent, path, ReadOptions(), output)
+    host.poll()
+assert abs(host.source.get_telemetry().end_time - times[-1]) < 10
+assert "numpy.ma" not in sys.modules
+"""
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("jitter_seconds", [0, 2])
+def test_replaced_file_does_not_import_masked_arrays(tmp_path, direction, jitter_seconds):
+    arguments = map(str, [tmp_path / "telemetry.csv", direction, jitter_seconds])
+    subprocess.run([sys.executable, "-c", SCRIPT, *arguments], check=True)
