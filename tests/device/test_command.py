@@ -270,3 +270,10 @@ def test_real_size_agent_stays_within_half_of_the_smallest_tier():
     assert (result["acknowledged"], result["forecast_source"]) == (True, "model")
     assert result["download_bytes"] > 0
     assert result["peak_rss_bytes"] <= 64 << 20
+
+
+@pytest.mark.parametrize("tier", [256, 512])
+def test_real_size_agent_stays_within_half_of_a_larger_tier(tier):
+    result = json.loads(run_command(*SPARSEFED, "bench", "device", "--tier", tier, "--json"))
+    assert result["acknowledged"]
+    assert result["peak_rss_bytes"] <= tier // 2 * 10**6
