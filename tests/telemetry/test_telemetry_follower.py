@@ -415,3 +415,26 @@ def test_last_row_years_ahead_has_the_interval_of_the_earlier_rows(path, followe
     assert list(follower.faults) == [FileFault.WRONG_DATES]
     append_text(path, format_rows(600, 601))
     np.testing.assert_array_equal(poll_loads(follower), range(601))
+
+
+def format_day(date):
+    return HEADER + "".join(f"{date} {hour:02}:00,{hour % 5}\n" for hour in range(24))
+
+
+@pytest.mark.parametrize(("date", "row_count"), [("08/01/2027", 48), ("2027-01-08", 24)])
+def test_file_decides_the_date_order_of_its_predecessor_or_replaces_it(path, date, row_count):
+    path.with_suffix(".csv.1").write_text(format_day("07/01/2027"))
+    path.write_text(format_day(date))
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        telemetry = follower.start()
+    assert (telemetry.row_count, telemetry.end_time) == (row_count, 1_799_449_200)
+
+
+def test_no_row_is_the_average_of_only_its_newer_samples(path):
+    sample_count = MAXIMUM_FOLLOWED_ROW_COUNT + 7
+    path.write_text(HEADER + format_rows(0, sample_count, interval_seconds=10))
+    options = ReadOptions(interval_seconds=300, gauge_columns=("load",))
+    with closing(TelemetryFollower(path, ["load"], options)) as follower:
+        for row in range(sample_count, sample_count + 30, 10):
+            assert set(np.diff(poll_loads(follower)[:-1])) == {30}
+            append_text(path, format_rows(row, row + 10, interval_seconds=10))

@@ -58,12 +58,19 @@ class TelemetryFollower:
         self._telemetry = TelemetryFile(self._parser).telemetry
         self._content_faults: FileFaults = {}
         self._date_message: str | None = None
-        self._has_new_lines = self._has_polled_lines = False
+        self._has_new_lines = self._has_polled_lines = self._is_truncated = False
         with suppress(OSError), closing(LineFollower(Path(f"{path}.1"))) as rotated_lines:
             self._read_lines(rotated_lines)
         self._parser.file_index += reverse_newest_first(self._parser)
         self._clear_line_faults()
-        if self._parser.diagnostics.faults:  # The format may have been corrected since.
+        if self._parser.diagnostics.faults.keys() == {FileFault.AMBIGUOUS}:
+            with suppress(OSError):  # `path` can resolve the ambiguity.
+                self._read_lines(self._lines)
+            is_usable = FileFault.AMBIGUOUS not in self._parser.diagnostics.faults
+        else:
+            is_usable = not self._parser.diagnostics.faults
+        if not is_usable:  # The format may have been corrected since.
+            self._lines.close()
             self._parser = SampleParser(columns, options)
 
     def start(self) -> Telemetry:
@@ -109,6 +116,7 @@ class TelemetryFollower:
                 is_one_file = samples["file_index"][0] == samples["file_index"][-1]
                 is_reversed = is_one_file and is_newest_first(samples["time"])
                 self._parser.batches = [samples[:-excess] if is_reversed else samples[excess:]]
+                self._is_truncated = True
         if has_discarded:
             self._discard_expired_samples()
 
@@ -128,6 +136,9 @@ class TelemetryFollower:
         self._clear_line_faults()
         if file.telemetry.row_count:
             self._telemetry, self.new_times = file.telemetry, file.new_times
+            if self._is_truncated and file.row_count > _count_observed_rows(file.telemetry) > 1:
+                # The oldest row can be the average of only some of its samples.
+                self._telemetry = file.telemetry.select_newest_rows(file.telemetry.row_count - 1)
             self.known_time = file.telemetry.end_time
             self.last_written_time = file.last_written_time
             for samples in self._parser.batches:
@@ -162,6 +173,10 @@ class TelemetryFollower:
                 gap_seconds = _MINIMUM_EXPORT_GAP_ROW_COUNT * usual_step if is_reading else math.inf
                 is_kept |= _find_export_boundaries(samples["time"], gap_seconds)
             self._parser.batches = [samples.compress(is_kept)]
+
+
+def _count_observed_rows(telemetry: Telemetry) -> int:
+    return int(np.count_nonzero(np.isfinite(telemetry.values).any(axis=1)))
 
 
 def _find_export_boundaries(times: NDArray[np.float64], gap_seconds: float) -> NDArray[np.bool_]:

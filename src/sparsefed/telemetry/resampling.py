@@ -80,7 +80,12 @@ class TelemetryFile(Diagnostics):
         resolve_times = partial(self._resolve_times, parser, known_time)
         self._direction = join_replaced_files(parser, resolve_times)
         samples = self._orient_last_file(parser.batches[0])
-        if series := parser.labels.find_first_series(samples["time"], samples["labels"]):
+        # Labels in different passes of a repeated hour are not concurrent.
+        times = samples["time"]
+        if parser.timestamps.has_local_times and samples["labels"].any():
+            count = _count_joined_rows(samples)
+            times = np.concatenate([times[:count], resolve_times(samples[count:], samples[:count])])
+        if series := parser.labels.find_first_series(times, samples["labels"]):
             self.report_fault(
                 "the file holds several series for the same period; split it, or select one with "
                 f"row_filter, such as {','.join(series)[:200]!r}. If that column is the state "

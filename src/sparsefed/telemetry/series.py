@@ -11,6 +11,7 @@ from sparsefed.units import SECONDS_PER_DAY
 LABEL_COLUMN_COUNT = 8
 _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
+_MINIMUM_SUCCESSOR_ROW_COUNT = 3  # One of two series can end a row and a few seconds later.
 _MINIMUM_COVERAGE = 0.75
 _CHANCE_ROW_COUNT = 4
 _MAXIMUM_CHANCE_LABEL_COUNT = 8  # More rows of one label are not regular by chance.
@@ -55,7 +56,8 @@ class LabelEncoder:
         for all_labels, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
             if self._is_measurement(index) or not all_labels.any():
                 continue
-            times, column = _drop_copies(all_times, all_labels)
+            is_kept = ~_find_stepped_rows(all_times, all_labels)
+            times, column = _drop_copies(all_times[is_kept], all_labels[is_kept])
             counts = np.bincount(column)[:_OTHER_LABEL]
             # A measurement often has the same value twice.
             is_named = index in self._named_indices
@@ -86,6 +88,26 @@ class LabelEncoder:
         return index not in self._named_indices and (
             len(labels) > _MAXIMUM_NUMBER_COUNT or not all(label[-1:].isdigit() for label in labels)
         )
+
+
+def _find_stepped_rows(times: _Times, labels: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    """Mark the rows with which a run of one label overlaps the run that it succeeds.
+
+    A reboot can change a state, such as the channel, and step the clock back. The new label then
+    outlasts the old one after a short overlap, which two series of one period do not.
+    """
+    is_stepped = np.zeros(len(times), np.bool_)
+    bounds = np.concatenate([[0], np.flatnonzero(np.diff(labels)) + 1, [len(times)]])
+    for index in np.flatnonzero(np.diff(bounds)[:-1] > _MAXIMUM_CHANCE_LABEL_COUNT) + 1:
+        start, end = bounds[index : index + 2]
+        run, last_time = times[start:end], times[start - 1]
+        if run[0] >= last_time or np.sum(run > last_time) < _MINIMUM_SUCCESSOR_ROW_COUNT:
+            continue
+        earlier, stepped = times[bounds[index - 1] : start], run[run <= last_time]
+        overlap_count = np.sum((earlier >= stepped.min()) & (earlier <= stepped.max()))
+        if overlap_count <= min(_MINIMUM_COVERAGE * len(earlier), (len(earlier) + len(run)) / 4):
+            is_stepped[start:end] = run <= last_time
+    return is_stepped
 
 
 def _drop_copies(times: _Times, labels: NDArray[np.uint8]) -> tuple[_Times, NDArray[np.uint8]]:
@@ -149,8 +171,13 @@ def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: fl
     gaps = np.diff(np.unique(times))
     if len(short_gaps := gaps[gaps < 0.6 * interval]) < 2 or interval >= interval_limit:
         return False
+    # A reboot shortens a gap too, but its new state lasts, while series take turns.
+    turn_count = np.count_nonzero(np.diff(labels[np.argsort(times, kind="stable")]))
+    label_count = np.count_nonzero(counts)
+    if turn_count < min(_MINIMUM_COVERAGE * (len(labels) - counts.max()), 2 * label_count):
+        return False
     # Each series needs a phase of its own within the interval.
-    has_phases = np.count_nonzero(counts) <= interval / np.median(short_gaps) + 0.5
+    has_phases = label_count <= interval / np.median(short_gaps) + 0.5
     return bool(has_phases and np.all(np.abs(steps - steps.round()) <= 0.2))
 
 

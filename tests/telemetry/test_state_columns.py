@@ -1,0 +1,83 @@
+"""A text or key column that changes at a reboot is a state, not a second series."""
+
+from contextlib import closing
+from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+
+from sparsefed.errors import InputError
+from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.reader import read_telemetry
+
+HEADER = "timestamp,load,channel\n"
+START_TIME = datetime(2026, 10, 24, tzinfo=UTC).timestamp()
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "telemetry.csv"
+
+
+def format_lines(channel, first_seconds, row_count):
+    times = START_TIME + first_seconds + 300 * np.arange(row_count)
+    return [f"{time:.0f},{channel + np.sin(time):.3f},{channel}\n" for time in times]
+
+
+def list_end_times(path, first_lines, later_lines, options):
+    """Return the follower's last timestamp after each of `later_lines`."""
+    path.write_text(HEADER + "".join(first_lines))
+    end_times = []
+    with closing(TelemetryFollower(path, ["load"], options)) as follower:
+        follower.start()
+        with path.open("a", buffering=1) as file:
+            for line in later_lines:
+                file.write(line)
+                end_times.append(follower.poll().end_time)
+    return end_times
+
+
+@pytest.mark.parametrize(("second_gap", "last_channel"), [(100, 100), (170, 36)])
+def test_short_gaps_at_reboots_separate_no_series(path, second_gap, last_channel):
+    last_start = 298 * 300 + 110 + second_gap
+    lines = [*format_lines(36, 0, 200), *format_lines(44, 199 * 300 + 110, 100)]
+    path.write_text(HEADER + "".join([*lines, *format_lines(last_channel, last_start, 60)]))
+    assert read_telemetry(path, ["load"]).values[-60:].round(-1).min() == round(last_channel, -1)
+
+
+@pytest.mark.parametrize("step_seconds", [1_800, 3_600, 86_400])
+@pytest.mark.parametrize("misdated_count", [2, 4, 24])
+def test_late_clock_after_a_reboot_separates_no_series(path, step_seconds, misdated_count):
+    lines = [
+        *format_lines(36, 0, 600),
+        *format_lines(44, 600 * 300 + 37 - step_seconds, misdated_count),
+        *format_lines(44, (600 + misdated_count) * 300 + 37, 100),
+    ]
+    path.write_text(HEADER + "".join(lines))
+    telemetry = read_telemetry(path, ["load"])
+    assert telemetry.row_count == 700 + misdated_count
+    assert telemetry.values[-100:].min() >= 43
+
+
+@pytest.mark.parametrize(("first_row", "row_count"), [(0, 610), (100, 600), (570, 31), (300, 20)])
+def test_series_that_follow_each_other_in_the_file_are_named(path, first_row, row_count):
+    lines = [*format_lines(36, 0, 600), *format_lines(44, first_row * 300 + 2, row_count)]
+    path.write_text(HEADER + "".join(lines))
+    with pytest.raises(InputError, match="channel=36"):
+        read_telemetry(path, ["load"])
+
+
+def test_state_may_change_in_the_repeated_hour(path):
+    zone, times = ZoneInfo("Europe/Berlin"), START_TIME + 300 * np.arange(330)
+    dates = [datetime.fromtimestamp(time, zone) for time in times]
+    lines = [f"{date:%F %T},{20 + np.sin(row):.3f},{date:%Z}\n" for row, date in enumerate(dates)]
+    options = ReadOptions(time_zone=zone.key)
+    assert list_end_times(path, lines[:280], lines[280:], options) == list(times[280:])
+
+
+@pytest.mark.xfail(strict=True, reason="an export with a short second series is the same file")
+def test_rows_of_a_new_state_are_followed_while_the_clock_is_late(path):
+    lines = format_lines(36, 0, 600), format_lines(44, 590 * 300, 4)
+    assert list_end_times(path, *lines, ReadOptions())[-1] == START_TIME + 593 * 300
