@@ -19,9 +19,18 @@ without the rising rows, and left out of that peak. Doing so only for rises thro
 shorten the rises. Of 4,000 other mixtures, 1,000 of them with a unit and a counter, those with a value over 100 times too
 high went from 8 to 1, and none newly broke a bound. A column with 20 consecutive rises costs one more search.
 
-**Open.** Most of the 42 keep a few dozen rows of a day of zeros or Gbit/s. The remaining mixture has three faults in a
-client count, whose day in bit/s is not recognized as a unit even alone. Three such episodes count as recurring load.
+**Three faults hid each other.** A day in bit/s that was not recognized as a unit still raised that peak. The counter stayed, and
+with a spike the three episodes counted as recurring load. Outlying episodes are now left out of the peak too. Of 2,500 mixtures of
+three large faults in one column, 9 instead of 12 keep a value over 100 times too high. None of those or of 2,500 others newly
+breaks a bound. The cleaned rows of the 100 files of `cesnet` are unchanged, at 24 times each. A column with 20 consecutive rises
+costs one more search for outliers.
+
+**Open.** Most of the 42 keep a few dozen rows of a day of zeros or Gbit/s. The 9 have two days in another unit, and fail without
+their counter too. A day is no unit if its range is much wider than that of the other rows.
+
+**Failed attempt.** Without that condition for short spans, all 9 were cleaned. But day-long events on an otherwise idle link have
+the same shape, and were then removed as a unit (`test_recurring_events_on_an_idle_link_are_no_unit`).
 
 **Tests.** The examples of `test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact`,
-`test_day_in_bits_is_removed_beside_a_counter_with_resets`, and, expected to fail,
-`test_three_large_faults_of_one_column_are_removed`.
+`test_day_in_bits_is_removed_beside_a_counter_with_resets`, `test_three_large_faults_of_one_column_are_removed` and, expected to
+fail, `test_two_busy_days_in_bits_are_removed`.

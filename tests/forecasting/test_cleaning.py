@@ -210,6 +210,22 @@ def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(ind
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-weekend-in-another-unit.md")
+def test_two_busy_days_in_bits_are_removed():
+    telemetry, expected = create_telemetry(91, 28), create_telemetry(91, 28).values
+    for start in (5_460, 6_554):
+        inject_fault(telemetry.values, "bits", slice(start, start + ROWS_PER_DAY), 0)
+    values = clean_telemetry(telemetry).telemetry.values
+    assert np.nanmax(values[:, 0]) <= 100 * expected[:, 0].max()
+
+
+def test_recurring_events_on_an_idle_link_are_no_unit():
+    load = np.random.default_rng(0).lognormal(np.log(0.002), 0.3, 28 * ROWS_PER_DAY)
+    profile = 1_000 * 100 ** np.sin(np.linspace(0, np.pi, ROWS_PER_DAY)) ** 2
+    for day in (3, 12, 22):
+        load[day * ROWS_PER_DAY : (day + 1) * ROWS_PER_DAY] *= profile
+    assert clean_telemetry(create_single_column(load)).faults == ()
+
+
 def test_three_large_faults_of_one_column_are_removed():
     telemetry, expected = create_telemetry(9, 28), create_telemetry(9, 28).values
     faults = (843, "bits"), (5_209, "counter_with_resets"), (6_549, "wrapped_difference")

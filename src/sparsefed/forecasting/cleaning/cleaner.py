@@ -142,12 +142,15 @@ def _remove_constant_runs(column: Floats, constant_runs: _RunsByKind) -> _Findin
 def _remove_counter_runs(column: Floats, features: list[Floats], rows_per_day: int) -> _Findings:
     rows, values = _select_nonzero(column)
     if rises := [rows[start:stop] for start, stop in find_rising_runs(values)]:
-        # A counter and a span in another unit hide each other, so that span is found first,
-        # without the rows that may be a counter.
+        # A counter and a span in another unit, or an outlier, hide each other. So those are found
+        # first, without the rows that may be a counter.
         others = column.copy()
         others[np.concatenate(rises)] = np.nan
         for _, span in _convert_units(others, features, rows_per_day):
             rows = np.setdiff1d(rows, span[np.isnan(others[span])])
+        was_observed = ~np.isnan(others)
+        bound_outliers(others, rows_per_day)
+        rows = rows[~(was_observed & np.isnan(others))[rows]]
         values = column.take(rows)
     for start, stop in find_counter_runs(values, rows, rows_per_day):
         if stop < len(rows) or column[-1] == 0:
