@@ -1,9 +1,11 @@
 """A TCP connection whose every packet is charged to the wire meter. It needs Linux 5.4 or later."""
 
 import errno
+import os
 import socket
 import struct
 import time
+import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -50,6 +52,17 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _TCP_ESTABLISHED, _TCP_FIN_WAIT2, _TCP_CLOSE, _TCP_CLOSE_WAIT, _TCP_LAST_ACK = 1, 5, 7, 8, 9
 _CLOSE_POLL_SECONDS = 0.01
 _UNREACHABLE_ERRORS = (errno.ENETDOWN, errno.ENETUNREACH, errno.EHOSTUNREACH)
+
+_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def _close_inherited_sockets() -> None:
+    """A trainer's forked worker would keep a closed connection retransmitting, unmetered."""
+    for inherited_socket in _sockets:
+        inherited_socket.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_sockets)
 
 
 class Timeouts(NamedTuple):
@@ -115,6 +128,7 @@ class MeteredSocket:
                 "cannot be counted; training needs Linux 5.4 or later, without user-mode emulation"
             )
         self._socket = raw_socket
+        _sockets.add(raw_socket)
         self._meter = meter
         self.timeouts = timeouts
         self._host = host

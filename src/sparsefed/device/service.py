@@ -72,6 +72,7 @@ def open_agent(
             f"{enrollment_directory} has no {CREDENTIAL_FILE_NAME}; create it with sparsefed "
             f"enroll, or {BOOTSTRAP_FILE_NAME} with sparsefed provision"
         )
+    enrollment_directory = enrollment_directory.absolute()  # A trainer may call os.chdir.
     # Unlike a file's lock, the directory's survives tools that replace files by renaming.
     with _lock_path(enrollment_directory), ExitStack() as stack:
         if not claim_credential(enrollment_directory, observer):

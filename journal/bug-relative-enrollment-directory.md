@@ -1,0 +1,9 @@
+# Training stopped after a trainer changed the working directory
+
+**Found by** a model that tested the device library, with the documented relative path: every write of the state then failed.
+
+**Cause.** `open_agent` kept the relative path.
+
+**Fix.** It makes the path absolute, so later errors name absolute paths.
+
+**Test.** `test_relative_directory_survives_a_change_of_the_working_directory`.
