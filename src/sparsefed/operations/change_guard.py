@@ -26,14 +26,8 @@ from sparsefed.coordinator.state.records import (
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
 from sparsefed.operations.revocations import PAGE_PREFIX
-from sparsefed.storage.metadata import (
-    ChangeHandler,
-    Entry,
-    KeyRange,
-    MetadataStore,
-    get_key_range,
-    get_prefix_end,
-)
+from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range, get_prefix_end
+from sparsefed.storage.store_wrapper import StoreWrapper
 
 RETAINED_CHANGE_COUNT = 1024
 GUARD_OPERATION_COUNT = 3
@@ -89,7 +83,7 @@ async def guard_change(
         await guard.transact({}, {})
 
 
-class ChangeGuard:
+class ChangeGuard(StoreWrapper):
     """A `MetadataStore` for one request. Its methods raise HTTP 409 or 412 after a later change."""
 
     def __init__(
@@ -101,7 +95,7 @@ class ChangeGuard:
     ) -> None:
         self.needs_entry = bool(assignments)
         """A handler clears it before an answer that confirms nothing."""
-        self._metadata = metadata
+        super().__init__(metadata)
         self._observed_id = observed_id
         # The client of a request without the header does not expect 412.
         self._has_header = observed_id is not None
@@ -156,17 +150,6 @@ class ChangeGuard:
                 compared_revision, log_revision = log_revision, await self.check_order()
                 if log_revision == compared_revision:
                     return None
-
-    async def read(self, keys: Sequence[str]) -> list[Entry | None]:
-        return await self._metadata.read(keys)
-
-    async def read_range(self, start: str, end: str, limit: int = 0) -> list[Entry]:
-        return await self._metadata.read_range(start, end, limit)
-
-    async def report_changes(
-        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
-    ) -> None:
-        await self._metadata.report_changes(key_ranges, on_change)
 
     async def close(self) -> None:
         """The underlying store outlives the request."""

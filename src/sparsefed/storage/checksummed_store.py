@@ -13,13 +13,13 @@ import xxhash
 from sparsefed.storage.metadata import (
     ALL_KEYS,
     SCAN_PAGE_SIZE,
-    ChangeHandler,
     CorruptMetadataError,
     Entry,
     KeyRange,
     MetadataStore,
     scan_pages,
 )
+from sparsefed.storage.store_wrapper import StoreWrapper
 
 MAGIC = b"\xc1\x96\x5a\x02"
 FORMAT_KEY = "\x01format"
@@ -53,7 +53,7 @@ def _compute_checksum(key: bytes, content: bytes) -> bytes:
     return xxhash.xxh3_64_digest(content, xxhash.xxh3_64_intdigest(key))
 
 
-class ChecksummedStore:
+class ChecksummedStore(StoreWrapper):
     """A `MetadataStore` that raises CorruptMetadataError instead of returning an altered value.
 
     `backend` must itself detect a missing key and a wrong revision, which no checksum of a value
@@ -63,7 +63,7 @@ class ChecksummedStore:
     def __init__(
         self, backend: MetadataStore, location: str, on_corruption: CorruptionHandler | None = None
     ) -> None:
-        self._backend = backend
+        super().__init__(backend)
         self._location = location
         self._on_corruption = on_corruption
         self._is_migrated = False
@@ -91,20 +91,12 @@ class ChecksummedStore:
                 [(max(start, _FIRST_PUBLIC_KEY), end) for start, end in delete_ranges],
             )
 
-    async def report_changes(
-        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
-    ) -> None:
-        await self._backend.report_changes(key_ranges, on_change)
-
-    async def close(self) -> None:
-        await self._backend.close()
-
     @asynccontextmanager
     async def _use_backend(self) -> AsyncIterator[MetadataStore]:
         try:
             if not self._is_migrated:
                 await self._migrate_values()
-            yield self._backend
+            yield self._metadata
         except CorruptMetadataError as error:
             if self._on_corruption:
                 self._on_corruption(error)
@@ -121,11 +113,11 @@ class ChecksummedStore:
 
     async def _migrate_values(self) -> None:
         """Convert format 1. Any number of processes may do this at once, or be interrupted."""
-        while await self._backend.read([FORMAT_KEY]) == [None]:
+        while await self._metadata.read([FORMAT_KEY]) == [None]:
             async with self._migration_lock:
                 if not self._is_migrated and await self._add_missing_checksums():
                     marker = add_checksum(FORMAT_KEY.encode(), b"")
-                    await self._backend.transact({FORMAT_KEY: 0}, {FORMAT_KEY: marker})
+                    await self._metadata.transact({FORMAT_KEY: 0}, {FORMAT_KEY: marker})
                     self._is_migrated = True
         self._is_migrated = True
 
@@ -133,14 +125,14 @@ class ChecksummedStore:
         """Return True only if every value already had one."""
         is_complete = True
         key_range = (_FIRST_PUBLIC_KEY, ALL_KEYS[1])
-        async for page in scan_pages(self._backend, key_range, SCAN_PAGE_SIZE):
+        async for page in scan_pages(self._metadata, key_range, SCAN_PAGE_SIZE):
             entries = list(filter(self._has_format_1, page))
             for start in range(0, len(entries), _MIGRATION_BATCH_SIZE):
                 is_complete = False
                 batch = entries[start : start + _MIGRATION_BATCH_SIZE]
                 comparisons = {key: revision for key, _, revision in batch}
                 puts = {key: add_checksum(key.encode(), value) for key, value, _ in batch}
-                if await self._backend.transact(comparisons, puts) is None:
+                if await self._metadata.transact(comparisons, puts) is None:
                     await asyncio.sleep(_MIGRATION_BACKOFF_SECONDS)
                     return False
         return is_complete

@@ -19,13 +19,8 @@ from sparsefed.coordinator.state.releases import (
     is_release_active,
     read_member_releases,
 )
-from sparsefed.storage.metadata import (
-    ChangeHandler,
-    Entry,
-    KeyRange,
-    MetadataStore,
-    MetadataUnavailableError,
-)
+from sparsefed.storage.metadata import Entry, KeyRange, MetadataStore, MetadataUnavailableError
+from sparsefed.storage.store_wrapper import StoreWrapper
 from sparsefed.storage.watches import repeat_on_change
 
 _KEYS = (OPERATOR_TOKEN_KEY, SECRETS_KEY)
@@ -39,12 +34,12 @@ class ForeignSecretError(MetadataUnavailableError):
     """The credentials were encrypted with another cluster.secret than this node's."""
 
 
-class EncryptedCredentials:
+class EncryptedCredentials(StoreWrapper):
     """A `MetadataStore` that encrypts the values of `_KEYS`."""
 
     def __init__(self, metadata: MetadataStore, first_secret: bytes, uses_etcd: bool) -> None:
         self._uses_etcd = uses_etcd
-        self._metadata = metadata
+        super().__init__(metadata)
         self._cipher = AESGCM(hmac.digest(first_secret, b"stored credentials", "sha256"))
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
@@ -65,14 +60,6 @@ class EncryptedCredentials:
         if keys and await self._can_encrypt():
             puts = {**puts, **{key: self._encrypt_value(key, puts[key]) for key in keys}}
         return await self._metadata.transact(comparisons, puts, delete_ranges)
-
-    async def report_changes(
-        self, key_ranges: Sequence[KeyRange], on_change: ChangeHandler
-    ) -> None:
-        await self._metadata.report_changes(key_ranges, on_change)
-
-    async def close(self) -> None:
-        await self._metadata.close()
 
     async def encrypt_after_upgrade(self) -> None:
         """Replace the plain values once every member can decrypt."""
