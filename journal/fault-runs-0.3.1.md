@@ -16,9 +16,21 @@ Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single
 | Commit | Voters | Seed | Flips | Result |
 |---|---|---|---|---|
 | f437f18 | | | 16 | 5 failed; the log is lost |
+| f437f18 | 3 | 9101 | 16 | 4 failed: 2 with wrong or missing device records, and 2 outages |
 | d4198ca | 3 | 7201 | 35 | 27 rejoined, 8 intact |
 | d4198ca | 3 | 7202 | 35 | 24 rejoined, 11 intact |
 | d4198ca | 5 | 7203 | 30 | 26 rejoined, 4 intact |
 
 A model that tested storage ran 70 more flips (seeds 88101 to 88104). Two timed out while six clusters shared four cores. With
 fewer clusters, both seeds passed those trials.
+
+The tool finds [the copy that outvotes an intact database](bug-copy-outvotes-intact-database.md) on the released commit, here
+installed in `RELEASE`:
+
+```sh
+python -m tools.bit_flips --node-count 3 --with-failures --flip-count 16 --seed 9101 --python RELEASE/bin/python
+```
+
+After a power loss with a lagging voter and a flipped element count on node0, node2 stopped as corrupt, and an enrolled device
+was gone: `no device has the number 26`. Seed 9102 lost a device in the same way. In another of its trials the intact voter was
+replaced and no round ended again. The tool used to hang in that case, and now reports it after 120 s. Which trial fails depends on timing.

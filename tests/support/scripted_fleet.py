@@ -5,7 +5,9 @@ Every exchange goes into a history, so a test can end with the audit.
 
 import contextlib
 import http.client
+import math
 import threading
+import time
 from contextlib import closing
 
 import numpy as np
@@ -157,10 +159,12 @@ class ScriptedFleet:
         while cluster.config.simulated_start_time is not None and self._window.index < 0:
             self._finish_window()
 
-    def finish_round(self):
+    def finish_round(self, timeout_seconds=math.inf):
         """Advance the simulated clock past the deadline, at which the round commits or aborts."""
         deadline = self.client.get_status().deadline
+        end_time = time.monotonic() + timeout_seconds
         while self._window.start < deadline:
+            assert time.monotonic() < end_time, f"the round did not end in {timeout_seconds} s"
             self._finish_window()
 
     def run_audit(self):

@@ -116,7 +116,7 @@ def _run_trial(
         cluster.wait_until_ready()
         for name in cluster.nodes:
             check_values(read_values(cluster, name), expected)
-        fleet.finish_round()
+        fleet.finish_round(TIMEOUT_SECONDS)
         wait_until(lambda: asyncio.run(_are_copies_intact(cluster, node)))
         cluster.wait_until_ready()
     except (ViolationError, AssertionError, OSError, InputError) as error:
