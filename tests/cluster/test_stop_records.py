@@ -123,6 +123,22 @@ async def test_killed_voter_needs_no_operator_while_another_is_missing(cluster, 
     assert entry.value == b"acknowledged"
 
 
+async def test_current_voter_and_old_disk_do_not_start_without_the_missing_log(cluster, client):
+    """node0 and node1 cannot tell this from the previous test, but only node2 has the write."""
+    current_node, old_node, _ = cluster.nodes.values()
+    old_node.snapshot_disk()
+    current_node.pause()
+    os.kill(current_node.get_process_id("etcd"), signal.SIGKILL)  # It would buffer entries.
+    await write_value(client, "key", b"acknowledged")
+    kill_nodes(cluster, "node1", "node2")
+
+    old_node.restore_disk()
+    old_node.start()
+    current_node.resume()
+
+    await check_operator_is_needed(cluster, client)
+
+
 async def test_old_disk_does_not_match_the_stop_record(cluster, client):
     node = cluster.nodes["node1"]
     node.snapshot_disk()
