@@ -28,3 +28,8 @@ Tests: `test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated`, `test_
 **What remains.** At 10 Mbit/s with 180 devices, every request got 200. At 5 Mbit/s with 300, on a busy machine, no node was slow or
 isolated in two runs, against two isolations in one run before. But the queues dropped 3 to 7% of the packets, and etcd then gave no
 answer for over 2 s. So 4 and 6% of the requests got 503, and the lease, which expires after 3 s, moved once or twice a run.
+
+That has no small fix. etcd's messages share the link's queue with the blobs and the devices, and a priority needs the network's
+configuration. Longer timeouts and a longer lease would delay every real failover.
+`test_upload_is_acknowledged_while_all_links_have_full_queues` is expected to fail. It stands in for the queues with a delay of
+9.6 s between all nodes. That is longer than the measured stalls, so that a round trip exceeds every timeout of a read.
