@@ -210,6 +210,7 @@ def _add_node(arguments: argparse.Namespace) -> None:
     print(f"Added {node.name}. Unless 'cluster up' runs this cluster, copy the directory to")
     print(f"{node.host}, without authority_keys/ and the other nodes' keys, and run:")
     print(f"  {shlex.join(command)}")
+    print("Install the release that the other nodes run: an earlier one cannot join.")
 
 
 def _select_new_node(config: ClusterConfig, arguments: argparse.Namespace) -> NodeConfig:
