@@ -41,6 +41,8 @@ Models that tested or read 0.3.0 listed these suspicions without showing them. "
 | The leader's memory grows by 0.3 kB a version | Not run again. It [leveled off](gateway-memory.md) over 20,480 versions |
 | An edited preset keeps the old lattice | [Earlier](bug-preset-with-another-lattice.md) |
 | The first upgraded node of 0.1.0 or 0.2.0 records its model digest unchecked | Not run. By reading, `register_model` has no stored digest to compare, and a node with other files then exits |
-| A damaged source and its copy both stop after 10 s, and cold starts then loop | Seen twice with a wrong compaction revision, which is now found before the start. Not run with other damage |
-| A tie is not logged on etcd 3.5 if the common revision is compacted | Seen with the same damage. Not fixed |
-| A leaving learner says that etcd has no quorum | Seen. Not fixed |
+| A damaged source and its copy both stop after 10 s, and cold starts then loop | Reproduced with a flip in the membership, and [fixed](bug-damaged-membership-blocks-repair.md) |
+| A compaction revision flips on a running leader | Reproduced and [fixed](bug-copied-compaction-revision.md) |
+| A tie is not logged on etcd 3.5 if the common revision is compacted | Reproduced on 3.4 too, and [fixed](bug-unlogged-revision-tie.md) |
+| A leaving learner says that etcd has no quorum | Reproduced and [fixed](bug-leaving-learner-blames-quorum.md) |
+| A node of 0.3.0 that is added to a cluster of 0.3.1 keeps restarting | Reproduced. The others stay ready, and it joins once it is upgraded. `add-node` cannot know its release, so it now says which to install |

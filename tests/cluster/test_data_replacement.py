@@ -183,6 +183,7 @@ async def test_leaving_learner_does_not_block_another_rejoin(cluster, client, de
 
     cluster.wait_until_ready(TIMEOUT_SECONDS, ["node3"])
     assert [item.is_learner for item in await list_members(client)] == [False] * 4
+    wait_for_reason(cluster, "node4", "sparsefed cluster remove-node node4")
 
 
 async def test_incomplete_copy_is_no_log_in_a_cold_start(cluster, client, delay_path):

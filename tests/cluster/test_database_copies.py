@@ -48,7 +48,7 @@ from tests.support.patches.node_patches import (
     skip_record_checks,
     skip_record_checks_and_compactions,
 )
-from tests.support.polling import wait_until
+from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
 KEY = "test/key"
 
@@ -63,9 +63,9 @@ def get_path(node):
     return get_database_path(node.data_directory / "etcd")
 
 
-async def commit_database(cluster, client):
-    """Make node0's member write all earlier transactions to its file."""
-    member = Member(cluster, client, "node0")
+async def commit_database(cluster, client, name="node0"):
+    """Make the member of `name` write all earlier transactions to its file."""
+    member = Member(cluster, client, name)
     await member.read_record(KEY)
     await retry_until_available(lambda: member.endpoint.call("Hash", rpc_pb2.HashRequest(), 10))
 
@@ -123,6 +123,19 @@ def resume_and_wait_for_copy(node):
     wait_until(lambda: get_path(node).stat().st_ino != inode)
 
 
+async def restart_damaged_source(cluster, client, lagging_nodes, damage_source):
+    """Restart node0 after `damage_source`, while the paused `lagging_nodes` need a copy."""
+    source = cluster.nodes["node0"]
+    for node in lagging_nodes:
+        node.pause()
+    await truncate_etcd_log(cluster)
+    await write_and_delete_key(cluster, client)
+    source.drain()
+    damage_source(source)
+    source.start()
+    wait_until(lambda: "etcd_restart" in source.log_path.read_text())
+
+
 @pytest.mark.usefixtures("without_record_checks")
 @pytest.mark.parametrize("node_count", [3, 5])
 async def test_damaged_leader_and_its_copies_do_not_outvote_the_others(tmp_path, node_count):
@@ -130,14 +143,7 @@ async def test_damaged_leader_and_its_copies_do_not_outvote_the_others(tmp_path,
         source, *others = cluster.nodes.values()
         intact_nodes, lagging_nodes = others[: node_count // 2], others[node_count // 2 :]
         async with connect_etcd(cluster) as client:
-            for node in lagging_nodes:
-                node.pause()
-            await truncate_etcd_log(cluster)
-            await write_and_delete_key(cluster, client)
-            source.drain()
-            hide_deletion(source)
-            source.start()
-            wait_until(lambda: "etcd_restart" in source.log_path.read_text())
+            await restart_damaged_source(cluster, client, lagging_nodes, hide_deletion)
             wait_until(lambda: source.get_process_id("etcd"))
             with pause_process(source, "member"):  # Delays its repair.
                 with ExitStack() as stack:
@@ -293,14 +299,7 @@ async def copy_database(directory, damage_source, node_count=3):
         intact_nodes, lagging_nodes = [others[0], *others[3:]], others[1:3]
         wait_until_verified(cluster)
         async with connect_etcd(cluster) as client:
-            for node in lagging_nodes:
-                node.pause()
-            await truncate_etcd_log(cluster)
-            await write_and_delete_key(cluster, client)
-            source.drain()
-            damage_source(source)
-            source.start()
-            wait_until(lambda: "etcd_restart" in source.log_path.read_text())
+            await restart_damaged_source(cluster, client, lagging_nodes, damage_source)
             for node in intact_nodes:
                 node.pause()  # The source cannot compare its database before it is paused.
             wait_until(lambda: source.get_process_id("etcd"))
@@ -394,6 +393,29 @@ async def test_intact_voter_is_kept_if_the_first_difference_is_compacted(tmp_pat
         pattern = "etcd_members_disagree|etcd_data_corrupt"
         wait_until(lambda: re.search(pattern, member.node.log_path.read_text()))
         assert "node1" not in list_corrupt_names(cluster)
+
+
+@pytest.mark.usefixtures("without_record_checks")
+async def test_tie_is_logged_if_the_common_revision_is_compacted(tmp_path):
+    async with copy_database(tmp_path, hide_deletion) as cluster, connect_etcd(cluster) as client:
+        source, node = Member(cluster, client, "node0").endpoint, cluster.nodes["node1"]
+        request = rpc_pb2.TxnRequest()
+        request.compare.add(key=KEY.encode(), target=rpc_pb2.Compare.MOD, mod_revision=0)
+        request.failure.add().request_put.key = b"test/other"
+        with pause_process(node, "member"):
+            # Only node0 and its copy apply these. Lease renewals cannot close a gap of this size.
+            for _ in range(20):
+                calls = [source.call("Txn", request, TIMEOUT_SECONDS) for _ in range(100)]
+                revision = max(item.header.revision for item in await asyncio.gather(*calls))
+            compaction = rpc_pb2.CompactionRequest(revision=revision)
+            await source.call("Compact", compaction, TIMEOUT_SECONDS)
+            log_size = node.log_path.stat().st_size
+
+        for paused_node in cluster.nodes.values():
+            paused_node.resume()
+
+        wait_until(lambda: b"etcd_members_disagree" in node.log_path.read_bytes()[log_size:])
+        assert node.name not in list_corrupt_names(cluster)
 
 
 async def test_learner_that_has_applied_its_log_but_is_behind_is_corrupt(tmp_path, monkeypatch):

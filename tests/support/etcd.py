@@ -25,6 +25,9 @@ class SilentWitnesses:
     async def check_database(self, _address):
         return False
 
+    async def watch_start_damage(self):
+        await asyncio.Event().wait()
+
 
 def create_local_cluster(directory, node_count=3, **options):
     return LocalCluster.create(directory, node_count, MANIFEST, SETTINGS, **options)

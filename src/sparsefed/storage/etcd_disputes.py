@@ -12,6 +12,7 @@ from aetcd.rpc import rpc_pb2
 
 from sparsefed.storage.etcd_client import PROBE_REQUEST, READ_TIMEOUT_SECONDS, EtcdEndpoint
 from sparsefed.storage.etcd_history import map_events
+from sparsefed.storage.etcd_store import RANGE_TIMEOUT_SECONDS
 from sparsefed.storage.metadata import MAXIMUM_OPERATION_COUNT, MetadataUnavailableError
 
 # A member's value and revision of one key, or None if it lacks the key.
@@ -122,20 +123,41 @@ async def has_only_lost_records(
     return True
 
 
+async def has_skipped_revisions(member: EtcdEndpoint, revisions: range) -> bool:
+    """Return whether `member` is compacted within `revisions`, at one in which it wrote nothing.
+
+    etcd raises its revision to a damaged compaction revision. A true compaction keeps the writes of
+    its own revision, and since 0.3.1 only a deletion during a quota alarm has none.
+    """
+    revision = await _find_first_revision(member, revisions)
+    if revision == revisions.start:
+        return False
+    request = rpc_pb2.RangeRequest(key=b"\0", range_end=b"\0", keys_only=True, serializable=True)
+    request.revision = request.min_mod_revision = revision
+    return not (await member.call("Range", request, RANGE_TIMEOUT_SECONDS)).kvs
+
+
 async def _had_key(member: EtcdEndpoint, key: bytes, revisions: range) -> bool:
     """Return whether `member` has `key` at the first of `revisions` that is not compacted."""
-    low, high, had_key = revisions.start, revisions.stop, None
+    revision = await _find_first_revision(member, revisions)
+    request = rpc_pb2.RangeRequest(key=key, revision=revision, serializable=True)
+    return bool((await member.call("Range", request, READ_TIMEOUT_SECONDS)).kvs)
+
+
+async def _find_first_revision(member: EtcdEndpoint, revisions: range) -> int:
+    """Return the first of `revisions` that `member` has not compacted."""
+    low, high = revisions.start, revisions.stop
     while low < high:
-        request = rpc_pb2.RangeRequest(key=key, revision=(low + high) // 2, serializable=True)
+        request = rpc_pb2.RangeRequest(key=b"\0", revision=(low + high) // 2, serializable=True)
         try:
-            had_key = bool((await member.call("Range", request, READ_TIMEOUT_SECONDS)).kvs)
+            await member.call("Range", request, READ_TIMEOUT_SECONDS)
             high = request.revision
         except MetadataUnavailableError as error:
             if "compacted" not in str(error):
                 raise
             low = request.revision + 1
-    if had_key is None:
+    if high == revisions.stop:
         raise MetadataUnavailableError(
             f"etcd at {member.address} has compacted revision {high - 1}"
         )
-    return had_key
+    return high

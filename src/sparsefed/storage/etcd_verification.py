@@ -31,6 +31,7 @@ from sparsefed.storage.etcd_disputes import (
     Dispute,
     has_incomplete_revision,
     has_only_lost_records,
+    has_skipped_revisions,
     has_skipped_writes,
 )
 from sparsefed.storage.etcd_history import is_history_outvoted
@@ -209,8 +210,15 @@ class _Verification:
             request.serializable = True  # A learner serves no other reads.
             revisions = {peer: probe.header.revision for peer, probe in probes.items()}
             request.revision = await self._check_progress(revisions)
-            page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
-            pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
+            try:
+                page = await member.call("Range", request, RANGE_TIMEOUT_SECONDS)
+                pages = await _call_peers(probes, request, RANGE_TIMEOUT_SECONDS, peer_count)
+            except MetadataUnavailableError:
+                # The members that are ahead may have compacted every common revision.
+                if not self._has_revision_tie:
+                    raise
+                self._disputes.clear()  # Those of only some pages must not decide the tie.
+                break
             self._peers = pages.keys()
             addresses = {peer.address for peer, other in pages.items() if other.kvs == page.kvs}
             if len(addresses) < len(pages):
@@ -270,16 +278,15 @@ class _Verification:
         addresses = await self._witnesses.list_verified_addresses()
         supporters = [member, *(revisions.keys() - opponents)]
         margin = _count_witnesses(opponents, addresses) - _count_witnesses(supporters, addresses)
-        if is_behind:
+        is_refuted = False
+        # Each revision takes a log entry, so one peer is enough to refute a much higher one.
+        if margin == 0 and not is_behind:
+            is_refuted = own_revision > (await _fetch_status(opponents[0])).raftIndex
+        if margin == 0 and not is_refuted and self._is_replaceable(supporters, addresses):
             is_refuted = (
-                margin == 0
-                and self._is_replaceable(supporters, addresses)
-                and await self._check_databases(opponents)
-            )
-        else:  # Each revision takes a log entry, so one peer is enough to refute a much higher one.
-            is_refuted = (
-                margin == 0 and own_revision > (await _fetch_status(opponents[0])).raftIndex
-            )
+                is_behind
+                or await has_skipped_revisions(member, range(common_revision, own_revision + 1))
+            ) and await self._check_databases(opponents)
         if margin > 0 or is_refuted:
             raise CorruptMemberError(
                 f"its revision is {own_revision}, not {revisions[opponents[0]]}"

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Collection
+from typing import NoReturn
 
 import aiohttp
 from aiohttp import web
@@ -12,6 +13,7 @@ from sparsefed.cluster.etcd.log_scrub import find_damage
 from sparsefed.cluster.node.peers import VERIFIED_PATH, call_peer, fetch_verification
 from sparsefed.cluster.node.runtime import Node, VoterSource
 from sparsefed.operations.json_bodies import create_json_response
+from sparsefed.storage.etcd_verification import CorruptMemberError
 
 _CHECK_PATH = "/v1/database/check"
 _CHECK_TIMEOUT_SECONDS = 300.0
@@ -29,6 +31,18 @@ class DatabaseWitnesses:
         self._session = session
         self._list_voters = list_voters
         self._check_lock = asyncio.Lock()
+        self._start_damage: str | None = None
+        self._dispute = asyncio.Event()
+
+    def set_start_damage(self, damage: str | None) -> None:
+        """Record the result of the check before a start. A running etcd can hide that damage."""
+        self._start_damage = damage
+        self._dispute.clear()
+
+    async def watch_start_damage(self) -> NoReturn:
+        """Raise CorruptMemberError once a member that started with damage differs from another."""
+        await self._dispute.wait()
+        raise CorruptMemberError(f"another member disagrees, and at the start {self._start_damage}")
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -71,4 +85,7 @@ class DatabaseWitnesses:
         return create_json_response(is_database_verified(self._node.etcd_directory))
 
     async def _handle_check(self, _request: web.Request) -> web.Response:
+        if self._start_damage:  # Only a dispute causes this request.
+            self._dispute.set()
+            return create_json_response(False)
         return create_json_response(await self.check_own_database())

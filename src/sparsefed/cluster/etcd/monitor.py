@@ -104,6 +104,7 @@ class MemberMonitor:
                 jobs = (
                     self._scrub_each_database(tasks),
                     scrub_log(self._node, self._witnesses.check_request),
+                    self._witnesses.watch_start_damage(),
                     compact_history(self._local_client, self._node.is_quorum_slow),
                 )
                 background_tasks = [tasks.create_task(job) for job in jobs]

@@ -72,6 +72,8 @@ class EtcdStart(NamedTuple):
     """Set to form a new cluster. etcd derives the IDs of the cluster and its members from it."""
     member_id: int | None = None
     """The ID with which the member runs, unless it forms a new cluster."""
+    damage: str | None = None
+    """What the check of the member's files has found, if no start was possible without them."""
 
 
 def get_quota_bytes(config: ClusterConfig) -> int:

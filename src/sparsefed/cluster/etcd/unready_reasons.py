@@ -56,6 +56,13 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"
 
 
+def describe_removal(name: str) -> str:
+    return (
+        f"{name} is being removed, and does not rejoin etcd. If that was interrupted, repeat "
+        f"'sparsefed cluster remove-node {name}'"
+    )
+
+
 def describe_history_conflict(error: HistoryConflictError) -> str:
     return f"too many disks are lost, old or corrupt: {error}. {_LOST_DISKS_REMEDY}"
 

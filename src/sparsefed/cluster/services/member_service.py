@@ -54,6 +54,7 @@ from sparsefed.cluster.etcd.unready_reasons import (
     describe_disk_errors,
     describe_history_conflict,
     describe_missing_quorum,
+    describe_removal,
     describe_unsafe_logs,
     describe_write_failure,
 )
@@ -135,6 +136,8 @@ class MemberService:
         """Rejoins since the member last voted."""
         self._is_damage_tolerated = False
         """Whether the next start may use a damaged database, because no other start is possible."""
+        self._is_leaving = False
+        """Whether the last read of the membership had a quorum, and excluded this node."""
 
     async def run(self) -> None:
         try:
@@ -254,6 +257,8 @@ class MemberService:
                     if self._exchange.report.log and self._is_data_unusable:
                         return None
                     is_in_cold_start = self._node.name in logs and not self._exchange.excluded_names
+                if not quorum.done():
+                    await self._remove_vote_for_other_repair()
                 if quorum.done() and is_in_cold_start and await self._is_still_voter():
                     # The quorum has committed the highest log, so this one can no longer win. As a
                     # voter, the member keeps its database, which may have to outvote another.
@@ -280,6 +285,17 @@ class MemberService:
                 await asyncio.sleep(POLL_SECONDS)
         finally:
             quorum.cancel()
+
+    async def _remove_vote_for_other_repair(self) -> None:
+        """Remove this member if it has no usable log, and a corrupt voter waits for that to stop.
+
+        The damage can make the membership unreadable, and so prevent a rejoin. If both members
+        stopped with their votes, they would be a quorum without logs, which no cold start accepts.
+        """
+        reports = self._exchange.voter_reports.values()
+        if self._exchange.report.log is None and any(report.is_corrupt for report in reports):
+            with suppress(MetadataUnavailableError):
+                await etcd_members.remove_member(self._client, self._peer_url)
 
     async def _commit_promotion(self) -> None:
         logger.info("etcd_promotion_committed")
@@ -316,6 +332,8 @@ class MemberService:
         return not list_unique_ids(log, reports, self._exchange.cluster_id)
 
     def _describe_wait(self, logs: Logs | None) -> str:
+        if self._is_leaving:
+            return describe_removal(self._node.name)
         has_run = self._exchange.membership.revision > 0
         if has_run and _is_start_impossible(logs):
             disk_errors = describe_disk_errors(self._exchange.voter_reports)
@@ -325,9 +343,14 @@ class MemberService:
     async def _wait_for_quorum(self) -> Membership:
         """Return a membership from a running quorum in which this node is a voter."""
         while True:
-            with suppress(MetadataUnavailableError):
+            try:
                 membership = await self._node.membership.refresh(EtcdStore(self._client))
-                if any(node.name == self._node.name for node in membership.remaining_nodes):
+            except MetadataUnavailableError:
+                self._is_leaving = False
+            else:
+                names = {node.name for node in membership.remaining_nodes}
+                self._is_leaving = self._node.name not in names
+                if not self._is_leaving:
                     return membership
             await asyncio.sleep(POLL_SECONDS)
 
@@ -336,16 +359,14 @@ class MemberService:
         directory, log = self._node.etcd_directory, self._exchange.report.log
         if get_local_version() != self._last_run_version:
             check_cluster_version(read_cluster_version(directory))
-        if not self._is_damage_tolerated and (
-            problem := await find_damage(self._node, is_stopped=True)
-        ):
+        problem = await find_damage(self._node, is_stopped=True)
+        if problem and not self._is_damage_tolerated:
             logger.error("etcd_data_corrupt", path=str(directory), error=problem)
             self._failed_start_count = MAXIMUM_FAILED_START_COUNT
             return None
         adopt_unmarked_database(directory)
-        return EtcdStart(
-            {self._node.name: self._peer_url}, member_id=log.member_id if log else None
-        )
+        member_id = log.member_id if log else None
+        return EtcdStart({self._node.name: self._peer_url}, member_id=member_id, damage=problem)
 
     async def _prepare_cold_start(self, logs: Logs) -> EtcdStart | None:
         """Return None if the agreed `logs` do not let this node start."""
@@ -479,6 +500,7 @@ class MemberService:
         self._exchange.report.is_etcd_running = True
         create_run_marker(node)
         self._last_run_version, self._is_damage_tolerated = get_local_version(), False
+        self._witnesses.set_start_damage(start.damage)
         monitor = MemberMonitor(
             node, self._client, self._exchange, self._witnesses, has_crashed, start.member_id
         )
