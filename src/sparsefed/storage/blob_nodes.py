@@ -78,4 +78,7 @@ class RemoteBlobNode:
 
     async def _request(self, frame: Frame, size: int) -> BlobData:
         timeout_seconds = BASE_TIMEOUT_SECONDS + size / MINIMUM_BYTES_PER_SECOND
-        return await self._client.request(self._address, frame, timeout_seconds)
+        # Several transfers can share a link, so one that advances may be below the minimum rate.
+        return await self._client.request(
+            self._address, frame, timeout_seconds, extends_timeout=True
+        )

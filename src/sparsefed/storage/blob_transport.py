@@ -49,18 +49,23 @@ class Frame(NamedTuple):
 
 RequestHandler = Callable[[Frame], Awaitable[BlobData]]
 """Returns the response's body, or raises BlobUnavailableError."""
+ProgressHandler = Callable[[], None]
+"""Called after each `CHUNK_BYTES` of a body."""
 
 
-async def _send_frame(stream: TlsStream, frame: Frame) -> None:
+async def _send_frame(
+    stream: TlsStream, frame: Frame, on_progress: ProgressHandler = lambda: None
+) -> None:
     body = memoryview(frame.body).cast("B")
     header = HEADER.pack(FORMAT_VERSION, frame.type, len(body), frame.key.encode("ascii"))
     await stream.send([header, body[:CHUNK_BYTES]])
     for start in range(CHUNK_BYTES, len(body), CHUNK_BYTES):
+        on_progress()
         await asyncio.sleep(0)
         await stream.send([body[start : start + CHUNK_BYTES]])
 
 
-async def _receive_frame(stream: TlsStream) -> Frame:
+async def _receive_frame(stream: TlsStream, on_progress: ProgressHandler = lambda: None) -> Frame:
     data = b""
     while len(data) < HEADER.size:
         data += await stream.receive(IDLE_TIMEOUT_SECONDS)
@@ -73,6 +78,7 @@ async def _receive_frame(stream: TlsStream) -> Frame:
         body[offset : offset + len(data)] = data
         offset += len(data)
         if offset % CHUNK_BYTES < len(data):
+            on_progress()
             await asyncio.sleep(0)
         data = await stream.receive()
     body[offset:] = data
@@ -86,11 +92,22 @@ class BlobClient:
         self._tls_context = tls_context
         self._idle_connections: dict[Address, list[TlsStream]] = defaultdict(list)
 
-    async def request(self, address: Address, frame: Frame, timeout_seconds: float) -> BlobData:
-        """Return the response's body. Requests are idempotent, so one may be sent twice."""
+    async def request(
+        self, address: Address, frame: Frame, timeout_seconds: float, extends_timeout: bool = False
+    ) -> BlobData:
+        """Return the response's body. Requests are idempotent, so one may be sent twice.
+
+        With `extends_timeout`, `timeout_seconds` start again after each `CHUNK_BYTES` of a body.
+        """
+        timeout = asyncio.timeout(timeout_seconds)
+
+        def restart_timeout() -> None:
+            if extends_timeout and not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+
         try:
-            async with asyncio.timeout(timeout_seconds):
-                response = await self._exchange_on_any_connection(address, frame)
+            async with timeout:
+                response = await self._exchange_on_any_connection(address, frame, restart_timeout)
         except OSError as error:
             self._close_idle_connections(address)
             response = Frame(FrameType.FAILURE, body=(str(error) or "timeout").encode())
@@ -102,18 +119,23 @@ class BlobClient:
         for address in self._idle_connections:
             self._close_idle_connections(address)
 
-    async def _exchange_on_any_connection(self, address: Address, frame: Frame) -> Frame:
+    async def _exchange_on_any_connection(
+        self, address: Address, frame: Frame, on_progress: ProgressHandler
+    ) -> Frame:
         if self._idle_connections[address]:
             with suppress(ConnectionError):
-                return await self._exchange(address, self._idle_connections[address].pop(), frame)
+                connection = self._idle_connections[address].pop()
+                return await self._exchange(address, connection, frame, on_progress)
             self._close_idle_connections(address)  # The node has restarted since their last use.
         connection = await TlsStream.connect(self._tls_context, *address)
-        return await self._exchange(address, connection, frame)
+        return await self._exchange(address, connection, frame, on_progress)
 
-    async def _exchange(self, address: Address, connection: TlsStream, frame: Frame) -> Frame:
+    async def _exchange(
+        self, address: Address, connection: TlsStream, frame: Frame, on_progress: ProgressHandler
+    ) -> Frame:
         try:
-            await _send_frame(connection, frame)
-            response = await _receive_frame(connection)
+            await _send_frame(connection, frame, on_progress)
+            response = await _receive_frame(connection, on_progress)
         except BaseException:
             connection.close()
             raise
