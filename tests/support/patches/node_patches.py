@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import sys
 from pathlib import Path
 
@@ -40,6 +41,12 @@ def capture_requests(directory):
     RequestHandler.data_received = lambda self, data: receive_data(self, save_data(data))
     stream_type.receive = wrap_receive(stream_type.receive)
     stream_type.receive_from_slow_link = wrap_receive(stream_type.receive_from_slow_link)
+
+
+def capture_requests_with_fixed_secrets(directory):
+    """Also give each run the same secrets, IDs and nonces."""
+    os.urandom = random._urandom = random.Random(1).randbytes
+    capture_requests(directory)
 
 
 def set_snapshot_interval(entry_count):
