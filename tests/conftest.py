@@ -1,6 +1,8 @@
+import gc
 import os
 import signal
 
+import pytest
 from hypothesis import settings
 from hypothesis.internal.conjecture import providers
 
@@ -14,3 +16,13 @@ settings.load_profile("seeded")
 # Hypothesis also draws the literals of all loaded modules, and has no setting against that. The
 # examples of a test would then depend on which other tests were collected.
 providers._get_local_constants = lambda: providers._local_constants
+
+
+@pytest.fixture(autouse=True, scope="module")
+def _freeze_heap():
+    """A full collection over all test modules, PyTorch and Numba stops every thread for 0.4 s.
+
+    That exceeds TCP's retransmission timeout, in tests whose gateway or link is a thread.
+    """
+    gc.collect()
+    gc.freeze()

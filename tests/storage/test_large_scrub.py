@@ -185,6 +185,7 @@ async def test_flip_in_an_old_revision_of_a_large_store_is_found(cluster):
         wait_until(lambda: old_value in path.read_bytes())
         revision = await retry_until_available(lambda: store.transact({}, {"test": b"new"}))
         assert not await is_history_outvoted(endpoints, revision, LARGE_KEY_COUNT)
+        gc.unfreeze()  # `get_objects` omits frozen objects.
         retained = gc.get_referents(*gc.get_objects())
         responses = [item for item in retained if type(item) is rpc_pb2.WatchResponse]
         assert not any(old_value in response.SerializeToString() for response in responses)
