@@ -12,7 +12,9 @@ from sparsefed.errors import InputError
 from sparsefed.protocol.messages import CheckIn, Verdict
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 from tests.support.coordinator_harness import START_TIME
+from tests.support.devices import device_link
 from tests.support.devices.device_doubles import (
+    ETHERNET_PACKET_BYTES,
     FAST_RECIPE,
     count_acknowledgements,
     replace_credential,
@@ -27,16 +29,36 @@ def count_payload_bytes(device):
     )
 
 
-@pytest.mark.parametrize("side", [124, 1_200])
-def test_contact_costs_at_most_2500_bytes_plus_6_percent_on_one_connection(start_fleet, side):
+def measure_four_contacts(start_fleet, side):
+    """Return the device, its metered bytes and their limit."""
     _, [device] = start_fleet(side=side)
     run_devices([device], START_TIME + 3.9 * SECONDS_PER_HOUR)
     assert count_acknowledgements(device) == len(device.sockets) == 4
-    wire_bytes, metered_bytes = (
-        device.daily_wire_bytes.total(),
-        device.runner.meter.get_spent_bytes(),
-    )
-    assert wire_bytes <= metered_bytes <= 4 * 2_500 + 1.06 * count_payload_bytes(device)
+    metered_bytes = device.runner.meter.get_spent_bytes()
+    assert device.daily_wire_bytes.total() <= metered_bytes
+    return device, metered_bytes, 4 * 2_500 + 1.06 * count_payload_bytes(device)
+
+
+@pytest.mark.parametrize("side", [124, 1_200])
+def test_contact_costs_at_most_2500_bytes_plus_6_percent_on_one_connection(start_fleet, side):
+    device, metered_bytes, maximum_bytes = measure_four_contacts(start_fleet, side)
+    # The number of packets without data depends on the machine's load, so each contact pays for 10.
+    extra_packet_count = sum(connection.empty_packet_count - 10 for connection in device.sockets)
+    assert metered_bytes - extra_packet_count * ETHERNET_PACKET_BYTES <= maximum_bytes
+
+
+@pytest.mark.parametrize("side", [124, 1_200])
+def test_only_timer_acknowledgements_can_exceed_the_cost_of_a_contact(start_fleet, side):
+    """The kernel sends one whenever either side computes for more than 40 ms."""
+
+    def check_contacts():
+        device_link.enter_loopback_namespace()
+        _, metered_bytes, maximum_bytes = measure_four_contacts(start_fleet, side)
+        timer_bytes = device_link.count_timer_acknowledgements() * ETHERNET_PACKET_BYTES
+        assert metered_bytes - timer_bytes <= maximum_bytes
+
+    device_link.require_namespaces()
+    device_link.run_in_thread(check_contacts)
 
 
 def test_device_trains_on_a_python_that_cannot_select_x25519(start_fleet, monkeypatch):

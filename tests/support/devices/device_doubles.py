@@ -170,7 +170,7 @@ class FaultySocket(socket.socket):
     def __init__(self, family, device):
         super().__init__(family)
         self._device = device
-        self._counted_bytes = self._send_count = 0
+        self._counted_bytes = self._send_count = self.empty_packet_count = 0
 
     def send(self, data):
         self._send_count += 1
@@ -201,6 +201,8 @@ class FaultySocket(socket.socket):
         info = self.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 208)
         received, packets_out, packets_in = struct.unpack_from("=QII", info, 128)
         (sent,) = struct.unpack_from("=Q", info, 200)
+        data_packet_count = sum(struct.unpack_from("=II", info, 152))
+        self.empty_packet_count = packets_out + packets_in - data_packet_count
         total = received + sent + (packets_out + packets_in) * ETHERNET_PACKET_BYTES
         total += closing_bytes if packets_in else 0
         day = self._device.host.time // SECONDS_PER_DAY

@@ -84,6 +84,17 @@ def disable_delayed_acknowledgements(peer_address):
     )
 
 
+def enter_loopback_namespace():
+    enter_new_namespace()
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def count_timer_acknowledgements():
+    """Return how many ACKs the delayed-ACK timer has sent in the calling thread's namespace."""
+    names, values, *_ = Path("/proc/thread-self/net/netstat").read_text().splitlines()
+    return int(values.split()[names.split().index("DelayedACKs")])
+
+
 def read_interface_bytes():
     """Return the kernel's count of bytes in both directions, in the calling thread's namespace."""
     lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
