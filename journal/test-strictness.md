@@ -10,7 +10,7 @@ Independent readers listed these in 0.3.0.
 | The count of batches | At most 289 and 406 | At most the seeded 281 and 315. The second was 289 before batches were limited to 64 requests, which is a choice of latency |
 | `bench fleet` | Any shed contact passed | Each must have been refused for its timing. `verified` also needs a fast machine, so no test can demand it |
 | `test_operation_limit_is_the_same_for_reads_and_writes` | Failed once with `FailoverError` | It repeats a write whose outcome is unknown, as the store's contract demands, and compares each revision and value |
-| The privacy test | Random bytes matched a marker in about 1 of 2,000 runs (estimated) | Unchanged. Requiring a match in a second cluster was undone, because it would pass a sporadic leak |
+| The privacy test | Random bytes matched a marker in about 1 of 2,000 runs (estimated) | See [below](#assertions-near-a-limit-that-varies). Requiring a match in a second cluster was undone, because it would pass a sporadic leak |
 | The checker's mass rule | A tolerance of 2% | Exact |
 
 These stay, because the stricter assertion would contradict another promise:
@@ -29,3 +29,14 @@ These stay, because the stricter assertion would contradict another promise:
 | `test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early` | With that charge, faulty devices reach the default budget, where [an acknowledgement decides a contact](bug-simulated-runs-differ.md). Three runs without a jump had 203, 203 and 204 updates | Exact results without faults, and with all faults and an ample budget. A third test compares `duplicate_requests` too, with all link faults. With reboots that count was equal in 6 runs, but had differed in 1 of 16 earlier ones, so it stays excluded there |
 | `test_model_with_other_columns_keeps_the_common_ones` | It required 100 rows without a target before the file's, which were [a false gap](bug-history-of-other-read-options.md) | `test_model_with_a_new_target_keeps_a_shared_feature`: the feature is restored from the target's first row on, and all its values stay stored |
 | `test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week` | Its devices all return in one round, and are next due a period of 17.1 rounds later. The first 16 rounds so have 1 or 7 versions, not over 8 | Each of the 16 rounds after that period publishes a version |
+
+## Assertions near a limit that varies
+
+A model logged both sides of each inequality in two runs on busy cores, and repeated the tests with a small margin.
+
+| Test | Cause | Now |
+|---|---|---|
+| `test_contact_costs_at_most_2500_bytes_plus_6_percent_on_one_connection` | It failed in 4 of 21 runs, by up to 292 bytes. Only the packets without data vary: the kernel's timer sends an acknowledgement whenever a side computes for 40 ms | The same limit twice: with 10 such packets a contact, and with all real packets but the timer's. The first is constant. The second had a margin of at least 566 bytes in 40 runs |
+| `test_fleet_that_sheds_contacts_is_not_verified` | The real clock decided which check-ins were late. The share was 0.50 and 0.21, against a limit of 0.2 | The gateway treats half of the devices as late. The share was 0.56 to 0.70 |
+| The privacy test | Checksums, signatures, IDs and log times can equal a marker | Secrets are seeded, and the search skips those checksums, signatures and times. The markers and the tolerance are the same. A few dozen bytes of checksums in `metadata.sqlite-shm` and `metadata.revision` still vary |
+| Tests whose gateway or link is a thread | In a worker that has collected the whole suite, a full garbage collection stops all threads for 0.4 s. No failure was traced to it | `tests/conftest.py` freezes the heap before each module |

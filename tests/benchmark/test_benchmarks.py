@@ -19,6 +19,8 @@ from sparsefed.cluster.config.cluster_config import create_operator_client, load
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from tests.support.etcd import create_local_cluster
+from tests.support.injection import inject_patch
+from tests.support.patches.node_patches import close_rounds_from_rank
 from tests.support.polling import wait_until
 
 SMALL_CLUSTER = "--parameter-count 162500 --gateway-count 1 --process-count 1 --json"
@@ -159,9 +161,9 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     assert result["cpu_seconds_per_update"] == expected
 
 
-def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch):
-    # A gateway assigns no training in the second half of a round.
-    monkeypatch.setattr(paced_fleet, "_CHECK_IN_WINDOW", (0.03, 0.9))
+def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch, tmp_path):
+    # The second half of each tier, which takes no part in the versions before the measurement.
+    inject_patch(monkeypatch, tmp_path, close_rounds_from_rank, 20)
     options = "--device-count 120 --node-count 1 --duration-seconds 6 --contacts-per-second 30"
     assert main(["bench", "fleet", *options.split(), *SMALL_CLUSTER.split()]) == 1
     result = json.loads(capsys.readouterr().out)

@@ -18,8 +18,10 @@ from sparsefed.cluster.etcd import (
     versions,
 )
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.coordinator.gateway import selection
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
+from sparsefed.protocol.messages import Reason
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 
@@ -47,6 +49,17 @@ def capture_requests_with_fixed_secrets(directory):
     """Also give each run the same secrets, IDs and nonces."""
     os.urandom = random._urandom = random.Random(1).randbytes
     capture_requests(directory)
+
+
+def close_rounds_from_rank(first_rank):
+    """Answer each device from `first_rank` on as if it had checked in too late for its round."""
+    find_exclusion = selection.find_exclusion
+
+    def find_exclusion_by_rank(context, record, check_in):
+        is_late = record.rank >= first_rank
+        return Reason.ROUND_CLOSING if is_late else find_exclusion(context, record, check_in)
+
+    selection.find_exclusion = find_exclusion_by_rank
 
 
 def set_snapshot_interval(entry_count):
