@@ -265,6 +265,18 @@ def test_wrong_step_of_over_a_day_after_a_reboot_renews_the_budget_once():
     assert machines.clock.day == day + 1
 
 
+def test_late_downtime_ends_no_day_at_a_midnight_from_before_the_reboot():
+    machines = Machines()
+    machines.reboot_all(10, 30 * HOUR)
+    machines.set_error("abc", 0)
+    machines.run_for(2 * HOUR)
+    day = machines.clock.day
+    machines.reboot_all(10, -HOUR)
+    machines.set_error("abc", 0)
+    machines.run_for(2 * HOUR)
+    assert machines.clock.day == day
+
+
 DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
 
 

@@ -51,7 +51,9 @@ def end_correction(clock: Clock, now: float) -> Clock:
     clock = replace(clock, reboot_utc_offset=None)
     midnight = now - (now + clock.utc_offset) % SECONDS_PER_DAY
     day_seconds = midnight - get_day_start(clock)
-    if has_downtime and day_seconds >= _DAY_TOLERANCE_SECONDS:
+    # An irregular day can contain a midnight from before the shutdown.
+    has_midnight = midnight + clock.utc_offset > clock.shutdown_utc_time - _DAY_TOLERANCE_SECONDS
+    if has_downtime and has_midnight and day_seconds >= _DAY_TOLERANCE_SECONDS:
         clock = replace(clock, day_seconds=day_seconds)
         return _start_day(clock, get_day_end(clock), midnight)
     return clock

@@ -127,6 +127,8 @@ def compute_clock(clock: Clock, readings: ClockReadings) -> Clock:
     elif clock.boots:
         now = _find_time_after_reboot(clock, wall_times, len(readings) // 2 + 1)
         if not _has_measured_downtime(clock, readings):
+            if clock.reboot_utc_offset is None:
+                clock = replace(clock, shutdown_utc_time=clock.reached_time + clock.utc_offset)
             clock = replace(clock, reboot_utc_offset=clock.utc_offset)
     else:  # A new cluster has no budget that could be renewed, and must start near UTC.
         now = _find_time_after_reboot(clock, wall_times, len(wall_times) // 2 + 1)

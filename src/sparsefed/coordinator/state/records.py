@@ -307,6 +307,8 @@ class Clock(Record, frozen=True):
     """The start and the end of the last long period without a leader."""
     recoveries: tuple[tuple[float, float], ...] = ()
     """The start and the end of the most recent periods within `outage` that had a leader."""
+    shutdown_utc_time: float = 0.0
+    """The earliest start of the downtime, if `reboot_utc_offset` is set."""
 
 
 class Lease(Record, frozen=True):
