@@ -11,6 +11,7 @@
 | A changed row got no line | The history had a value within 2%: from the partial row, or from before the step | A row that differs from the previous poll is new |
 | The first rows after a reboot with an earlier clock were not counted | They were taken for the repeated line of a start | Only a poll without new rows is |
 | The count of rows was wrong after steps in a short file | Stale later rows were used as outcomes | Outcomes end at the newest forecast row |
+| The second row of a new file got no line after a step back by over 28 days | The two rows were read as newest first, and their gap as the interval | The stored interval applies. A step of that size is a clock's, unless earlier files were newest first (`tests/access_point/test_current_row.py`) |
 | An idle device's rows got no line after a step | The later of two equal rows was dropped as a copy, and the earlier one as misdated | A run that differs in one row has no copies |
 | The second fix refused a file that was sorted by another column | Its usual step is a multiple of the interval | That step counts only if the sorted gaps are uneven |
 
@@ -21,7 +22,9 @@ The line of a restart and equal rows are in `bug-restart-repeats-misdated-row.md
 `bug-interleaved-phases.md`.
 
 **What remains.** A file of a few rows with a third of its steps backward is also newest first, which can
-repeat a line. If one poll brings a whole second run for a period, only one run is read.
+repeat a line. If one poll brings a whole second run for a period, only one run is read. With `interval_seconds`, the grid row in
+which the longest increasing sequence changes runs can average samples of both. No fix was tried
+(`test_averaged_row_has_the_samples_of_only_one_clock`).
 
 **Cost.** One append to `history` for each step back. Rows that were dated ahead are stored with it, and fill their dates if
 the file has no rows there. A file with misdated rows is searched once more.

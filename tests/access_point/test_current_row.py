@@ -3,6 +3,7 @@
 import pytest
 
 from sparsefed.access_point.current_row import CURRENT_ROW_FILE_NAME
+from tests.access_point.test_clock_steps import run_events
 from tests.access_point.test_reboots import INTERVAL, START_TIME, AccessPoint
 
 # The clock's lead over a new row that is dated by its end, its start, or in another time zone.
@@ -101,3 +102,18 @@ def test_reboot_after_a_backward_step_to_another_phase_keeps_the_horizon(tmp_pat
     device.empty_file()
     device.start_agent()
     assert device.add_rows(1) == [device.time]
+
+
+@pytest.mark.parametrize("day_count", [1, 46, 1_800])
+def test_second_row_after_a_reboot_with_a_clock_ahead_is_forecast(tmp_path, day_count):
+    device = AccessPoint(tmp_path)
+    device.empty_file()
+    device.start_agent()
+    for index in (201 + 288 * day_count, 202, 203):
+        assert add_row(device, index) == [get_time(index)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backward-clock-steps.md")
+def test_averaged_row_has_the_samples_of_only_one_clock(tmp_path):
+    events = [("add_partial_row", "poll"), ("add_rows", 1), ("step_clock", -3)]
+    run_events(tmp_path, events, is_averaged=True)

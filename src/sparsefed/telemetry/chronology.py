@@ -77,6 +77,9 @@ def find_misdated_rows(
     gaps = np.diff(sorted_times)
     if 0 < np.sum(steps < 0) <= max(2, _MAXIMUM_BACKWARD_SHARE * len(steps)):
         typical_gap = float(np.quantile(gaps[gaps > 0], 0.5, method="lower"))
+        has_interval = bool((steps > 0).any())
+        if len(times) == 2 and known_interval:  # The only gap is the backward step itself.
+            typical_gap, has_interval = known_interval, True
         # Sorting interleaves two runs with different phases, which makes the gaps uneven.
         typical_step = float(np.median(steps))
         gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
@@ -86,7 +89,7 @@ def find_misdated_rows(
         is_known = not interval and np.isclose(typical_step, known_interval or 0, _JITTER_SHARE)
         if (is_uneven or is_known) and is_confirmed(times, typical_step):
             typical_gap = max(typical_gap, typical_step)
-        if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
+        if has_interval and steps.min() < -(interval or typical_gap) / 2:
             # A run that only continues a misdated one is misdated too.
             while (is_wrong := _find_displaced_rows(times[~is_misdated], typical_gap)).any():
                 is_misdated[~is_misdated] = is_wrong

@@ -11,11 +11,13 @@ from numpy.typing import NDArray
 
 from sparsefed.telemetry.chronology import is_newest_first
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
+from sparsefed.units import SECONDS_PER_DAY
 
 JOINED_FILE_INDEX = -1
 """The `file_index` of samples that are in the order of measurement, with final times."""
 
 _SHORT_FILE_ROW_COUNT = 12
+_MAXIMUM_REVERSED_STEP_SECONDS = 28 * SECONDS_PER_DAY
 
 _TimeResolver = Callable[[Samples, Samples], NDArray[np.float64]]
 """Returns the true times of one file, given the joined samples before it."""
@@ -37,7 +39,8 @@ def get_direction(file: Samples, resolve_times: _TimeResolver, known_direction: 
     if not 1 < len(file) <= _SHORT_FILE_ROW_COUNT:
         return direction
     if len(file) == 2:
-        direction = known_direction or direction
+        is_clock_step = file["time"][0] - file["time"][1] > _MAXIMUM_REVERSED_STEP_SECONDS
+        direction = known_direction or (1 if is_clock_step else direction)
 
     def measure_steps(step: int) -> float:
         return round(float(np.abs(np.diff(resolve_times(file[::step], file[:0]))).sum()))
