@@ -168,7 +168,6 @@ def test_only_faulty_devices_reach_the_quarantine_score_with_few_values(value_co
         assert quarantined == set(range(faulty_count))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-stuck-change-is-not-quarantined.md")
 def test_stuck_dense_change_is_repeated_despite_error_feedback():
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     change, residual = generator.uniform(50, 100, 1000).astype(int), np.zeros(1000, int)
@@ -183,3 +182,33 @@ def test_stuck_dense_change_is_repeated_despite_error_feedback():
         anomaly, sketch = screen.assess_update(payload, 1.0, sketch)
         anomalies.append(anomaly)
     assert anomalies.count("repeated") >= anomalies.count(None) + QUARANTINE_SCORE
+
+
+def test_persistent_dense_change_with_noise_is_no_anomaly():
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    mean_change, residual, sketch = generator.normal(0, 50, 1000), np.zeros(1000, int), b""
+    for _ in range(60):
+        for _ in range(DEVICE_COUNT):
+            screen.assess_update(*create_small_update(generator), b"")
+        residual += generator.normal(mean_change, 100).astype(int)
+        indices = np.sort(np.argsort(np.abs(residual), kind="stable")[-VALUE_COUNT:])
+        payload = encode_sparse(indices, residual[indices])
+        residual[indices] = 0
+        anomaly, sketch = screen.assess_update(payload, 1.0, sketch)
+        assert anomaly is None
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-frequent-faulty-devices-are-typical.md")
+def test_noise_of_a_minority_that_sends_most_updates_is_unrelated():
+    screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
+    senders = [*range(DEVICE_COUNT), *range(FAULTY_COUNT), *range(FAULTY_COUNT)]
+    sketches, anomalies = [b""] * DEVICE_COUNT, []
+    for device in generator.permutation(senders * 20):
+        payload, norm_share = create_small_update(generator)
+        if device < FAULTY_COUNT:
+            payload, norm_share = create_payload(generator, SLICE_SIZE), 1.0
+        if assessment := screen.assess_update(payload, norm_share, sketches[device]):
+            sketches[device] = assessment.sketch
+            if device < FAULTY_COUNT:
+                anomalies.append(assessment.anomaly)
+    assert anomalies.count("unrelated") > anomalies.count(None)
