@@ -535,3 +535,15 @@ def test_only_replace_device_gives_a_key_to_an_id_whose_revoked_key_is_unknown(c
     replace_unit(cluster, "a", SPARE_KEY)
     assert provision_unit(cluster, "a", SPARE_KEY) == ""
     assert list_valid_devices(cluster) == {"a": SPARE_KEY}
+
+
+def test_device_that_a_restore_has_named_is_revoked_in_a_newer_backup(cluster, tmp_path):
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("backup", "--output", first_path := tmp_path / "first")
+    replace_unit(cluster, "a", SPARE_KEY)
+    cluster.read_output("backup", "--output", second_path := tmp_path / "second")
+    restore_backup(cluster, first_path, "--revoke=a")
+
+    restore_backup(cluster, second_path)
+
+    assert list_valid_devices(cluster) == {}

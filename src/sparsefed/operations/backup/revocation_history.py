@@ -24,7 +24,7 @@ class _Units:
         if item.factory_key_digest:
             self.key_digests.add(item.factory_key_digest)
             self._keyed_ids.add(item.device_id)
-        elif not item.has_unknown_key:  # The device's record has a revocation of its own.
+        else:
             self._keyless_ids.add(item.device_id)
 
     def __contains__(self, item: Revocation) -> bool:
@@ -75,7 +75,8 @@ class RevocationHistory:
     def _index(self) -> tuple[set[tuple[int, str, int]], _Units, _Units]:
         later_units, all_units = _Units(), _Units()
         for item in self.revocations:
-            all_units.add_unit(item)
+            if not item.has_unknown_key:  # It cannot replace an entry that names the key.
+                all_units.add_unit(item)
         for item in self._later:
             # If the backup has the revoked enrollment, another with its ID or key is a successor.
             if (device := self._devices.get(item.enrollment)) is None:
