@@ -8,6 +8,8 @@ All ran on one busy machine, with etcd 3.4.23 unless noted.
 |---|---|---|
 | 40eb613, 0343d72 | From 6101 to 6145, and from 6301 to 6340 | About 80 passed; their logs are lost. [6130](bug-campaign-repairs-removed-node.md) and [6311](bug-missed-undo-logged-as-restore.md) failed |
 | e0f8373 | 6401 to 6427 | All 27 passed |
+| d4198ca | 6501 to 6518 | All 18 passed |
+| b970beb | 6601 to 6611 | All 11 passed |
 
 Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single commit has had 100 seeds.
 

@@ -95,3 +95,14 @@ def test_rewrite_that_pauses_at_the_revised_row_repeats_no_forecast(tmp_path, is
         device.start_agent()
     write_rows(device, rows[:-5])
     assert device.poll() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start repeats the last row")
+def test_second_poll_after_a_restart_in_a_rewrite_repeats_no_forecast(tmp_path):
+    device = AccessPoint(tmp_path)
+    device.host.save_state()
+    rows = revise_and_add_row(device, 5)
+    write_rows(device, rows[:100])
+    device.start_agent()
+    write_rows(device, rows[:120])
+    assert device.poll() == []
