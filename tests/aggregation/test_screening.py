@@ -198,7 +198,6 @@ def test_persistent_dense_change_with_noise_is_no_anomaly():
         assert anomaly is None
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-frequent-faulty-devices-are-typical.md")
 def test_noise_of_a_minority_that_sends_most_updates_is_unrelated():
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     senders = [*range(DEVICE_COUNT), *range(FAULTY_COUNT), *range(FAULTY_COUNT)]
@@ -207,7 +206,8 @@ def test_noise_of_a_minority_that_sends_most_updates_is_unrelated():
         payload, norm_share = create_small_update(generator)
         if device < FAULTY_COUNT:
             payload, norm_share = create_payload(generator, SLICE_SIZE), 1.0
-        if assessment := screen.assess_update(payload, norm_share, sketches[device]):
+        period = 1 / senders.count(device)
+        if assessment := screen.assess_update(payload, norm_share, sketches[device], 1, period):
             sketches[device] = assessment.sketch
             if device < FAULTY_COUNT:
                 anomalies.append(assessment.anomaly)

@@ -5,7 +5,6 @@ unusual data has both. journal/quarantine.md has the measurements behind the thr
 """
 
 import math
-import statistics
 from collections import deque
 from typing import Literal, NamedTuple
 
@@ -94,14 +93,23 @@ class UpdateScreen:
         self._update_count = 0
         self._medians = _Measurement(0, 0, 0, 0)
         self._history: deque[_Measurement] = deque(maxlen=_HISTORY_LENGTH)
+        self._periods: deque[float] = deque(maxlen=_HISTORY_LENGTH)
 
     def assess_update(
-        self, payload: bytes, norm_share: float, previous_sketch: bytes, sampling_interval: int = 1
+        self,
+        payload: bytes,
+        norm_share: float,
+        previous_sketch: bytes,
+        sampling_interval: int = 1,
+        relative_period: float = 1.0,
     ) -> Assessment | None:
         """Assess a valid `payload` whose norm is `norm_share` of the bound.
 
         One in `sampling_interval` updates joins the statistics. The others are decoded only if they
         are large. Return None until enough updates are known.
+
+        `relative_period` is proportional to the time between the device's updates. It weights the
+        medians, so that a minority of devices cannot become typical by sending most updates.
         """
         typical, has_history = self._medians, len(self._history) >= _MINIMUM_HISTORY_LENGTH
         large_share = max(_LARGE_NORM_FACTOR * typical.norm_share, _MINIMUM_LARGE_NORM_SHARE)
@@ -124,7 +132,8 @@ class UpdateScreen:
         if is_sampled:
             self._add_to_reference(indices, values, _LARGE_UPDATE_WEIGHT if is_large else 1.0)
             self._history.append(measurement)
-            self._medians = _Measurement(*map(statistics.median, zip(*self._history, strict=True)))
+            self._periods.append(relative_period)
+            self._medians = _compute_medians(np.array(self._history), np.array(self._periods))
         anomaly = _find_anomaly(measurement, typical) if is_large else None
         sign_sample = b""
         if is_large and norm_share >= _SATURATED_NORM_FACTOR * typical.norm_share:
@@ -155,6 +164,14 @@ class UpdateScreen:
                 array[np.abs(array) < 1e-12] = 0  # Subnormal numbers are slow.
             self._mean_weight /= self._next_weight
             self._next_weight = 1.0
+
+
+def _compute_medians(history: NDArray[np.float64], weights: NDArray[np.float64]) -> _Measurement:
+    """Return the weighted median of each column. At a tie, it is the mean of the two values."""
+    order, columns = history.argsort(axis=0), np.arange(history.shape[1])
+    totals = weights[order].cumsum(axis=0)
+    ranks = np.sum([totals < totals[-1] / 2, totals <= totals[-1] / 2], axis=1)
+    return _Measurement(*history[order[ranks, columns], columns].mean(axis=0).tolist())
 
 
 def _find_anomaly(measurement: _Measurement, typical: _Measurement) -> Anomaly | None:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
+from sparsefed.protocol.tiers import TIERS
 
 OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 3
@@ -49,8 +50,10 @@ def screen_update(
     """Return `record` after the valid update `payload`, whose norm is `norm_share` of the bound."""
     screening, quarantine = record.screening or Screening(), record.quarantine
     sampling_interval = math.ceil(context.view.control.plan.cohort_size / _SAMPLED_UPDATE_COUNT)
+    get_period_seconds = context.view.schedule.get_period_seconds
+    relative_period = get_period_seconds(record.tier) / get_period_seconds(min(TIERS))
     assessment = screen.assess_update(
-        payload, norm_share, screening.sketch, max(sampling_interval, 1)
+        payload, norm_share, screening.sketch, max(sampling_interval, 1), relative_period
     )
     if assessment is None or screening.is_exempt:
         return record
@@ -59,8 +62,7 @@ def screen_update(
         quarantine = quarantine if score else None
     else:
         score = min(screening.score + 1, QUARANTINE_SCORE)
-        period_seconds = context.view.schedule.get_period_seconds(record.tier)
-        probe_time = context.time + PROBE_PERIOD_COUNT * period_seconds
+        probe_time = context.time + PROBE_PERIOD_COUNT * get_period_seconds(record.tier)
         if quarantine is None and score == QUARANTINE_SCORE:
             quarantine = Quarantine(context.time, assessment.anomaly, probe_time)
         if quarantine is not None:
