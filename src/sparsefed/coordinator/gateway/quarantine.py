@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
-from sparsefed.protocol.tiers import TIERS
 
 OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 3
@@ -50,8 +49,8 @@ def screen_update(
     """Return `record` after the valid update `payload`, whose norm is `norm_share` of the bound."""
     screening, quarantine = record.screening or Screening(), record.quarantine
     sampling_interval = math.ceil(context.view.control.plan.cohort_size / _SAMPLED_UPDATE_COUNT)
-    get_period_seconds = context.view.schedule.get_period_seconds
-    relative_period = get_period_seconds(record.tier) / get_period_seconds(min(TIERS))
+    tiers = context.view.control.plan.tiers
+    relative_period = tiers[record.tier].period_slots / tiers[min(tiers)].period_slots
     assessment = screen.assess_update(
         payload, norm_share, screening.sketch, max(sampling_interval, 1), relative_period
     )
@@ -62,7 +61,8 @@ def screen_update(
         quarantine = quarantine if score else None
     else:
         score = min(screening.score + 1, QUARANTINE_SCORE)
-        probe_time = context.time + PROBE_PERIOD_COUNT * get_period_seconds(record.tier)
+        period_seconds = context.view.schedule.get_period_seconds(record.tier)
+        probe_time = context.time + PROBE_PERIOD_COUNT * period_seconds
         if quarantine is None and score == QUARANTINE_SCORE:
             quarantine = Quarantine(context.time, assessment.anomaly, probe_time)
         if quarantine is not None:
