@@ -29,3 +29,24 @@ def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in
         device.close()
     assert device.observer.failures == []
     assert 80_000 < max(device.daily_wire_bytes.values()) <= 100_000
+
+
+@pytest.mark.parametrize("daily_bytes", [70_000, 1_000_000])
+def test_download_is_charged_once_if_the_budget_rises_before_its_repeat(tmp_path, daily_bytes):
+    with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
+        train_model(coordinator)
+        coordinator.set_daily_bytes(40_000)
+        credential = dataclasses.replace(coordinator.credentials[1], daily_bytes=40_000)
+        device = VirtualDevice(coordinator, credential)
+        device.host.has_training_data = lambda: False
+        device.response_loss = 1.0
+        while not device.observer.failures:
+            device.run_step()
+        charged_ledger = coordinator.read_record(1).ledger
+        coordinator.set_daily_bytes(daily_bytes)
+        device.response_loss = 0.0
+        run_devices([device], device.host.time + 6 * 3_600)
+        device.close()
+    reply = next(reply for _, reply in device.observer.exchanges if reply.parts)
+    assert (reply.day, reply.charged_bytes) == (charged_ledger.day, charged_ledger.charged_bytes)
+    assert max(device.daily_wire_bytes.values()) <= daily_bytes

@@ -187,11 +187,12 @@ class Runner:
     def _send_check_in(self) -> Reply:
         self._transport.commit_bytes()
         tunnel_bytes = 0 if self._transport.is_connected() else self._transport.tunnel_bytes
+        daily_bytes = self.meter.daily_bytes
         message = self._agent.create_check_in(self.meter.day, 0, 0)
         message = dataclasses.replace(
             message,
             address_checksum=self._addresses.checksum,
-            segment_bytes=compute_segment_bytes(self.meter.daily_bytes),
+            segment_bytes=compute_segment_bytes(daily_bytes),
         )
         message = self._reporter.add_reports(message)
         if self._renewal is not None:
@@ -213,7 +214,10 @@ class Runner:
                 self._transport.close()  # This saves the meter, which the next agent reads.
                 accept_offer(self._agent, self._host, reply.identity, offer)
             return reply
-        self._agent.finish_transfer(reply)
+        # A gateway may answer a repeat with a new budget alone. Its parts are still paid for.
+        has_new_budget = reply.action is Action.CHECK_IN and self.meter.daily_bytes != daily_bytes
+        if reply.parts or not has_new_budget or reply.transfer_number != message.transfer_number:
+            self._agent.finish_transfer(reply)
         self._reporter.receive_reply(message, reply)
         size = CHECK_IN_WIRE_BYTES + sum(part.length for part in reply.parts)
         self._seconds_per_byte = (self._host.get_uptime() - start) / size
