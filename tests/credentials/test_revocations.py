@@ -547,3 +547,16 @@ def test_device_that_a_restore_has_named_is_revoked_in_a_newer_backup(cluster, t
     restore_backup(cluster, second_path)
 
     assert list_valid_devices(cluster) == {}
+
+
+def test_device_that_a_second_restore_has_named_is_revoked_in_a_newer_backup(cluster, tmp_path):
+    provision_unit(cluster, "a", KEY)
+    cluster.read_output("backup", "--output", first_path := tmp_path / "first")
+    restore_backup(cluster, first_path, "--revoke=a")
+    replace_unit(cluster, "a", SPARE_KEY)
+    cluster.read_output("backup", "--output", second_path := tmp_path / "second")
+    restore_backup(cluster, first_path, "--revoke=a")
+
+    restore_backup(cluster, second_path)
+
+    assert list_valid_devices(cluster) == {}

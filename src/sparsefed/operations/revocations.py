@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 
 from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.protocol.credentials import generate_enrollment_id
 from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
 
 REVOCATIONS_PATH = "/v1/credentials/revocations"
@@ -40,11 +41,12 @@ class Revocation(msgspec.Struct, frozen=True):
     @classmethod
     def from_device_id(cls, device_id: str) -> Self:
         """Return the revocation of any factory key that `device_id` got after a restored backup."""
-        return cls(-1, device_id, 0, None)
+        # An equal record from an earlier restore would hide this one from the backups in between.
+        return cls(-1, device_id, generate_enrollment_id(), None)
 
     @property
     def has_unknown_key(self) -> bool:
-        return self == self.from_device_id(self.device_id)
+        return self.device_number < 0 and self.factory_key_digest is None
 
     @property
     def enrollment(self) -> tuple[int, str, int]:
