@@ -81,3 +81,16 @@ def test_state_may_change_in_the_repeated_hour(path):
 def test_rows_of_a_new_state_are_followed_while_the_clock_is_late(path):
     lines = format_lines(36, 0, 600), format_lines(44, 590 * 300, 4)
     assert list_end_times(path, *lines, ReadOptions())[-1] == START_TIME + 593 * 300
+
+
+@pytest.mark.parametrize(
+    ("column", "overlap_row_count"), [("device_id", 24), ("ap_name", 24), ("location", 288)]
+)
+def test_series_with_partly_overlapping_periods_are_named(path, column, overlap_row_count):
+    lines = [
+        *format_lines(36, 0, 900),
+        *format_lines(44, (900 - overlap_row_count) * 300 + 7, 900),
+    ]
+    path.write_text(f"timestamp,load,{column}\n" + "".join(lines).replace("\n", "-east\n"))
+    with pytest.raises(InputError, match=f"{column}=36-east"):
+        read_telemetry(path, ["load"])

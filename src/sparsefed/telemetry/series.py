@@ -6,12 +6,13 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 LABEL_COLUMN_COUNT = 8
 _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
 _MINIMUM_SUCCESSOR_ROW_COUNT = 3  # One of two series can end a row and a few seconds later.
+_MAXIMUM_OVERLAP_SECONDS = 14 * SECONDS_PER_HOUR  # The largest offset of a time zone.
 _MINIMUM_COVERAGE = 0.75
 _CHANCE_ROW_COUNT = 4
 _MAXIMUM_CHANCE_LABEL_COUNT = 8  # More rows of one label are not regular by chance.
@@ -19,6 +20,11 @@ _MAXIMUM_NUMBER_COUNT = 32
 _KEY_NAME = re.compile(
     r"(?:id|index|key|name|item|metric|field|measurement|sensor|host|instance|device"
     r"|interface|iface|port|radio|band|channel|vlan)$"
+)
+# No reboot changes these columns, so they are never the state of a single series.
+_IDENTITY_NAME = re.compile(
+    r"(?:ap|access_point|device|host|interface|iface|mac|radio|serial|ssid)"
+    r"(?:_?(?:address|id|name|number))?"
 )
 
 _Times = NDArray[np.float64]
@@ -56,7 +62,9 @@ class LabelEncoder:
         for all_labels, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
             if self._is_measurement(index) or not all_labels.any():
                 continue
-            is_kept = ~_find_stepped_rows(all_times, all_labels)
+            name = self._columns[index]
+            is_identity = bool(_IDENTITY_NAME.fullmatch(name))
+            is_kept = is_identity | ~_find_stepped_rows(all_times, all_labels)
             times, column = _drop_copies(all_times[is_kept], all_labels[is_kept])
             counts = np.bincount(column)[:_OTHER_LABEL]
             # A measurement often has the same value twice.
@@ -67,7 +75,6 @@ class LabelEncoder:
             is_rare = min(counts[first], counts[second]) <= _MAXIMUM_CHANCE_LABEL_COUNT
             if is_rare and _has_excess_labels(times, column):
                 continue
-            name = self._columns[index]
             # A text that recurs at most daily is part of the date, such as a weekday or an hour.
             interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
             pair = times[column == first], times[column == second]
@@ -104,6 +111,8 @@ def _find_stepped_rows(times: _Times, labels: NDArray[np.uint8]) -> NDArray[np.b
         if run[0] >= last_time or np.sum(run > last_time) < _MINIMUM_SUCCESSOR_ROW_COUNT:
             continue
         earlier, stepped = times[bounds[index - 1] : start], run[run <= last_time]
+        if np.ptp(stepped) > _MAXIMUM_OVERLAP_SECONDS:
+            continue
         overlap_count = np.sum((earlier >= stepped.min()) & (earlier <= stepped.max()))
         if overlap_count <= min(_MINIMUM_COVERAGE * len(earlier), (len(earlier) + len(run)) / 4):
             is_stepped[start:end] = run <= last_time
