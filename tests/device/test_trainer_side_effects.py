@@ -1,6 +1,7 @@
 """A trainer shares the agent's process, and may fork it or change its working directory."""
 
 import multiprocessing
+import os
 import signal
 import socket
 import warnings
@@ -13,6 +14,7 @@ from sparsefed.device.meter import WireMeter, write_first_meter
 from sparsefed.device.metered_socket import MeteredSocket, Timeouts
 from sparsefed.device.observer import LoggingObserver
 from sparsefed.device.state.storage import DirectoryStorage
+from sparsefed.errors import InputError
 from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from sparsefed.protocol.credentials import Credential
 from tests.support.operated_cluster import MANIFEST
@@ -51,3 +53,23 @@ def test_relative_directory_survives_a_change_of_the_working_directory(tmp_path,
         monkeypatch.chdir(tmp_path / "ap")
         agent.storage.replace("rows", [b"data"])
     assert list(tmp_path.rglob("rows")) == [tmp_path / "ap" / "state" / "rows"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a forked worker shares the lock")
+def test_worker_of_a_killed_agent_does_not_keep_the_directory_locked(tmp_path):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    test_socket, worker_socket = socket.socketpair()
+
+    def fork_worker_and_exit():
+        test_socket.close()
+        with sparsefed.open_agent(directory):
+            if os.fork() == 0:
+                worker_socket.recv(1)  # Returns when `test_socket` is closed.
+            os._exit(0)
+
+    process = multiprocessing.get_context("fork").Process(target=fork_worker_and_exit)
+    with test_socket, worker_socket, warnings.catch_warnings(action="ignore"):
+        process.start()
+        process.join()
+        with sparsefed.open_agent(directory) as agent:
+            assert agent.credential == CREDENTIAL
