@@ -1,4 +1,4 @@
-# A stuck dense change was not always quarantined
+# A stuck dense change is not always quarantined (open)
 
 **Found by** a model that tested the quarantine with real agents. 0.3.0 has it too.
 
@@ -8,12 +8,12 @@ with none (one run each).
 
 **Cause.** Error feedback sends other indices of the change each time, so consecutive updates have a cosine of 0 to 0.3.
 
-**Fix.** A stuck change never reverses the sign at an index. While a device's updates are large and 3 times the median, its sketch also
+**Reverted fix.** A stuck change never reverses the sign at an index. While a device's updates are large and 3 times the median, its sketch also
 holds the last signs of 64 indices. An update that does not follow the fleet is `repeated` after 13 updates and 64 repeated signs without a reversal.
 
 Updates were recorded at the gateway, and replayed through both rules. Faulty devices repeated an honest change, times 3 to 30.
 
-| Recording | Stuck devices | Found before | Found now | Healthy quarantined |
+| Recording | Stuck devices | Found without it | Found with it | Healthy quarantined |
 |---|---|---|---|---|
 | Real agents, 15,000 parameters | 5 | 1 | 5 | 0 of 9 |
 | `cesnet`, 65,000 | 8 | 1 | 7 | 0 of 22 |
@@ -22,11 +22,13 @@ Updates were recorded at the gateway, and replayed through both rules. Faulty de
 The two that were missed have the factor 3, and most of their updates are not large. No device was quarantined in recordings of
 `demo`, `retry-storm`, `dense-downlink` and `cesnet` without faults.
 
-**Failed attempts.** The cosine with a running mean of the sketches was 0.18 to 0.65 for the missed devices, and up to 0.27 for healthy ones
+**Why it was reverted.** A model that tested it ran 15 real agents with minibatch least squares, each change limited to a fifth of the
+bound. Two healthy ones had other labels than the fleet, so their gradients were steady and reversed no sign either. Both were
+quarantined in 2 of 2 runs, and their probes stayed anomalous. 0.3.0 quarantined neither. That removes the data that the model
+lacks, whereas the missed fault had no measured effect.
+
+**Other failed attempts.** The cosine with a running mean of the sketches was 0.18 to 0.65 for the missed devices, and up to 0.27 for healthy ones
 with `norm_bound = 0.07`. One count of 96 signs, of 32 indices and at most 8 an update, found 15 of the 21, and failed the test.
 
-**Cost.** Up to 259 more bytes in such a device's record. During an upgrade, a gateway of 0.3.0 finds no similarity to that longer sketch.
-A healthy device with a steady gradient and such large updates can look stuck: with the norms of a fifth of the devices at a time set to the
-bound in those three replays, 1 of the 53 healthy ones was quarantined, and none before.
-
-**Tests.** `test_stuck_dense_change_is_repeated_despite_error_feedback` and `test_persistent_dense_change_with_noise_is_no_anomaly`.
+**Tests.** `test_stuck_dense_change_is_repeated_despite_error_feedback` is expected to fail.
+`test_persistent_dense_change_with_noise_is_no_anomaly` fails with the reverted rule.

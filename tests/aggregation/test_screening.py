@@ -168,6 +168,7 @@ def test_only_faulty_devices_reach_the_quarantine_score_with_few_values(value_co
         assert quarantined == set(range(faulty_count))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-stuck-change-is-not-quarantined.md")
 def test_stuck_dense_change_is_repeated_despite_error_feedback():
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     change, residual = generator.uniform(50, 100, 1000).astype(int), np.zeros(1000, int)
@@ -184,13 +185,14 @@ def test_stuck_dense_change_is_repeated_despite_error_feedback():
     assert anomalies.count("repeated") >= anomalies.count(None) + QUARANTINE_SCORE
 
 
-def test_persistent_dense_change_with_noise_is_no_anomaly():
+@pytest.mark.parametrize("noise_scale", [100, 10])
+def test_persistent_dense_change_with_noise_is_no_anomaly(noise_scale):
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     mean_change, residual, sketch = generator.normal(0, 50, 1000), np.zeros(1000, int), b""
     for _ in range(60):
         for _ in range(DEVICE_COUNT):
             screen.assess_update(*create_small_update(generator), b"")
-        residual += generator.normal(mean_change, 100).astype(int)
+        residual += generator.normal(mean_change, noise_scale).astype(int)
         indices = np.sort(np.argsort(np.abs(residual), kind="stable")[-VALUE_COUNT:])
         payload = encode_sparse(indices, residual[indices])
         residual[indices] = 0

@@ -1,4 +1,4 @@
-"""Compares an update with the fleet's recent ones, and with the same device's previous ones.
+"""Compares an update with the fleet's recent ones, and with the same device's previous one.
 
 Neither a large norm nor a direction that opposes the fleet's marks a fault: a busy device with
 unusual data has both. journal/quarantine.md has the measurements behind the thresholds.
@@ -24,8 +24,6 @@ _CONFIRMED_VALUE_COUNT = 12
 # Sketches are stored in device records, so these are part of the metadata format.
 _SKETCH_INDEX_BITS = 7
 _SKETCH_BYTES = 1 << _SKETCH_INDEX_BITS
-_SIGN_SAMPLE_OFFSET = _SKETCH_BYTES + 1
-_SIGN_SAMPLE_SIZE = 64
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 _HISTORY_LENGTH = 64
@@ -49,10 +47,6 @@ _SIMILARITY_MARGIN = 0.2
 _AGREEMENT_LIMIT = 0.35
 _OPPOSITION_LIMIT = -0.5
 _OPPOSED_SIMILARITY_LIMIT = 0.4
-# A healthy device keeps its signs for several updates, so both counts must be reached.
-_UNREVERSED_UPDATE_LIMIT = 13
-_REPEATED_SIGN_LIMIT = 64
-_STUCK_COUNTS = bytes([_UNREVERSED_UPDATE_LIMIT, _REPEATED_SIGN_LIMIT])
 
 Anomaly = Literal["unrelated", "opposed", "repeated"]
 
@@ -62,8 +56,7 @@ class Assessment(NamedTuple):
     sketch: bytes
     """For the assessment of the device's next update. Empty unless this one is large.
 
-    It has the result of `_create_sketch`, then optionally a byte with the count of
-    `_confirm_anomaly`, and then optionally the result of `_update_sign_sample`.
+    If it has few values, a last byte has the count of `_confirm_anomaly`.
     """
 
 
@@ -135,18 +128,9 @@ class UpdateScreen:
             self._periods.append(relative_period)
             self._medians = _compute_medians(np.array(self._history), np.array(self._periods))
         anomaly = _find_anomaly(measurement, typical) if is_large else None
-        sign_sample = b""
-        if is_large and norm_share >= _SATURATED_NORM_FACTOR * typical.norm_share:
-            previous_sample = previous_sketch[_SIGN_SAMPLE_OFFSET:]
-            sign_sample = _update_sign_sample(previous_sample, indices, values)
-            if sign_sample.startswith(_STUCK_COUNTS) and measurement.agreement < _AGREEMENT_LIMIT:
-                anomaly = anomaly or "repeated"
         assessment = Assessment(anomaly, sketch)
         if is_large and len(indices) < _CONCLUSIVE_VALUE_COUNT:
             assessment = _confirm_anomaly(assessment, len(indices), previous_sketch)
-        if sign_sample:
-            sketch = assessment.sketch.ljust(_SIGN_SAMPLE_OFFSET, b"\0") + sign_sample
-            assessment = Assessment(assessment.anomaly, sketch)
         return assessment if has_history else None
 
     def _add_to_reference(
@@ -203,31 +187,11 @@ def _confirm_anomaly(
     assessment: Assessment, value_count: int, previous_sketch: bytes
 ) -> Assessment:
     """Count the values in the device's anomalous updates, minus those in its other large ones."""
-    count = int.from_bytes(previous_sketch[_SKETCH_BYTES:_SIGN_SAMPLE_OFFSET], "little")
+    count = int.from_bytes(previous_sketch[_SKETCH_BYTES:], "little")
     count += value_count if assessment.anomaly else -value_count
     count = min(max(count, 0), 2 * _CONFIRMED_VALUE_COUNT)
     anomaly = assessment.anomaly if count >= _CONFIRMED_VALUE_COUNT else None
     return Assessment(anomaly, assessment.sketch + bytes([count]))
-
-
-def _update_sign_sample(
-    sample: bytes, indices: NDArray[np.int64], values: NDArray[np.float32]
-) -> bytes:
-    """Return `sample`, which may be empty, after the device's next update.
-
-    Error feedback sends other indices of a stuck dense change each time, but never reverses a sign.
-    Two bytes count the updates and the repeated signs since the last reversal. The rest has the
-    sent indices with the lowest hashes, as uint32 with the last sign in the lowest bit.
-    """
-    previous_codes, codes = np.frombuffer(sample[2:], "<u4"), indices << 1 | (values < 0)
-    is_repeated, is_reversed = np.isin(previous_codes, codes), np.isin(previous_codes ^ 1, codes)
-    update_count, sign_count = 1, 0
-    if sample and not is_reversed.any():
-        update_count = min(sample[0] + 1, _UNREVERSED_UPDATE_LIMIT)
-        sign_count = min(sample[1] + int(is_repeated.sum()), _REPEATED_SIGN_LIMIT)
-    codes = np.concatenate([codes, previous_codes[~(is_repeated | is_reversed)]])
-    codes = codes[np.argsort(_hash_indices(codes >> 1))[:_SIGN_SAMPLE_SIZE]]
-    return bytes([update_count, sign_count]) + codes.astype("<u4").tobytes()
 
 
 def _decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
@@ -244,14 +208,11 @@ def _decode_prefix(payload: bytes, size: int) -> tuple[NDArray[np.int64], NDArra
     return np.concatenate(index_parts), np.concatenate(value_parts, dtype=np.float32)
 
 
-def _hash_indices(indices: NDArray[np.int64]) -> NDArray[np.uint64]:
-    hashes = indices.astype(np.uint64) * _HASH_MULTIPLIER
-    return (hashes ^ hashes >> 32) * _HASH_MULTIPLIER
-
-
 def _create_sketch(indices: NDArray[np.int64], values: NDArray[np.float32]) -> bytes:
     """Return a count sketch of the signs of `values`, as int8."""
-    codes = (_hash_indices(indices) >> (63 - _SKETCH_INDEX_BITS)).astype(np.intp) ^ (values < 0)
+    hashes = indices.astype(np.uint64) * _HASH_MULTIPLIER
+    hashes = (hashes ^ hashes >> 32) * _HASH_MULTIPLIER
+    codes = (hashes >> (63 - _SKETCH_INDEX_BITS)).astype(np.intp) ^ (values < 0)
     counts = np.bincount(codes, minlength=2 << _SKETCH_INDEX_BITS)
     sums = counts[::2] - counts[1::2]
     return bytes(np.rint(sums * (127 / max(np.abs(sums).max(), 1))).astype(np.int8).data)
