@@ -25,6 +25,7 @@ from sparsefed.local_cluster.launcher import LocalCluster
 from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
 from tests.support.injection import inject_patch
 from tests.support.operated_cluster import send_request
+from tests.support.patches.node_patches import ignore_anomalies
 from tests.support.patches.slow_disks import delay_disk_probes
 from tests.support.polling import wait_until
 
@@ -195,23 +196,39 @@ def test_delayed_leader_gives_up_its_work_until_it_has_recovered(cluster, role):
         wait_until(lambda: is_port_open(cluster.config.get_node(name)))
 
 
-def test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected(cluster):
+def get_gateway_status(cluster):
+    """Without isolation, node0 answers this request without any store."""
     address = cluster.config.get_node("node0").device_address
     context = create_ssl_context(cluster.config.load_authority("device"))
+    with suppress(ConnectionError):
+        return send_request(address, context, "GET", "/")[0]
 
-    def get_status():
-        """Without isolation, this request is answered without any store."""
-        with suppress(ConnectionError):
-            return send_request(address, context, "GET", "/")[0]
 
+@pytest.fixture
+def without_slow_nodes(tmp_path, monkeypatch):
+    """A node that becomes slow just before its isolation resets its connections instead."""
+    inject_patch(monkeypatch, tmp_path, ignore_anomalies)
+
+
+def test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected(
+    without_slow_nodes, cluster
+):
+    address = cluster.config.get_node("node0").device_address
+    context = create_ssl_context(cluster.config.load_authority("device"))
     with closing(HTTPSConnection(address, timeout=50, context=context)) as connection:
         connection.request("POST", "/", headers={"Content-Length": "100"})
         cluster.partition("node0")
-        wait_until(lambda: get_status() == HTTPStatus.SERVICE_UNAVAILABLE)
+        wait_until(lambda: get_gateway_status(cluster) == HTTPStatus.SERVICE_UNAVAILABLE)
         response = connection.getresponse()
         assert (response.status, response.headers["Retry-After"]) == (503, "0")
     cluster.heal()
-    wait_until(lambda: get_status() == HTTPStatus.NOT_FOUND)
+    wait_until(lambda: get_gateway_status(cluster) == HTTPStatus.NOT_FOUND)
+
+
+def test_node_that_is_slow_before_its_isolation_refuses_requests(cluster):
+    delay_node(cluster, "node0")
+    cluster.partition("node0")
+    wait_until(lambda: get_gateway_status(cluster) == HTTPStatus.SERVICE_UNAVAILABLE)
 
 
 @pytest.fixture

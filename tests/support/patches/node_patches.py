@@ -18,6 +18,7 @@ from sparsefed.cluster.etcd import (
     versions,
 )
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
+from sparsefed.cluster.health.comparison import SampleWindow
 from sparsefed.coordinator.gateway import selection
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
@@ -117,6 +118,11 @@ def skip_record_checks_and_compactions():
     """Keep the revisions that decide a tie, however long the test takes."""
     skip_record_checks()
     compaction._RETENTION_SECONDS = 3600.0
+
+
+def ignore_anomalies():
+    """Keep a node from becoming slow. It still detects its isolation."""
+    SampleWindow.find_anomaly = lambda *_: None
 
 
 def report_etcd_version(text):
