@@ -11,7 +11,9 @@ from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.protocol.messages import Reason, Verdict
 from tests.support.devices.device_processes import SPARSEFED, enroll_device, run_command
 from tests.support.devices.recording_agent import RecordingAgent
+from tests.support.injection import inject_patch
 from tests.support.operated_cluster import MANIFEST, SETTINGS
+from tests.support.patches.node_patches import delay_repeated_check_ins
 from tests.support.polling import wait_until
 
 NAMES = ("behind", "ahead", "applied", "staged", "unsent", "lost")
@@ -69,12 +71,19 @@ def start_staged_device_first(client, agents, backup_version):
     agent.contacts_without_training -= count_expected_waits()
 
 
+def check_next_check_in(reply, deadline):
+    """Assert that `reply` names the first half of the next round. `deadline` ends any round."""
+    offset_seconds = (reply.next_check_in - deadline) % reply.round_seconds
+    assert offset_seconds < reply.round_seconds / 2
+    assert 0 < reply.next_check_in - reply.time < 1.5 * reply.round_seconds
+
+
 @pytest.mark.parametrize(
     ("restored_node_count", "start_agents"),
     [(1, start_staged_device_last), (3, start_staged_device_last), (1, start_staged_device_first)],
 )
 def test_every_device_trains_again_and_no_update_is_applied_twice(
-    tmp_path, restored_node_count, start_agents
+    tmp_path, monkeypatch, restored_node_count, start_agents
 ):
     settings = msgspec.structs.replace(SETTINGS, daily_bytes=10**10, round_seconds=2, quorum=1)
     cluster = LocalCluster.create(tmp_path / "cluster", 1, MANIFEST, settings)
@@ -97,9 +106,11 @@ def test_every_device_trains_again_and_no_update_is_applied_twice(
     if restored_node_count == 3:
         config = create_three_nodes(config, tmp_path / "three")
 
+    inject_patch(monkeypatch, tmp_path, delay_repeated_check_ins)
     with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
         run_command(*SPARSEFED, "restore", path, "--config", config.directory)
         start_agents(client, agents, backup_version)
+        deadline = client.get_status().deadline
         client.update_settings(quorum=1)  # The last update can be alone in its version.
         applied_count = count_applied_updates(client)
 
@@ -111,6 +122,8 @@ def test_every_device_trains_again_and_no_update_is_applied_twice(
     for name, agent in agents.items():
         agent.check_mass()
         assert agent.contacts_without_training <= 1, name
+        for reply in agent.wait_replies:  # The patch would hide a wrong `next_check_in`.
+            check_next_check_in(reply, deadline)
         assert agent.active_versions == sorted(agent.active_versions)
         before, after = last_check_ins[name], agent.check_ins[-1]
         assert (after.day, after.spent_bytes) > (before.day, before.spent_bytes)

@@ -20,6 +20,7 @@ from sparsefed.cluster.etcd import (
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.health.comparison import SampleWindow
 from sparsefed.coordinator.gateway import selection
+from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.network import http_server, tls_stream
 from sparsefed.operations.changes import routes
 from sparsefed.protocol.messages import Reason
@@ -61,6 +62,30 @@ def close_rounds_from_rank(first_rank):
         return Reason.ROUND_CLOSING if is_late else find_exclusion(context, record, check_in)
 
     selection.find_exclusion = find_exclusion_by_rank
+
+
+def delay_repeated_check_ins():
+    """After a reply that names the next round, decide a check-in only early in an open round.
+
+    A leader or a device that is late then cannot cause a second such reply.
+    """
+    read_after_publish = Admission._read_after_publish
+
+    def needs_delay(context, contact):
+        if not contact or contact.reason not in (Reason.ROUND_CLOSING, Reason.ALREADY_CONTRIBUTED):
+            return False
+        remaining_seconds = context.view.schedule.get_deadline(context.time) - context.time
+        is_late = remaining_seconds <= context.view.control.plan.round_seconds / 2
+        return is_late or context.is_version_closing
+
+    async def read_in_open_round(self, sender, clock, is_retry):
+        read = await read_after_publish(self, sender, clock, is_retry)
+        while needs_delay(read.context, read.record.contact):
+            await asyncio.sleep(0.05)
+            read = await read_after_publish(self, sender, clock, is_retry=True)
+        return read
+
+    Admission._read_after_publish = read_in_open_round
 
 
 def set_snapshot_interval(entry_count):
