@@ -13,7 +13,8 @@ In 9,000 random single series with boots of 30 to 400 rows, refusals fell from 2
 
 **Cost.** Of 900 random exports with partial series of up to 300 rows, one after the other, 692 are refused instead of 711. The
 others have the rows of a clock step, and are read as one. A first version without a minimum length of the earlier run also
-missed series of 4 to 10 rows.
+missed series of 4 to 10 rows. The fix also [merged two devices](bug-overlapping-devices-merged.md), and was narrowed for that. These
+figures are from before then.
 
 **Open.** Until the new label has three rows beyond the old one, the file equals an export with a short second series, so it stays
 ambiguous. Boots of at most 8 rows with a late clock are refused as before.

@@ -94,3 +94,11 @@ def test_series_with_partly_overlapping_periods_are_named(path, column, overlap_
     path.write_text(f"timestamp,load,{column}\n" + "".join(lines).replace("\n", "-east\n"))
     with pytest.raises(InputError, match=f"{column}=36-east"):
         read_telemetry(path, ["load"])
+
+
+@pytest.mark.xfail(strict=True, reason="a new state with a late clock gives the same file")
+def test_series_with_a_short_overlap_are_named_in_any_column(path):
+    lines = [*format_lines(36, 0, 600), *format_lines(44, 576 * 300 + 7, 600)]
+    path.write_text(HEADER + "".join(lines))
+    with pytest.raises(InputError, match="channel=36"):
+        read_telemetry(path, ["load"])
