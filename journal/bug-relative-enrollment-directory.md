@@ -7,3 +7,5 @@
 **Fix.** It makes the path absolute, so later errors name absolute paths.
 
 **Test.** `test_relative_directory_survives_a_change_of_the_working_directory`.
+
+Below a directory that the user cannot search, the relative path failed too, in a trial: `tempfile` makes each path absolute.
