@@ -277,6 +277,15 @@ def test_late_downtime_ends_no_day_at_a_midnight_from_before_the_reboot():
     assert machines.clock.day == day
 
 
+@pytest.mark.parametrize("error_hours", [13, 30, 35])
+def test_corrected_reboot_with_clocks_ahead_renews_the_budget_early_once(error_hours):
+    machines = Machines()
+    machines.reboot_all(10, error_hours * HOUR)
+    machines.set_error("abc", 0)
+    machines.run_for(11 * HOUR)
+    assert machines.clock.day == FIRST_DAY + 1
+
+
 DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
 
 

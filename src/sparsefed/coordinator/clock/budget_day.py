@@ -33,6 +33,9 @@ def advance_budget_day(
     midnight = utc_day * SECONDS_PER_DAY - utc_offset
     # A step may soon be corrected, so it does not extend a day that was regular.
     is_extensible = clock.day_seconds >= SECONDS_PER_DAY + _DAY_TOLERANCE_SECONDS
+    if clock.boots and get_day_start(clock) < min(boot.time for boot in clock.boots.values()):
+        # A step back can refute the downtime, and with it the hours that this day seems to have.
+        is_extensible |= utc_offset < clock.utc_offset
     if now >= get_day_end(clock):
         clock, is_extensible = _start_day(clock, now, midnight), True
     clock = replace(clock, utc_offset=utc_offset)
