@@ -8,6 +8,8 @@ took that reply for the end of its transfer, and asked for the same parts under 
 
 **Fix.** After such a reply, the agent keeps the number of a charged transfer. Older agents still use the next one.
 
-**Cost.** That contact gets only the charged parts, so the device uses a raised budget one contact later.
+**Cost.** That contact gets only the charged parts, so the device uses a raised budget one contact later. If its backlog
+exceeds the old budget, that is on the next day: after a rise from 40,000 to 1,000,000 bytes, a model that reviewed the fix measured
+48,175 wire bytes on that day, against 467,803 without it (one run each). If the day ends before the repeat, it costs one more check-in.
 
 **Test.** `test_download_is_charged_once_if_the_budget_rises_before_its_repeat`.

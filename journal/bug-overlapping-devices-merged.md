@@ -9,7 +9,8 @@ device's rows in the overlap were ignored as misdated. 0.3.0 refused the file an
 
 **Fix.** A column that names a device or an interface is never a state. In others, the overlap is at most 14 hours.
 
-**Cost.** A new state whose late clock repeats over 14 hours of rows is refused again.
+**Cost.** A new state whose late clock repeats over 14 hours of rows is refused again. So is a new `hostname` or `ssid` with a
+shorter overlap, such as 2 hours.
 
 **Open.** Two series with a shorter overlap, in a column with another name, equal a state, and are read as one with a note.
 

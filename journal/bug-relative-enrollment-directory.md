@@ -4,7 +4,9 @@
 
 **Cause.** `open_agent` kept the relative path.
 
-**Fix.** It makes the path absolute, so later errors name absolute paths.
+**Fix.** It makes the path absolute.
+
+**Cost.** Later errors name absolute paths.
 
 **Test.** `test_relative_directory_survives_a_change_of_the_working_directory`.
 
