@@ -402,13 +402,19 @@ async def test_tie_is_logged_if_the_common_revision_is_compacted(tmp_path):
         request = rpc_pb2.TxnRequest()
         request.compare.add(key=KEY.encode(), target=rpc_pb2.Compare.MOD, mod_revision=0)
         request.failure.add().request_put.key = b"test/other"
+
+        async def write_batch():
+            calls = [source.call("Txn", request, TIMEOUT_SECONDS) for _ in range(100)]
+            return max(item.header.revision for item in await asyncio.gather(*calls))
+
+        async def write_batch_and_compact():
+            compaction = rpc_pb2.CompactionRequest(revision=await write_batch())
+            await source.call("Compact", compaction, TIMEOUT_SECONDS)
+
         with pause_process(node, "member"):
             # Only node0 and its copy apply these. Lease renewals cannot close a gap of this size.
-            for _ in range(20):
-                calls = [source.call("Txn", request, TIMEOUT_SECONDS) for _ in range(100)]
-                revision = max(item.header.revision for item in await asyncio.gather(*calls))
-            compaction = rpc_pb2.CompactionRequest(revision=revision)
-            await source.call("Compact", compaction, TIMEOUT_SECONDS)
+            for operation in [write_batch] * 19 + [write_batch_and_compact]:
+                await retry_until_available(operation)  # An election drops proposals.
             log_size = node.log_path.stat().st_size
 
         for paused_node in cluster.nodes.values():
