@@ -15,3 +15,5 @@ shorter overlap, such as 2 hours.
 **Open.** Two series with a shorter overlap, in a column with another name, equal a state, and are read as one with a note.
 
 **Test.** `test_series_with_partly_overlapping_periods_are_named` in `tests/telemetry/test_state_columns.py`.
+
+A reader found that the first list of names lacked `ap_mac`, `bssid`, `ifname`, `device_serial` and `node_id`. They are covered too.

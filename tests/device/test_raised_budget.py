@@ -31,8 +31,7 @@ def test_download_for_a_raised_budget_has_full_segments(tmp_path, has_checked_in
     assert 80_000 < max(device.daily_wire_bytes.values()) <= 100_000
 
 
-@pytest.mark.parametrize("daily_bytes", [70_000, 1_000_000])
-def test_download_is_charged_once_if_the_budget_rises_before_its_repeat(tmp_path, daily_bytes):
+def raise_budget_before_a_repeat(tmp_path, daily_bytes):
     with ThreadedCoordinator(tmp_path, MANIFEST, SETTINGS, [512] * 2) as coordinator:
         train_model(coordinator)
         coordinator.set_daily_bytes(40_000)
@@ -47,6 +46,18 @@ def test_download_is_charged_once_if_the_budget_rises_before_its_repeat(tmp_path
         device.response_loss = 0.0
         run_devices([device], device.host.time + 6 * 3_600)
         device.close()
+    return device, charged_ledger
+
+
+@pytest.mark.parametrize("daily_bytes", [70_000, 1_000_000])
+def test_download_is_charged_once_if_the_budget_rises_before_its_repeat(tmp_path, daily_bytes):
+    device, charged_ledger = raise_budget_before_a_repeat(tmp_path, daily_bytes)
     reply = next(reply for _, reply in device.observer.exchanges if reply.parts)
     assert (reply.day, reply.charged_bytes) == (charged_ledger.day, charged_ledger.charged_bytes)
     assert max(device.daily_wire_bytes.values()) <= daily_bytes
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-changed-budget-charges-twice.md")
+def test_raised_budget_is_used_on_the_day_of_a_repeated_download(tmp_path):
+    device, _ = raise_budget_before_a_repeat(tmp_path, 1_000_000)
+    assert max(device.daily_wire_bytes.values()) > 200_000

@@ -13,6 +13,7 @@ from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import read_telemetry
 
 HEADER = "timestamp,load,channel\n"
+IDENTITY_COLUMNS = ("device_id", "ap_name", "ap_mac", "bssid", "ifname", "device_serial", "node_id")
 START_TIME = datetime(2026, 10, 24, tzinfo=UTC).timestamp()
 
 
@@ -84,7 +85,7 @@ def test_rows_of_a_new_state_are_followed_while_the_clock_is_late(path):
 
 
 @pytest.mark.parametrize(
-    ("column", "overlap_row_count"), [("device_id", 24), ("ap_name", 24), ("location", 288)]
+    ("column", "overlap_row_count"), [*((name, 24) for name in IDENTITY_COLUMNS), ("location", 288)]
 )
 def test_series_with_partly_overlapping_periods_are_named(path, column, overlap_row_count):
     lines = [
