@@ -1,5 +1,52 @@
 # Independent check of the promises
 
+## The check of 0.3.1
+
+Checked commit: ac5f9df00f42e320dbd6c44d50c23fdbbfd5be4c. None of its eight runs found a wrong answer or lost data. Two failed
+one outdated rule of a checker, and pass with its correction. A model that wrote none of the product ran them, up to four at a
+time, on 5 cores of one busy machine. `local` and `lifecycle` are commands of `tools/promise_check`. "Independent" is an
+independent checker, which is not in this repository. It records 3 real agents and 766 scripted devices across one midnight.
+
+| Seed | Run | Voters | Faults | Requests | Updates | Versions | Result |
+|---|---|---|---|---|---|---|---|
+| 31108 | Independent, 1,300,000 parameters, one restore | 1 | 11 | 20,460 | 1,924 | 39 | **Failed** one rule; passes with its correction |
+| 31104 | Independent, two restores of one backup | 3 | 13 | 24,585 | 2,573 | 68 | **Failed** one rule; passes with its correction |
+| 31111 | Independent, 1,300,000 parameters | 3 | 12 | 14,419 | 1,540 | 43 | Passed |
+| 31105 | Independent | 5 | 18 | 22,295 | 2,867 | 82 | Passed |
+| 31102 | `local`, linear recipe, flash errors | 1 | 9 | 13,338 | 173 | 31 | Passed |
+| 31103 | `local`, default recipe | 3 | 11 | 12,112 | 355 | 46 | Passed |
+| 31101 | `local`, linear recipe | 5 | 8 | 11,218 | 240 | 33 | Passed |
+| 31106 | `lifecycle`: backup, rotation, restore, faults, new model | 3 | 3 | | | | Passed |
+
+Requests include attempts without a response. Updates are the applied ones for the independent checker, and the acknowledged
+ones for `local`. The independent checker made 618,602 comparisons, and detected all 16 defects that it planted in each record.
+In its runs, an agent's wire bytes reached at most 86.9% of the budget. The restores lost 202 updates that were acknowledged
+after their backups, as [documented](../docs/backup.md#updates-and-devices).
+
+**The outdated rule.** "No agent loses state" exempts a shell whose version a restore has undone, and recognizes it by its
+message. 5e337a6 reworded that message, so the rule reported 4 such shells in each of the two runs. Both records were checked
+again with a copy of the checker that differs only in that string.
+
+Runs on earlier commits:
+
+| Commit | Seed | Run | Result |
+|---|---|---|---|
+| 84acedf | 31005 | Independent, five voters, two restores, 16 faults | **Failed** the same rule; passes with its correction |
+| 84acedf | 31003, 31004 | `local` with 1,300,000 parameters and flash errors; `lifecycle` | Passed |
+| 082f50f | 31000 to 31002 | Independent on one node; `local` on five nodes and on one | Passed |
+| 082f50f | 4201, 4301 | `tools.upgrade_check` from 0.2.0 and 0.3.0, with 647 and 716 acknowledged updates | Passed |
+
+The records show P1 to P5, verdicts, transfers, rollbacks, pauses, revocations, the budget day under clock steps, and the recovery
+after each fault. They could not observe these promises:
+
+- P6, beyond the protocol's fields and a search for a marker value.
+- Durability through a real power loss. Processes were killed, so no unsynced write was lost.
+- The default optimizer's arithmetic, partial sums (no run had one), non-voters, slow disks and separate machines.
+- The 65 MB model, and 5,000 updates in a round. The largest round had 543.
+- The automatic quorum, the planner, the pace, the gateway's load limits, and the time limits for slow nodes and scrubs.
+- Telemetry input, forecast quality, a device's memory and flash writes, proxies, own models and quarantine.
+- Token roles, training hours, `status`, the dashboard, alerts, the simulator and the installation. Upgrades ran only on 082f50f.
+
 ## The second check of 0.3.0
 
 Checked commit: 3019ee306515429bd435d54b76a272fa065eea6e. No run found a wrong answer or lost data. Two failed for other
