@@ -132,7 +132,7 @@ class Shell:
 
     def discard_version(self) -> None:
         """Return to version 0, because the cluster does not have the shell's version."""
-        cause = f"a restore or a model replacement has undone its version {self.version}"
+        cause = f"the cluster was restored or its model replaced, undoing version {self.version}"
         self._observer.record_state_loss(self._file_name, cause)
         self.is_loaded = False
         self._storage.delete(self._file_name)
