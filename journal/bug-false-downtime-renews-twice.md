@@ -5,10 +5,14 @@ their correction, one UTC day had three budgets.
 
 **Cause.** The new day seemed 18 hours old. It counted as regular, so the correction did not extend it, and it ended 6 hours later.
 
-**Fix.** A step back extends a day that began before all machines' boots to a midnight of the corrected clocks. A first version
-used the recorded outage, which needs no reboot, and failed the property test. Of 600 modelled reboots with errors of up to 72
-hours, 15 give two surplus budgets instead of 203. A false midnight before the correction cannot be told from a true one.
+**Fix.** A step back to before the start of a day that began in the downtime extends that day to a midnight of the corrected clocks.
+A false midnight before the correction cannot be told from a true one.
 
-**Cost.** On the day of a reboot of all machines, a wrong step back of most clocks delays the renewal while it lasts.
+**Failed attempts.** Any step back after an outage failed the property test. Any step back on the day of a boot lost a whole budget
+if it spanned midnight, as a model that tested it showed on real nodes. That model wrote the present condition.
 
-**Test.** `test_corrected_reboot_with_clocks_ahead_renews_the_budget_early_once`.
+**Cost.** After a true outage across midnight, a wrong step back into the previous day that outlasts the next midnight can withhold
+one budget: 26 of 200 modelled cases, against none. Two surplus budgets fell from 45 of 200 cases to none.
+
+**Tests.** `test_corrected_reboot_with_clocks_ahead_renews_the_budget_early_once` and
+`test_step_back_across_midnight_after_a_correct_reboot_delays_no_renewal`.

@@ -27,7 +27,7 @@ after their backups, as [documented](../docs/backup.md#updates-and-devices).
 message. 5e337a6 reworded that message, so the rule reported 4 such shells in each of the two runs. Both records were checked
 again with a copy of the checker that differs only in that string.
 
-`src/` has had two changes of one line since, so the check must be repeated: that message, and the names of identity columns.
+`src/` has changed since, so the check must be repeated: that message, the names of identity columns, and one rule of the budget day.
 
 Runs on earlier commits:
 

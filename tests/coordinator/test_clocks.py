@@ -286,6 +286,16 @@ def test_corrected_reboot_with_clocks_ahead_renews_the_budget_early_once(error_h
     assert machines.clock.day == FIRST_DAY + 1
 
 
+def test_step_back_across_midnight_after_a_correct_reboot_delays_no_renewal():
+    machines = Machines()
+    machines.reboot_all(120, 0)
+    machines.run_for(11 * HOUR)
+    machines.set_error("abc", -HOUR)
+    machines.run_for(1.5 * HOUR)
+    machines.set_error("abc", 0)
+    assert machines.renewal_times == [(FIRST_DAY + 1) * DAY]
+
+
 DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
 
 

@@ -33,9 +33,9 @@ def advance_budget_day(
     midnight = utc_day * SECONDS_PER_DAY - utc_offset
     # A step may soon be corrected, so it does not extend a day that was regular.
     is_extensible = clock.day_seconds >= SECONDS_PER_DAY + _DAY_TOLERANCE_SECONDS
-    if clock.boots and get_day_start(clock) < min(boot.time for boot in clock.boots.values()):
-        # A step back can refute the downtime, and with it the hours that this day seems to have.
-        is_extensible |= utc_offset < clock.utc_offset
+    if _has_started_in_downtime(clock):
+        # A step back to before the day's start refutes the downtime that has started the day.
+        is_extensible |= now + utc_offset < get_day_start(clock) + clock.utc_offset
     if now >= get_day_end(clock):
         clock, is_extensible = _start_day(clock, now, midnight), True
     clock = replace(clock, utc_offset=utc_offset)
@@ -60,6 +60,14 @@ def end_correction(clock: Clock, now: float) -> Clock:
         clock = replace(clock, day_seconds=day_seconds)
         return _start_day(clock, get_day_end(clock), midnight)
     return clock
+
+
+def _has_started_in_downtime(clock: Clock) -> bool:
+    """Return whether the day started between the last outage's start and all machines' boots."""
+    if not clock.boots or clock.outage is None:
+        return False
+    boot_time = min(boot.time for boot in clock.boots.values())
+    return clock.outage[0] < get_day_start(clock) < min(boot_time, clock.outage[1])
 
 
 def _start_day(clock: Clock, now: float, last_midnight: float) -> Clock:
