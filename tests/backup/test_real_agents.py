@@ -74,7 +74,9 @@ def start_staged_device_first(client, agents, backup_version):
 def check_next_check_in(reply, deadline):
     """Assert that `reply` names the first half of the next round. `deadline` ends any round."""
     offset_seconds = (reply.next_check_in - deadline) % reply.round_seconds
-    assert offset_seconds < reply.round_seconds / 2
+    # While a late seal is in progress, the reply can name a retry in the same round.
+    is_same_round = reply.next_check_in - reply.time <= offset_seconds
+    assert offset_seconds < reply.round_seconds / 2 or is_same_round
     assert 0 < reply.next_check_in - reply.time < 1.5 * reply.round_seconds
 
 

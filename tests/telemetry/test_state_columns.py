@@ -70,6 +70,13 @@ def test_series_that_follow_each_other_in_the_file_are_named(path, first_row, ro
         read_telemetry(path, ["load"])
 
 
+@pytest.mark.parametrize("column", ["uplink_interface", "gateway_mac", "parent_node"])
+def test_uplink_may_change_at_a_reboot_with_a_late_clock(path, column):
+    lines = [*format_lines(36, 0, 900), *format_lines(44, 876 * 300 + 7, 300)]
+    path.write_text(f"timestamp,load,{column}\n" + "".join(lines).replace("\n", "-east\n"))
+    assert read_telemetry(path, ["load"]).values[-300:].min() >= 43
+
+
 def test_state_may_change_in_the_repeated_hour(path):
     zone, times = ZoneInfo("Europe/Berlin"), START_TIME + 300 * np.arange(330)
     dates = [datetime.fromtimestamp(time, zone) for time in times]

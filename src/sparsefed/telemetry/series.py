@@ -23,7 +23,8 @@ _KEY_NAME = re.compile(
 )
 # No reboot changes these columns, so they are never the state of a single series.
 _IDENTITY_NAME = re.compile(
-    r"(?:.*_)?(?:ap|access_point|device|host|interface|iface|if|mac|node|radio|serial|b?ssid)"
+    r"(?:(?:ap|access_point|device|host|node|radio)_)?"
+    r"(?:ap|access_point|device|host|interface|iface|if|mac|node|radio|serial|b?ssid)"
     r"(?:_?(?:address|id|name|number))?"
 )
 
