@@ -17,3 +17,4 @@ shorter overlap, such as 2 hours.
 **Test.** `test_series_with_partly_overlapping_periods_are_named` in `tests/telemetry/test_state_columns.py`.
 
 A reader found that the first list of names lacked `ap_mac`, `bssid`, `ifname`, `device_serial` and `node_id`. They are covered too.
+Allowing any prefix then refused `uplink_interface` and `gateway_mac`, which a reboot can change, so the prefixes are listed.

@@ -74,7 +74,9 @@ def test_series_that_follow_each_other_in_the_file_are_named(path, first_row, ro
 def test_uplink_may_change_at_a_reboot_with_a_late_clock(path, column):
     lines = [*format_lines(36, 0, 900), *format_lines(44, 876 * 300 + 7, 300)]
     path.write_text(f"timestamp,load,{column}\n" + "".join(lines).replace("\n", "-east\n"))
-    assert read_telemetry(path, ["load"]).values[-300:].min() >= 43
+    values = read_telemetry(path, ["load"]).values
+    path.write_text("timestamp,load\n" + "".join(f"{line.rpartition(',')[0]}\n" for line in lines))
+    np.testing.assert_array_equal(values, read_telemetry(path, ["load"]).values)
 
 
 def test_state_may_change_in_the_repeated_hour(path):
