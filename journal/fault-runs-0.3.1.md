@@ -10,6 +10,7 @@ All ran on one busy machine, with etcd 3.4.23 unless noted.
 | e0f8373 | 6401 to 6427 | All 27 passed |
 | d4198ca | 6501 to 6518 | All 18 passed |
 | b970beb | 6601 to 6611 | All 11 passed |
+| ac5f9df | 6701 to 6748 | All 48 passed |
 
 Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single commit has had 100 seeds.
 
