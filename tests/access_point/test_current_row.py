@@ -113,7 +113,6 @@ def test_second_row_after_a_reboot_with_a_clock_ahead_is_forecast(tmp_path, day_
         assert add_row(device, index) == [get_time(index)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-backward-clock-steps.md")
 def test_averaged_row_has_the_samples_of_only_one_clock(tmp_path):
     events = [("add_partial_row", "poll"), ("add_rows", 1), ("step_clock", -3)]
     run_events(tmp_path, events, is_averaged=True)

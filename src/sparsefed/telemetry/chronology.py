@@ -99,6 +99,18 @@ def find_misdated_rows(
     return is_misdated
 
 
+def find_clock_steps(times: _Times, is_removed: NDArray[np.bool_]) -> NDArray[np.intp]:
+    """Return the indices in `times[~is_removed]` of the rows that follow a step of the clock.
+
+    The removed rows then continue a neighbor. Others only interrupt the rows of one clock.
+    """
+    steps = np.diff(times)
+    usual_step = np.sort(steps)[len(steps) // 2]
+    edges = np.flatnonzero(np.diff(is_removed) & (steps > 0) & (steps <= 1.5 * usual_step))
+    kept_rows = np.flatnonzero(~is_removed)
+    return kept_rows.searchsorted(edges[edges < kept_rows[-1]], "right")
+
+
 def find_first_continued_time(times: _Times) -> float:
     """Return the earliest of `times`, without a few that lie long before all the others.
 

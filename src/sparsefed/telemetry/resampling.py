@@ -277,8 +277,13 @@ class TelemetryFile(Diagnostics):
                 is_known = ~np.isnan(increases) & is_adjacent
                 rows, values = rows[1:][is_known], increases[is_known]
                 weights = np.diff(times)[is_known].round(3) / interval
+                is_observed[is_observed] = np.append(False, is_known)
             elif index not in gauge_indices and counters.resembles_counter(values):
                 self._report_counter(columns[index], values)
+            if not samples["has_same_clock"].all():
+                is_kept = _mark_last_clock(rows, np.cumsum(~samples["has_same_clock"])[is_observed])
+                rows, values = rows[is_kept], values[is_kept]
+                weights = None if weights is None else weights[is_kept]
             totals = np.bincount(rows, weights, len(grid))
             grid[:, index] = np.bincount(rows, values, len(grid)) / np.where(totals, totals, np.nan)
         # Another column's late sample matters only while its row is among the newest.
@@ -298,7 +303,13 @@ class TelemetryFile(Diagnostics):
 def _remove_rows(samples: Samples, is_removed: NDArray[np.bool_]) -> Samples:
     kept_samples = samples.compress(~is_removed)
     kept_samples["has_predecessor"] &= ~np.roll(is_removed, 1)[~is_removed]
+    kept_samples["has_same_clock"][chronology.find_clock_steps(samples["time"], is_removed)] = False
     return kept_samples
+
+
+def _mark_last_clock(rows: NDArray[np.intp], clock_indices: NDArray[np.intp]) -> NDArray[np.bool_]:
+    """Return which samples have the clock of the last one in their grid row. `rows` is sorted."""
+    return np.asarray(clock_indices == clock_indices[rows.searchsorted(rows, "right") - 1])
 
 
 def _estimate_unordered_interval(times: NDArray[np.float64]) -> float | None:

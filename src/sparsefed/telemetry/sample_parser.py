@@ -18,8 +18,9 @@ from sparsefed.telemetry.timestamp_parser import TimestampParser
 
 Samples = NDArray[np.void]
 """Rows with the fields `line_number`, `time`, `values` (64-bit, for counters), `labels`,
-`file_index`, `is_new`, which stays true until a follower clears it, and `has_predecessor`, which
-is false once the row before it has been removed for its timestamp."""
+`file_index`, `is_new`, which stays true until a follower clears it, `has_predecessor`, which is
+false once the row before it has been removed for its timestamp, and `has_same_clock`, which is
+false if the removed rows show that the clock has stepped since the last remaining one."""
 _Cells = Sequence[Sequence[str]]  # By column, then by row.
 
 _MAXIMUM_PENDING_CELL_COUNT = 32_768
@@ -226,7 +227,7 @@ class SampleParser:
         }
         vectors = [("values", "f8", (len(columns),)), ("labels", "u1", (LABEL_COLUMN_COUNT,))]
         scalars = [("line_number", "i8"), ("time", "f8"), ("file_index", "i4")]
-        flags = [("is_new", "?"), ("has_predecessor", "?")]
+        flags = [("is_new", "?"), ("has_predecessor", "?"), ("has_same_clock", "?")]
         samples = np.ones(len(line_numbers), [*scalars, *flags, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
         samples["file_index"] = self.file_index
