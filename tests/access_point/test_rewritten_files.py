@@ -3,6 +3,7 @@
 import pytest
 
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.follower import REWRITE_TIMEOUT_SECONDS
 from tests.access_point.test_reboots import CONFIG, INTERVAL, AccessPoint
 
 
@@ -85,24 +86,79 @@ def test_rewrite_that_continues_after_a_restart_repeats_no_forecast(tmp_path, st
     assert device.get_counts().minute_count == 5 * (9 - CONFIG.horizon_steps)
 
 
-@pytest.mark.xfail(strict=True, reason="a backward clock step gives the same file")
+@pytest.mark.parametrize("row_count", [200, 600])
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_rewrite_that_pauses_at_the_revised_row_repeats_no_forecast(tmp_path, is_restarted):
-    device = AccessPoint(tmp_path)
-    rows = revise_and_add_row(device, 5)
-    if is_restarted:
-        write_rows(device, rows[:-6])
-        device.start_agent()
-    write_rows(device, rows[:-5])
-    assert device.poll() == []
+def test_rewrite_that_pauses_at_the_revised_row_repeats_no_forecast(
+    tmp_path, is_restarted, row_count
+):
+    device = AccessPoint(tmp_path, row_count)
+    for _ in range(2):
+        rows = revise_and_add_row(device, 5)
+        if is_restarted:
+            device.host.save_state()
+            write_rows(device, rows[:-6])
+            device.start_agent()
+        write_rows(device, rows[:-5])
+        assert device.poll() == []
+        assert not device.host.get_faults() & DeviceFault.WRONG_DATES
+        write_rows(device, rows)
+        assert device.poll() == [device.time]
+        assert get_loads(device) == list(device.loads.values())
+        device.uptime += INTERVAL
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start repeats the last row")
 def test_second_poll_after_a_restart_in_a_rewrite_repeats_no_forecast(tmp_path):
     device = AccessPoint(tmp_path)
     device.host.save_state()
     rows = revise_and_add_row(device, 5)
     write_rows(device, rows[:100])
+    assert device.start_agent() == []
+    for stop_index in (120, 121, -5, -4):
+        write_rows(device, rows[:stop_index])
+        assert device.poll() == []
+    write_rows(device, rows)
+    assert device.poll() == [device.time]
+    device.add_rows(7)
+    assert device.get_counts().minute_count == 5 * (9 - CONFIG.horizon_steps)
+
+
+@pytest.mark.parametrize("row_count", [200, 600])
+@pytest.mark.parametrize("elapsed_seconds", [10, REWRITE_TIMEOUT_SECONDS])
+@pytest.mark.parametrize("first_index", [0, -100])
+def test_export_after_a_backward_clock_step_loses_no_forecast(
+    tmp_path, first_index, elapsed_seconds, row_count
+):
+    """The firmware's store is keyed by time, and is exported up to the present."""
+    device, origins, expected = AccessPoint(tmp_path, row_count), [], []
+    device.time -= 12 * INTERVAL
+    for index in range(15):
+        device.write_row()
+        rows = [row for row in device.loads.items() if row[0] <= device.time]
+        write_rows(device, rows[first_index:])
+        expected.append(device.time)
+        origins += device.poll()
+        device.uptime += elapsed_seconds
+        origins += device.poll()
+        if (index + 1) * elapsed_seconds >= REWRITE_TIMEOUT_SECONDS:
+            assert origins == expected
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+def test_file_that_lost_its_end_in_a_power_loss_is_followed(tmp_path, has_timed_out):
+    device = AccessPoint(tmp_path)
+    write_rows(device, list(device.loads.items())[:-3])
     device.start_agent()
-    write_rows(device, rows[:120])
+    if has_timed_out:
+        device.uptime += REWRITE_TIMEOUT_SECONDS
+        assert device.poll() == [device.time - 3 * INTERVAL]
+    assert device.add_rows(1) == [device.time]
+    assert get_loads(device) == list(device.loads.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clock step gives the same file")
+def test_rewrite_that_stalls_at_the_revised_row_repeats_no_forecast(tmp_path):
+    device = AccessPoint(tmp_path)
+    write_rows(device, revise_and_add_row(device, 5)[:-5])
+    device.poll()
+    device.uptime += REWRITE_TIMEOUT_SECONDS
     assert device.poll() == []

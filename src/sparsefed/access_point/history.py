@@ -105,6 +105,10 @@ class TelemetryHistory:
         is_export = np.count_nonzero(np.diff(target[is_copy])) > np.sum(is_revised & ~is_copy)
         return rows.compress(is_revised & is_export)
 
+    def is_repeated_by(self, telemetry: Telemetry) -> bool:
+        """Return whether `telemetry` is an export of stored rows."""
+        return len(self.find_revised_rows(telemetry, np.arange(telemetry.row_count))) > 0
+
     def save_rows(self, telemetry: Telemetry, minimum_seconds: float) -> None:
         """Store the new rows of `telemetry`, if they cover at least `minimum_seconds`."""
         indices = self.find_new_rows(telemetry)

@@ -1,7 +1,8 @@
 """Follows a telemetry file that grows and rotates, in bounded memory."""
 
 import math
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -21,6 +22,7 @@ from sparsefed.units import SECONDS_PER_DAY
 
 FOLLOWED_SECONDS = 28 * SECONDS_PER_DAY
 MAXIMUM_FOLLOWED_ROW_COUNT = 50_000
+REWRITE_TIMEOUT_SECONDS = 30
 
 _MINIMUM_KEPT_ROW_COUNT = 10_000
 _DISCARD_INTERVAL_ROW_COUNT = 5_000
@@ -41,6 +43,7 @@ class TelemetryFollower:
         columns: Sequence[str],
         options: ReadOptions = DEFAULT_READ_OPTIONS,
         row_limit: int = MAXIMUM_FOLLOWED_ROW_COUNT,
+        get_uptime: Callable[[], float] = time.monotonic,
     ) -> None:
         self.faults: FileFaults = {}
         """What is wrong with the file as a whole, or with the lines that were read last."""
@@ -48,11 +51,14 @@ class TelemetryFollower:
         """The interval of rows from before the file. It applies until the file confirms its own."""
         self.known_time = -math.inf
         """The timestamp of the newest row. It tells the two passes of a repeated hour apart."""
+        self.repeats_known_rows: Callable[[Telemetry], bool] = lambda _: False
+        """Whether the given rows are mostly copies of those from before the file."""
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that the last poll has added or changed."""
         self.last_written_time = -math.inf
         """The timestamp of the last sample with a target, in the order of measurement."""
-        self._row_limit = row_limit
+        self._row_limit, self._get_uptime = row_limit, get_uptime
+        self._rewrite_deadline, self._awaited_file_index = math.inf, 0
         self._path, self._lines = path, LineFollower(path)
         self._parser = SampleParser(columns, options)
         self._telemetry = TelemetryFile(self._parser).telemetry
@@ -89,7 +95,7 @@ class TelemetryFollower:
             self._read_lines(self._lines)
         except OSError as error:
             read_faults[FileFault.UNREADABLE] = error.strerror or str(error)
-        if self._has_new_lines:
+        if self._has_new_lines or self._get_uptime() >= self._rewrite_deadline:
             self._update_telemetry()
         faults = self._content_faults | read_faults
         self.faults = {kind: format_fault(self._path, message) for kind, message in faults.items()}
@@ -124,6 +130,10 @@ class TelemetryFollower:
         for kind in _LINE_FAULTS:
             self._parser.diagnostics.faults.pop(kind, None)
 
+    def _clear_new_flags(self) -> None:
+        for samples in self._parser.batches:
+            samples["is_new"] = False
+
     def _update_telemetry(self) -> None:
         self._has_new_lines, self._has_polled_lines = False, True
         file = TelemetryFile(
@@ -133,6 +143,11 @@ class TelemetryFollower:
             self.known_interval,
             self.known_time,
         )
+        if self._is_incomplete_rewrite(file) and self._continue_rewrite_timer():
+            if not self._telemetry.row_count:  # The rows at the start are the past.
+                self._clear_new_flags()
+            return
+        self._rewrite_deadline = math.inf
         self._clear_line_faults()
         if file.telemetry.row_count:
             self._telemetry, self.new_times = file.telemetry, file.new_times
@@ -141,14 +156,35 @@ class TelemetryFollower:
                 self._telemetry = file.telemetry.select_newest_rows(file.telemetry.row_count - 1)
             self.known_time = file.telemetry.end_time
             self.last_written_time = file.last_written_time
-            for samples in self._parser.batches:
-                samples["is_new"] = False
+            self._clear_new_flags()
             self._discard_expired_samples()
         # Rows with wrong dates can stay in memory, so they are a fault only when they change.
         message = file.faults.pop(FileFault.WRONG_DATES, file.misdated_note)
         if message and message != self._date_message:
             file.faults[FileFault.WRONG_DATES] = message
         self._content_faults, self._date_message = file.faults, message
+
+    def _is_incomplete_rewrite(self, file: TelemetryFile) -> bool:
+        """Return whether `file` repeats known rows, and ends before the newest of them."""
+        rows = file.telemetry
+        minimum_end_time = self.known_time - rows.interval_seconds / 2
+        if not rows.row_count or rows.end_time >= minimum_end_time:
+            return False
+        if self._telemetry.row_count:
+            return self._parser.rewritten_file_index == self._parser.file_index
+        has_newest_row = self._parser.merge_batches()["time"].max() >= minimum_end_time
+        return not (has_newest_row or file.faults) and self.repeats_known_rows(rows)
+
+    def _continue_rewrite_timer(self) -> bool:
+        """Start or continue to wait for the rest of the file. Return False once that has ended.
+
+        A complete export after a backward clock step has the same lines, and needs its forecast.
+        """
+        uptime, file_index = self._get_uptime(), self._parser.file_index
+        if self._rewrite_deadline == math.inf:
+            self._rewrite_deadline = uptime + REWRITE_TIMEOUT_SECONDS
+            self._awaited_file_index = file_index
+        return uptime < self._rewrite_deadline and file_index == self._awaited_file_index
 
     def _discard_expired_samples(self, is_reading: bool = False) -> None:
         """Keep enough for the telemetry at the usual rate, whatever the last date is.
