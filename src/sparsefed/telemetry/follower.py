@@ -18,7 +18,7 @@ from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions, format_fault
 from sparsefed.telemetry.resampling import TelemetryFile
 from sparsefed.telemetry.sample_parser import SampleParser
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 FOLLOWED_SECONDS = 28 * SECONDS_PER_DAY
 MAXIMUM_FOLLOWED_ROW_COUNT = 50_000
@@ -27,6 +27,8 @@ REWRITE_TIMEOUT_SECONDS = 30
 _MINIMUM_KEPT_ROW_COUNT = 10_000
 _DISCARD_INTERVAL_ROW_COUNT = 5_000
 _MINIMUM_EXPORT_GAP_ROW_COUNT = 12
+_SHORT_INTERVAL_SECONDS = 600
+_MAXIMUM_WRITE_DELAY_SECONDS = 3 * SECONDS_PER_HOUR  # Above it, the rows can be a recording.
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS)
 
 
@@ -59,6 +61,8 @@ class TelemetryFollower:
         """The timestamp of the last sample with a target, in the order of measurement."""
         self._row_limit, self._get_uptime = row_limit, get_uptime
         self._rewrite_deadline, self._awaited_file_index = math.inf, 0
+        # Of the last sample's file, and that time minus the timestamp when the newest row arrived.
+        self._modification_time = self._write_delay = math.nan
         self._path, self._lines = path, LineFollower(path)
         self._parser = SampleParser(columns, options)
         self._telemetry = TelemetryFile(self._parser).telemetry
@@ -110,7 +114,10 @@ class TelemetryFollower:
             self._has_new_lines = True
             # The file of the first poll continues `<path>.1`, as it does for the reader.
             self._parser.file_index += batch[0] == 1 and self._has_polled_lines
+            batch_count = len(self._parser.batches)
             self._parser.add_lines(*batch)
+            if len(self._parser.batches) > batch_count:
+                self._modification_time = lines.modification_time
             read_count += len(batch[1])
             # Copies of the rows in memory are no reason to discard any.
             if read_count >= _DISCARD_INTERVAL_ROW_COUNT + kept_count and self._parser.batches:
@@ -142,6 +149,7 @@ class TelemetryFollower:
             self._row_limit,
             self.known_interval,
             self.known_time,
+            self._estimate_last_time(),
         )
         if self._is_incomplete_rewrite(file) and self._continue_rewrite_timer():
             if not self._telemetry.row_count:  # The rows at the start are the past.
@@ -150,6 +158,7 @@ class TelemetryFollower:
         self._rewrite_deadline = math.inf
         self._clear_line_faults()
         if file.telemetry.row_count:
+            self._measure_write_delay(file.telemetry.end_time)
             self._telemetry, self.new_times = file.telemetry, file.new_times
             if self._is_truncated and file.row_count > _count_observed_rows(file.telemetry) > 1:
                 # The oldest row can be the average of only some of its samples.
@@ -163,6 +172,19 @@ class TelemetryFollower:
         if message and message != self._date_message:
             file.faults[FileFault.WRONG_DATES] = message
         self._content_faults, self._date_message = file.faults, message
+
+    def _measure_write_delay(self, end_time: float) -> None:
+        earlier = self._telemetry
+        if 0 < earlier.row_count <= earlier.find_nearest_rows(end_time):
+            self._write_delay = self._modification_time - end_time
+
+    def _estimate_last_time(self) -> float:
+        """Return the timestamp that the file's modification time implies, or NaN if none."""
+        if abs(self._write_delay) <= _MAXIMUM_WRITE_DELAY_SECONDS:
+            return self._modification_time - self._write_delay
+        # A row can be dated by the start or the end of its interval, so only a short one tells.
+        is_short = (self.known_interval or math.inf) <= _SHORT_INTERVAL_SECONDS
+        return self._modification_time if is_short else math.nan
 
     def _is_incomplete_rewrite(self, file: TelemetryFile) -> bool:
         """Return whether `file` repeats known rows, and ends before the newest of them."""

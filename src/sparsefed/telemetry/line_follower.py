@@ -1,5 +1,6 @@
 """Reads the complete lines that another process appends to a file, across rotation."""
 
+import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,6 +17,8 @@ class LineFollower:
     """Follows `path`, which may be absent, renamed, replaced or truncated at any time."""
 
     def __init__(self, path: Path) -> None:
+        self.modification_time = math.nan
+        """That of the file from which the last batch was read."""
         self._path = path
         self._descriptor: int | None = None
         self._rewind()
@@ -62,6 +65,7 @@ class LineFollower:
         while data := _trim_partial_line(
             os.pread(descriptor, MAXIMUM_LINE_LENGTH + 1, self._offset)
         ):
+            self.modification_time = os.fstat(descriptor).st_mtime
             text = data.decode("utf-8-sig", errors="replace")
             lines = split_lines(text.replace("\r\n", "\n").replace("\r", "\n"))
             if self._signature.endswith(b"\r") and data.startswith(b"\n"):

@@ -17,13 +17,14 @@ from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
 from sparsefed.telemetry.tables import find_column
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 MAXIMUM_VALUE_COUNT = 50_000_000  # Of a file and of its grid.
 
 _MAXIMUM_ROWS_PER_SAMPLE = 100
 _ALWAYS_ACCEPTED_ROW_COUNT = 100_000
 _MINIMUM_CONFIRMING_ROW_COUNT = 12
+_PASS_TOLERANCE_SECONDS = 900
 _MAXIMUM_KEPT_COPY_COUNT = 500  # A few equal rows can be the start of a second series.
 
 
@@ -31,7 +32,8 @@ class TelemetryFile(Diagnostics):
     """The lines that `parser` has seen, as telemetry that is limited to its most recent rows.
 
     `known_interval` and `known_time` describe earlier rows: their interval, which applies until the
-    file confirms its own, and the newest timestamp.
+    file confirms its own, and the newest timestamp. `expected_time` is an estimate of the last
+    file's newest timestamp, which only selects the pass of a repeated hour.
     """
 
     def __init__(
@@ -41,6 +43,7 @@ class TelemetryFile(Diagnostics):
         row_limit: float = math.inf,
         known_interval: float | None = None,
         known_time: float = -math.inf,
+        expected_time: float = math.nan,
     ) -> None:
         super().__init__(dict(parser.diagnostics.faults), set(parser.diagnostics.notes))
         self.header, self._columns, self._options = parser.header, parser.columns, parser.options
@@ -55,7 +58,10 @@ class TelemetryFile(Diagnostics):
         if not parser.batches:
             return
         # An earlier row can have moved to its grid by half an interval.
-        known_time -= (interval or known_interval or 0) / 2
+        tolerance = (interval or known_interval or 0) / 2
+        known_time, self._latest_known_time = known_time - tolerance, known_time + tolerance
+        self._expected_time = expected_time
+        self._last_file_index = parser.batches[-1]["file_index"][-1]
         self._known_interval = known_interval
         ordered = self._order_rows(parser, self._select_series(parser, known_time), limit_seconds)
         all_samples = self._drop_isolated_rows(ordered)
@@ -112,8 +118,20 @@ class TelemetryFile(Diagnostics):
         times: NDArray[np.float64] = file["time"].copy()
         if parser.timestamps.has_local_times and (zone := self._options.time_zone) != "UTC":
             known_time = max(known_time, compute_known_time(file, joined))
+            if len(file) and file["file_index"][0] == self._last_file_index:
+                known_time = self._apply_expected_time(known_time, times[-1])
             chronology.resolve_repeated_hour(times, load_time_zone(zone), known_time)
         return times
+
+    def _apply_expected_time(self, known_time: float, first_pass_time: float) -> float:
+        """Return the time that a file must reach, if its last row is at `first_pass_time`."""
+        offset = self._expected_time - first_pass_time
+        if abs(offset) <= _PASS_TOLERANCE_SECONDS:
+            return -math.inf
+        is_second_pass = abs(offset - SECONDS_PER_HOUR) <= _PASS_TOLERANCE_SECONDS
+        # The rows of a stalled collector can still be exported an hour later.
+        is_new = first_pass_time > self._latest_known_time
+        return self._expected_time if is_second_pass and is_new else known_time
 
     def _orient_last_file(self, samples: Samples) -> Samples:
         """Convert between the order of measurement and the order in which the last file grows."""
