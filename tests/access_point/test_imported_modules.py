@@ -31,6 +31,10 @@ for start in range(4):
     host = host or SimulatedClockHost(agent, path, ReadOptions(), output)
     host.poll()
 assert abs(host.source.get_telemetry().end_time - times[-1]) < 10
+for start in range(2):  # The clock steps back.
+    with path.open("a") as file:
+        file.write(f"{times[900 + start]},{50 + start}\\n")
+    host.write_forecasts()
 assert "numpy.ma" not in sys.modules
 """
 

@@ -131,7 +131,7 @@ def test_export_after_a_backward_clock_step_loses_no_forecast(
     """The firmware's store is keyed by time, and is exported up to the present."""
     device, origins, expected = AccessPoint(tmp_path, row_count), [], []
     device.time -= 12 * INTERVAL
-    for index in range(15):
+    for _ in range(15):
         device.write_row()
         rows = [row for row in device.loads.items() if row[0] <= device.time]
         write_rows(device, rows[first_index:])
@@ -139,8 +139,8 @@ def test_export_after_a_backward_clock_step_loses_no_forecast(
         origins += device.poll()
         device.uptime += elapsed_seconds
         origins += device.poll()
-        if (index + 1) * elapsed_seconds >= REWRITE_TIMEOUT_SECONDS:
-            assert origins == expected
+        assert origins == expected or elapsed_seconds < REWRITE_TIMEOUT_SECONDS
+    assert origins == expected
 
 
 @pytest.mark.parametrize("has_timed_out", [False, True])

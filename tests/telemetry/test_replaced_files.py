@@ -1,6 +1,7 @@
 """A firmware that writes an export of its newest rows again at each row."""
 
 import math
+import os
 from contextlib import closing
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
@@ -125,16 +126,22 @@ def test_rotation_beside_the_repeated_hour_misdates_no_row(
         np.testing.assert_array_equal(telemetry.values[:, 0], [load for _, load in rows[:stop]])
 
 
-@pytest.mark.xfail(strict=True, reason="the other history gives the same files")
+EQUAL_ROW = pytest.mark.xfail(strict=True, reason="a stalled collector's export is the same file")
+
+
 @pytest.mark.parametrize(
-    ("last_hour", "last_load", "expected"), [(1, 4.0, [1, 2, 4]), (2, 3.0, [1, 2, 3, 3])]
+    ("last_hour", "last_load", "expected"),
+    [(1, 4.0, [1, 2, 4]), pytest.param(2, 3.0, [1, 2, 3, 3], marks=EQUAL_ROW)],
 )
+@pytest.mark.parametrize("delay_seconds", [0, 3_600])
 def test_file_of_one_row_has_its_pass_of_the_repeated_hour(
-    path, follower, last_hour, last_load, expected
+    path, follower, last_hour, last_load, expected, delay_seconds
 ):
     """A revised row resembles the second pass, and an equal row of the second pass a copy."""
     start_time = BEFORE_REPEATED_HOUR + 1_200 - 3_600
-    write_export(path, [(start_time + 3_600 * hour, hour + 2.0) for hour in (-1, 0, 1)])
-    follower.poll()
-    write_export(path, [(start_time + 3_600 * last_hour, last_load)])
-    assert follower.poll().values[:, 0].tolist() == expected
+    rows = [(start_time + 3_600 * hour, hour + 2.0) for hour in (-1, 0, 1)]
+    for export in (rows[:2], rows, [(start_time + 3_600 * last_hour, last_load)]):
+        write_export(path, export)
+        os.utime(path, (0, export[-1][0] + delay_seconds))
+        telemetry = follower.poll()
+    assert telemetry.values[:, 0].tolist() == expected

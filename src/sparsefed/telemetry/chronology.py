@@ -81,7 +81,8 @@ def find_misdated_rows(
         if len(times) == 2 and known_interval:  # The only gap is the backward step itself.
             typical_gap, has_interval = known_interval, True
         # Sorting interleaves two runs with different phases, which makes the gaps uneven.
-        typical_step = float(np.median(steps))
+        # The median, without the import of `numpy.ma` that `np.median` adds to the memory.
+        typical_step = float(np.sort(steps)[[(len(steps) - 1) // 2, len(steps) // 2]].mean())
         gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
         step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
         is_uneven = gap_share < min(step_share, _MINIMUM_REGULAR_SHARE)

@@ -105,6 +105,10 @@ def _drop_revised_rows(
     value in its first column. A device has forecast the others, and would count them twice.
     """
     _, earlier_rows, rows = np.intersect1d(earlier["time"], times, return_indices=True)
+    if (is_last := times[rows] == earlier["time"][-1]).any():
+        # That time can recur, as after a backward clock step. Its last sample was forecast.
+        earlier_rows[is_last] = len(earlier) - 1
+        rows[is_last] = np.flatnonzero(times == earlier["time"][-1])[-1]
     is_copy = _compare_rows(earlier, earlier_rows, file, rows)
     was_complete = ~np.isnan(earlier["values"][earlier_rows, 0])
     # If `file` is newest first, an earlier poll may have read the last row from it.
