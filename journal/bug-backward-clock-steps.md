@@ -22,9 +22,8 @@ The line of a restart and equal rows are in `bug-restart-repeats-misdated-row.md
 `bug-interleaved-phases.md`.
 
 **What remains.** A file of a few rows with a third of its steps backward is also newest first, which can
-repeat a line. If one poll brings a whole second run for a period, only one run is read. With `interval_seconds`, the grid row in
-which the longest increasing sequence changes runs can average samples of both. No fix was tried
-(`test_averaged_row_has_the_samples_of_only_one_clock`).
+repeat a line. If one poll brings a whole second run for a period, only one run is read. The row in which two runs meet
+is in `bug-row-averages-two-clocks.md`.
 
 **Cost.** One append to `history` for each step back. Rows that were dated ahead are stored with it, and fill their dates if
 the file has no rows there. A file with misdated rows is searched once more.

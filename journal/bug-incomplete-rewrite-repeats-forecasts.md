@@ -16,12 +16,20 @@ lines, one of them at its start.
 **Failed attempt.** Judging each poll by itself failed in files of over 500 rows, whose copies are discarded. The result now
 holds for the rest of the file.
 
-**What stays.** A poll that ends exactly at a revised row repeats its line, as in 0.3.0. A store that is keyed by time, and
-exported up to the present, gives the same file after a backward clock step, and then that row needs its forecast. A poll within
-the first few rows of a version can have too few copies. After a restart in a rewrite, each poll before its end
-forecasts the last row so far, as a start does, and may count it again. A revision of equal length over 16,384 bytes before the end is read at
+**Second fix.** A poll that ended exactly at a revised row still repeated its line. After a restart in a rewrite, each poll
+forecast the last row so far. A store that is keyed by time, and exported up to the present, gives the same file after a backward clock
+step, but then no further line follows. The follower now keeps its previous rows while a file repeats known rows and ends before the
+newest one. The wait ends when the file reaches that row or is replaced, or after 30 s. At a start, the stored history has the known rows.
+
+The test of such a store found another repeated line. After the step, two rows had the last timestamp, and the next version was
+compared with the older one. It is now compared with the last.
+
+**What stays.** A rewrite that is incomplete after 30 s repeats lines as before. A writer that has stalled and one that has finished
+differ only in what they write later, so any timeout fails for one of them. A poll within the first few rows of a version, or at a start
+within rows that are older than the history, can have too few copies. A revision of equal length over 16,384 bytes before the end is read at
 the next start or rename: noticing it would take a read of the whole file for each appended row.
 
-**Cost.** 16 kB of memory, and a read of that size at each poll.
+**Cost.** 16 kB of memory, and a read of that size at each poll. The first forecast comes up to 30 s later after a clock step in such a store,
+and after a power loss that has removed stored rows from the end of the file.
 
 **Tests.** `tests/access_point/test_rewritten_files.py` and `test_incomplete_rewrite_with_a_revised_row_has_no_new_rows`.

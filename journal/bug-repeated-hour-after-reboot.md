@@ -9,7 +9,7 @@ first, and replaced those rows in the history.
 
 **Fix.** A file that begins in the repeated hour and has no such step is in the second pass if later rows follow it, or
 if it would otherwise end before the newest known row. If neither holds, as after an outage of an hour or more that
-began early in the first pass, the rows are read as the first pass until 03:00: the timestamps cannot decide it.
+began early in the first pass, the timestamps cannot decide it, and the file's modification time does (`bug-replaced-export.md`).
 
 **Cost.** None.
 

@@ -26,6 +26,16 @@ newest file. Each is now reversed by itself (`test_rotated_file_precedes_the_cur
 row replaced the first. A file that ends at the last known time now revises it only if its first row is a copy, and two rows
 keep the order of the earlier files (`test_rotation_beside_the_repeated_hour_misdates_no_row`).
 
-**What stays.** A new file that lies within the repeated hour and ends at the last known time has two readings. A revised first
-row is taken for the second pass, and an equal row of the second pass for a copy, which 0.3.0 kept. Each gives the same files
-as the other history. `test_file_of_one_row_has_its_pass_of_the_repeated_hour` is expected to fail.
+**The modification time.** A file within the repeated hour whose only row was revised was taken for the second pass. One that followed
+an outage of over an hour was taken for the first. The follower now measures the delay from a new row's timestamp to the file's modification
+time, and selects the pass that is within 15 minutes of that delay. Otherwise the earlier rules apply. The delay covers rows that are dated by
+their start or end, late exports and a clock with an offset. Until a row has arrived after a start, it is taken as 0 if the stored interval is at
+most 10 minutes (`tests/access_point/test_repeated_hour.py`). The agent's own clock would misdate a file that it reads an hour after its writing.
+
+That costs one `fstat` for each read. A firmware that writes its rows an hour late now gets the wrong pass if the agent starts with a
+new file that is wholly within that hour. A punctual one after an outage gives the same file, history and modification time.
+
+**What stays.** A row of the second pass that equals the last known one is taken for a copy. An export of a collector that has stalled for
+an hour has the same bytes and modification time, and reading it as new would invent rows. That case of
+`test_file_of_one_row_has_its_pass_of_the_repeated_hour` is expected to fail. After a start, the time cannot decide a long interval
+(`bug-repeated-hour-after-reboot.md`).

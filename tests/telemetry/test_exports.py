@@ -625,12 +625,7 @@ def test_change_to_a_similar_interval_is_followed(
     assert f"{interval} s instead of {earlier_interval} s" in note
 
 
-REPEATED_TIME = pytest.mark.xfail(strict=True, reason="journal/bug-clock-step-in-a-counter.md")
-
-
-@pytest.mark.parametrize(
-    "step_seconds", [pytest.param(300, marks=REPEATED_TIME), 600, 3_600, 3_637, 28_837]
-)
+@pytest.mark.parametrize("step_seconds", [300, 600, 3_600, 3_637, 28_837])
 def test_backward_clock_step_invents_no_traffic_in_a_counter(tmp_path, step_seconds):
     totals = np.random.default_rng(0).integers(800, 1_200, 700).cumsum()
     times = START_TIME + 300 * np.arange(700) - step_seconds * (np.arange(700) >= 500)

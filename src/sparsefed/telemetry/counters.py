@@ -11,11 +11,13 @@ _COUNTER_NAME = re.compile(
 _MINIMUM_CHANGE_COUNT = 24
 _MINIMUM_RISING_SHARE = 0.9
 _MAXIMUM_WRAP_FACTOR = 1.25
+_MAXIMUM_REVISION_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
 _LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
 _NEIGHBOR_COUNT = 6  # On each side.
 
 _Floats = NDArray[np.float64]
+_Rows = NDArray[np.intp]
 
 
 def resembles_counter(values: _Floats) -> bool:
@@ -77,6 +79,19 @@ def compute_increases(
     is_failed |= (counter <= 0) & np.isin(runs, runs[rows[is_near_wrap] + 1])
     increases[is_failed[:-1] | is_failed[1:]] = np.nan
     return increases
+
+
+def find_doubled_increases(times: _Floats, increases: _Floats, repeated_times: _Floats) -> _Rows:
+    """Return the indices of the `increases` that a backward clock step of one interval explains.
+
+    Such a step repeats one of `times`, and adds the next interval's traffic to it. In doubt it is
+    a step, unless the logger often writes a row again.
+    """
+    rows = times.searchsorted(repeated_times)
+    rows = rows[times.searchsorted(repeated_times, "right") > rows]
+    rows = rows[np.diff(rows, prepend=0) > _NEIGHBOR_COUNT] - 1
+    rates = increases / np.diff(times)
+    return rows.compress(rates[rows] > _MAXIMUM_REVISION_FACTOR * rates[rows - 1])
 
 
 def find_resets(times: _Floats, counter: _Floats) -> NDArray[np.bool_]:

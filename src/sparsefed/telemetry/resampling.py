@@ -52,6 +52,7 @@ class TelemetryFile(Diagnostics):
         self.row_count = self.repeated_row_count = 0
         self.misdated_note: str | None = None
         self._misdated_interval: float | None = None
+        self._repeated_times: NDArray[np.float64] = np.empty(0)
         self.new_times: NDArray[np.float64] = np.empty(0)
         """The timestamps of the rows that a sample with `is_new` has created or completed."""
         self.last_written_time = -math.inf
@@ -176,7 +177,9 @@ class TelemetryFile(Diagnostics):
         if is_sorted:
             return samples
         order = np.argsort(samples["time"], kind="stable")
-        return samples.take(order[np.diff(samples["time"][order], append=np.inf) > 0])
+        is_last = np.diff(samples["time"][order], append=np.inf) > 0
+        self._repeated_times = samples["time"][order[~is_last]]
+        return samples.take(order[is_last])
 
     def _drop_isolated_rows(self, samples: Samples) -> Samples:
         times = samples["time"]
@@ -292,6 +295,8 @@ class TelemetryFile(Diagnostics):
                 is_adjacent = (np.diff(rows) <= 1) | (np.diff(times) < 1.5 * interval)
                 # Across a step of the clock, the increase includes that of the removed rows.
                 is_adjacent &= np.diff(np.cumsum(~samples["has_predecessor"])[is_observed]) == 0
+                doubled = counters.find_doubled_increases(times, increases, self._repeated_times)
+                is_adjacent[doubled] = False
                 is_known = ~np.isnan(increases) & is_adjacent
                 rows, values = rows[1:][is_known], increases[is_known]
                 weights = np.diff(times)[is_known].round(3) / interval
