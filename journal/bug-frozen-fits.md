@@ -36,6 +36,11 @@ Refitting helps the reference more than the agent, so frozen fits overstate the 
 half of that is the fits of the whole history, which each row changes. The demo's rows would
 take over 7 hours at that rate, so generated telemetry stays frozen.
 
+**Failed attempt: refitting generated telemetry.** `scenarios/demo.toml` with 4 devices instead of 400 took 648 s of CPU time with
+refitting and 17 s without, one run each on two busy cores. The gains were 2.6% and 2.8%. That is 0.11 s for each of 5,760 test rows. At that
+rate, which was not run in full, `make demo` takes 11 hours, and the seven files in `scenarios/` take 6 to 18 hours each. More than 40% of the
+run passed before its training started. The default therefore stays.
+
 **Rejected.** A limit of 6,000 rows made a small simulation of the tests take 201 s. Refitting every 12 rows would cost a
 twelfth, but still equal no agent. The fits cannot be updated incrementally: each row changes the scaling and the folds.
 
