@@ -109,7 +109,7 @@ def find_clock_steps(times: _Times, is_removed: NDArray[np.bool_]) -> NDArray[np
     usual_step = np.sort(steps)[len(steps) // 2]
     edges = np.flatnonzero(np.diff(is_removed) & (steps > 0) & (steps <= 1.5 * usual_step))
     kept_rows = np.flatnonzero(~is_removed)
-    return kept_rows.searchsorted(edges[edges < kept_rows[-1]], "right")
+    return np.asarray(kept_rows.searchsorted(edges[edges < kept_rows[-1]], "right"))
 
 
 def find_first_continued_time(times: _Times) -> float:
