@@ -67,6 +67,20 @@ def test_equal_rows_after_a_backward_clock_step_are_forecast(tmp_path, is_rotate
         assert add_row(device, index, delay_seconds + 1, load=0) == []
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 20, -INTERVAL / 2, INTERVAL + 5])
+@pytest.mark.parametrize("restart_index", [205, 208])
+def test_equal_rows_after_a_step_and_a_restart_are_forecast(tmp_path, restart_index, delay_seconds):
+    device = AccessPoint(tmp_path)
+    for index in range(201, 215):
+        add_row(device, index, delay_seconds, load=0)
+    for index in range(205, 218):
+        if index == restart_index:
+            device.time = get_time(index) + delay_seconds - 100
+            device.start_agent()
+        assert add_row(device, index, delay_seconds, load=0) == [get_time(index)]
+        assert add_row(device, index, delay_seconds + 1, load=0) == []
+
+
 def test_backward_step_to_the_opposite_phase_keeps_the_interval(tmp_path):
     device = AccessPoint(tmp_path, row_count=100)
     device.time -= 96.5 * INTERVAL

@@ -39,6 +39,7 @@ class CurrentRowTracker:
         self._written_time = self._latest_time = self._interval = self._confirmed_time = math.nan
         # The timestamp of the last row that arrived on schedule, and the wall time then.
         self._reference_time = self._arrival_time = math.nan
+        self._has_seen_arrival = False  # The rows at the start have arrived at an unknown time.
         with suppress(OSError):
             observer = LoggingObserver()
             if record := load_record(storage, CURRENT_ROW_FILE_NAME, _CurrentRowRecord, observer):
@@ -61,27 +62,39 @@ class CurrentRowTracker:
             self._written_time = math.nan
             return False
         indices = np.append(rows.find_nearest_rows(written_time), observed_rows[-1])
+        previous_time, is_start = self._written_time, math.isnan(self._interval)
         self._written_time, self._latest_time = rows.timestamps[indices].tolist()
         self._interval = rows.interval_seconds
         if indices[1] in rows.find_nearest_rows(new_times):
             self._reference_time, self._arrival_time = self._latest_time, wall_time
+            self._has_seen_arrival = not is_start
             return False
         expected_time = self._reference_time + wall_time - self._arrival_time
+        if not self._has_seen_arrival and self._is_current_at(wall_time):
+            if is_start or self._is_written_row(previous_time):
+                return False
+            expected_time = self._written_time
         if self._is_written_row(self._reference_time) or not self._is_written_row(expected_time):
             return False
         self._reference_time, self._arrival_time = self._written_time, wall_time
+        self._has_seen_arrival = True
         self._confirm_written_row()
         return True
 
     def find_current_time(self, wall_time: float) -> float | None:
         """Return the timestamp of the current row, or None if no row is known to be dated ahead."""
-        time, interval = self._written_time, self._interval
-        is_recent = abs(wall_time - time) <= _CURRENT_ROW_INTERVAL_COUNT * interval
-        # A row that is dated by the end of its interval is ahead of a correct clock too.
-        if is_recent and wall_time + interval < self._latest_time:
+        time = self._written_time
+        if self._is_current_at(wall_time):
             self._confirm_written_row()
         is_current = time < self._latest_time and self._is_written_row(self._confirmed_time)
         return time if is_current else None
+
+    def _is_current_at(self, wall_time: float) -> bool:
+        """Return whether `wall_time` is near the written row, and well before the latest one."""
+        interval = self._interval
+        is_recent = abs(wall_time - self._written_time) <= _CURRENT_ROW_INTERVAL_COUNT * interval
+        # A row that is dated by the end of its interval is ahead of a correct clock too.
+        return is_recent and wall_time + interval < self._latest_time
 
     def _is_written_row(self, time: float) -> bool:
         return abs(time - self._written_time) < self._interval / 2
