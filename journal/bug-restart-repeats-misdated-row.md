@@ -13,12 +13,15 @@ value, which also fits rows that are dated by the end of their interval, and it 
 so the delay stays. That of a late row or a copy is at least an interval longer, however the rows are dated. A row with an unchanged
 delay is new and current. Its timestamp is stored in `current-row` while rows are dated ahead. For rows whose arrival the agent
 has missed, the clock must be within two intervals of the last written row, and over one before the latest date.
+That test also makes an equal row new until a delay has been measured after a start. Such rows had got no line
+(`test_equal_rows_after_a_step_and_a_restart_are_forecast`).
 
 **Rejected.** The order of the stored history or of the forecasts is no evidence: a late row is stored and forecast last too.
 
 **What stays.** If the agent was stopped during the step, it sees rows 200, 202 and 201 at the time 201.5. Row 202 is then either
 dated ahead, or dated by its end and followed by a late row. The right lines differ, and no input does. Equal rows likewise get no
-line if the collector's clock steps and the agent's does not, and may get none after a restart among them. The follower alone has
+line if the collector's clock steps and the agent's does not. After a restart, they get none if the clock is within an interval of
+the latest date, or over two from the row: a repeated line under an unchanged clock gives the same file and time. The follower alone has
 no clock, so `test_first_equal_row_after_a_backward_clock_step_is_new` is still expected to fail.
 
 **Cost.** A new state file, which 0.3.0 ignores. It is written once for each current row that precedes rows dated ahead.
