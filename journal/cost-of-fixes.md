@@ -61,10 +61,23 @@ updates and gained 9.7%, against the published 2,159 and 10.4% of 0.3.0: **56% f
 
 `dense-downlink` had 125 refusals over budget instead of 6, and 3 aborted rounds instead of none. It gained 13.6% instead of 13.3%.
 
+## A simulated day at real size
+
+[The scenario of 24 devices](simulator-speed.md#real-size-on-32-cores) alternated on the idle VM. No run had a violation.
+
+| Figure | 0.3.0 | `aafdc07` |
+|---|---|---|
+| Wall time, s | 192 (186 to 193) | **199** (196 to 209) |
+| CPU, s | 963 (945 to 980) | 984 (978 to 1,018) |
+| Applied updates | 883 (878 to 887) | 880 (878 to 880) |
+| Gain, % | 9.9 to 10.0 | 9.9 to 10.0 |
+| Mean wire bytes per device-day, MB | 1.79 | **1.24** |
+
+The cause of the fewer bytes was not isolated.
+
 ## Not measured again
 
 | Figures | Why |
 |---|---|
 | A million devices, 9 nodes, slow nodes and the fleet on 1,000 machines | They need separate machines |
-| The simulated day of 24 devices | An eighth of a day exceeded the 120 s allowed in two of three runs of each commit. The others took 115 s with 0.3.0, and 116 s |
 | Flower, the roofline, `bench soak`, partitions, lease takeover and restarts, commands with 1,000,000 devices, and the learning and surge figures | No time |
