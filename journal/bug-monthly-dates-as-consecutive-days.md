@@ -13,6 +13,11 @@ longest step, or the days have one row each, or they are spread over months. Now
 **What stays.** Those 118 have several rows on the same day of consecutive months. The office hours of consecutive days
 give the same file, and are far more common, so they need no option.
 
+**Failed attempt.** Refusing whenever the swapped order also sorts the rows ended all 94 misreadings among 600 monthly files. It also
+refused 76 of 600 ordinary files of 2 to 11 whole days, and 55 more of 600 with office hours, which 0.3.0 reads. An agent with a
+short file would exit at each start until the 13th of a month. No narrower rule is complete: 6 March and 6 April, day first, are the same
+bytes as 3 and 4 June, month first.
+
 **Cost.** Refusals among those files rose from 480 to 1,102, and stayed at 2 of the 820 with several rows on each working
 day. Up to 12 daily rows at the start of a month need `date_order`.
 

@@ -10,12 +10,17 @@ error. Their rows were averaged or interleaved.
 **Fix.** A column also names series if each label keeps a multiple of one interval, while other labels have rows within
 that interval. Now 25 are read, and all but one of them have a series of fewer than three rows.
 
-**What stays.** A series of one row gives the same file as a state that is logged once.
+**One row.** An additional row of another label between two regular rows is now a series if the column has the name of a key, such as
+`ssid` or `port`. Of 300 such files, 297 are refused instead of 3.
+
+**What stays.** In another text column, that row equals an event that is logged once, such as `status=reboot`. 0.3.0 reads those
+files, and no rule on the rows can refuse only one of the two. A device with stored rows also averages the row: one line with a default
+`hostname` at a boot would otherwise end it at each start.
 
 **Cost.** Of 3,000 files with one series of 8 to 40 rows and a random state, 19 are refused instead of 9, and 16 of those
 have 8 rows. The error names both readings.
 
-**Tests.** `test_short_series_with_missing_rows_are_named`. `test_series_of_one_row_is_named` is expected to fail.
+**Tests.** `test_short_series_with_missing_rows_are_named`. One case of `test_series_of_one_row_is_named` is expected to fail.
 
 **Failed attempt.** Two rows first sufficed for a numeric column too. A client count then named series in 37 of 6,000 short
 files with gaps. With three rows it does in 2, and in none with 0.3.0 (`test_measurement_that_recurs_across_a_gap_names_no_series`).

@@ -16,7 +16,13 @@ others have the rows of a clock step, and are read as one. A first version witho
 missed series of 4 to 10 rows. The fix also [merged two devices](bug-overlapping-devices-merged.md), and was narrowed for that. These
 figures are from before then.
 
-**Open.** Until the new label has three rows beyond the old one, the file equals an export with a short second series, so it stays
-ambiguous. Boots of at most 8 rows with a late clock are refused as before.
+**While the clock is late.** Until the new label had three rows beyond the old one, the agent still gave no forecast and exited at a
+restart. A device that has earlier rows now follows the new label at once, and remembers that step while it runs. The step is refuted if
+the old label continues, below the new one or, in a rewritten export, above it. In 200 generated files with 399 boots, each with a late clock, polls
+that named several series fell from 1,796 to 201 of 9,217 (0.3.0: 2,333), and such starts from 35 to 10 (0.3.0: 34).
+The cost: the first rows of a true second series that starts in the past can get forecasts, until the first series continues.
+
+**What stays ambiguous.** An agent that starts when both labels end together, or after a long overlap, sees an export of two series.
+Its error names `state_columns`.
 
 **Test.** `tests/telemetry/test_state_columns.py`.

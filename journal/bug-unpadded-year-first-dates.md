@@ -18,7 +18,15 @@ with one day of such dates has no such evidence, and is read with the year last 
 changed the order of a followed file. Only a file's first rows count now, and only with a time of day
 (`test_damaged_year_does_not_change_the_date_order`).
 
-**What stays.** One day of `26-Oct-21` is a spreadsheet's export of 26 October 2021, and also a year-first one of 21 October 2026.
-The same holds for `26/1/15`. The files are equal, and an error would refuse the common form, which 0.3.0 reads, and end an agent
-on its first day. The present date is no evidence, because exports can be old. Each such file now has a note that names
-`date_order`. `test_one_day_with_a_leading_year_and_a_month_name_is_not_misread` is expected to fail.
+**Ties.** One day of `26-Oct-21`, `26.09.24` or `26/1/15` was still read with the year last, and so were some days that are not
+consecutive. Every form now has the same scores, and a tie is an error that names `date_order`. The present date is no evidence,
+because exports can be old, but a device's stored rows are: the two readings lie at least 364 days apart, so one within 90 days
+of those rows decides. A day that equals the year is read, and leaves the order open. Two dates over 14 days apart decide nothing,
+because the firmware's date can share its day with the true one.
+
+Of 6,720 generated files in 14 forms, 94 are misread instead of 496 (0.3.0: 1,246). All 94 are
+[monthly](bug-monthly-dates-as-consecutive-days.md). The tests are in `tests/telemetry/test_dotted_dates.py`.
+
+**Cost of that.** Without stored rows, 331 of 420 files of one day with the year last need `date_order`, instead of 104 (0.3.0: 62).
+With stored rows 62 do, as in 0.3.0. No file of several whole days is refused. Two cases that 0.3.0 read need the option
+too: a first day of over 32,768 cells without stored rows, and a device that starts with only a distant firmware date in its file.

@@ -31,8 +31,6 @@ def format_day(date_text, hours=range(8, 12)):
         ("26-Jan-5", (2026, 1, 5)),
         ("26/11/5", (2026, 11, 5)),
         ("5-Jan-26", (2026, 1, 5)),
-        ("21-Oct-26", (2026, 10, 21)),
-        ("15/1/26", (2026, 1, 15)),
         ("1/15/26", (2026, 1, 15)),
     ],
 )
@@ -45,9 +43,9 @@ def test_year_of_one_day_has_two_digits_and_a_note(inspect_lines, date_text, exp
 def test_averaged_row_of_another_series_has_a_note(inspect_lines):
     lines = [f"{line},staff" for line in format_day("2026-01-05")]
     lines.insert(2, "2026-01-05 08:30:02,1,guest")
-    notes = inspect_lines(lines, "time,load,ssid").notes
+    notes = inspect_lines(lines, "time,load,network").notes
     assert any("line 4" in note and "row_filter" in note for note in notes)
-    notes = inspect_lines(lines, "time,load,ssid", row_filter=("ssid=staff",)).notes
+    notes = inspect_lines(lines, "time,load,network", row_filter=("network=staff",)).notes
     assert not any("row_filter" in note for note in notes)
 
 
@@ -63,7 +61,8 @@ def test_file_within_the_repeated_hour_has_a_note(inspect_lines, hours):
 )
 def test_damaged_year_does_not_change_the_date_order(tmp_path, row_count, damaged_line):
     lines, path = format_day("21-Oct-26"), tmp_path / "export.csv"
-    with closing(TelemetryFollower(path, ["load"])) as follower:
+    known_time = datetime(2026, 10, 20, tzinfo=UTC).timestamp()
+    with closing(TelemetryFollower(path, ["load"], known_time=known_time)) as follower:
         for line in ["time,load", *lines[:row_count], damaged_line, *lines[row_count:]]:
             with path.open("a") as file:
                 print(line, file=file)

@@ -562,11 +562,14 @@ def test_several_rows_on_one_day_of_each_month_are_not_read_as_consecutive_days(
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a state that is logged once gives the same file")
-def test_series_of_one_row_is_named(read_lines):
+LOGGED_EVENT = pytest.mark.xfail(strict=True, reason="a logged event gives the same file")
+
+
+@pytest.mark.parametrize("column", ["ssid", "port", pytest.param("network", marks=LOGGED_EVENT)])
+def test_series_of_one_row_is_named(read_lines, column):
     lines = [*format_rows("{time},staff,{load}"), f"{START_TIME + 302},guest,1"]
     with pytest.raises(InputError, match="row_filter"):
-        read_lines("time,ssid,load", sorted(lines))
+        read_lines(f"time,{column},load", sorted(lines))
 
 
 def test_measurement_that_recurs_across_a_gap_names_no_series(read_lines):
@@ -720,7 +723,6 @@ def test_slow_period_that_has_ended_is_no_change_of_the_interval(tmp_path):
     assert not any("instead of" in note for note in inspect_telemetry(path).notes)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-unpadded-year-first-dates.md")
 def test_one_day_with_a_leading_year_and_a_month_name_is_not_misread(read_lines):
     lines = [f"{format_time(row, '%y-%b-%d %R')},{load}" for row, load in enumerate(LOADS)]
     with pytest.raises(InputError, match="date_order"):

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from sparsefed.errors import InputError
+from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import read_telemetry
@@ -74,7 +75,11 @@ def test_series_that_follow_each_other_in_the_file_are_named(path, first_row, ro
 def test_uplink_may_change_at_a_reboot_with_a_late_clock(path, column):
     lines = [*format_lines(36, 0, 900), *format_lines(44, 876 * 300 + 7, 300)]
     path.write_text(f"timestamp,load,{column}\n" + "".join(lines).replace("\n", "-east\n"))
-    values = read_telemetry(path, ["load"]).values
+    with pytest.raises(InputError, match="--row-filter, --state-columns"):
+        read_telemetry(path, ["load"])
+    values = read_telemetry(path, ["load"], ReadOptions(state_columns=(column,))).values
+    with closing(TelemetryFollower(path, ["load"], known_time=START_TIME + 899 * 300)) as follower:
+        np.testing.assert_array_equal(follower.start().values, values)
     path.write_text("timestamp,load\n" + "".join(f"{line.rpartition(',')[0]}\n" for line in lines))
     np.testing.assert_array_equal(values, read_telemetry(path, ["load"]).values)
 
@@ -87,10 +92,43 @@ def test_state_may_change_in_the_repeated_hour(path):
     assert list_end_times(path, lines[:280], lines[280:], options) == list(times[280:])
 
 
-@pytest.mark.xfail(strict=True, reason="an export with a short second series is the same file")
-def test_rows_of_a_new_state_are_followed_while_the_clock_is_late(path):
-    lines = format_lines(36, 0, 600), format_lines(44, 590 * 300, 4)
-    assert list_end_times(path, *lines, ReadOptions())[-1] == START_TIME + 593 * 300
+@pytest.mark.parametrize("offset_seconds", [0, 37, 190])
+@pytest.mark.parametrize("first_row", [597, 590, 400])
+def test_rows_of_a_new_state_are_followed_while_the_clock_is_late(path, first_row, offset_seconds):
+    first_seconds, row_count = first_row * 300 + offset_seconds, 606 - first_row
+    lines = format_lines(36, 0, 600), format_lines(44, first_seconds, row_count)
+    end_times = list_end_times(path, *lines, ReadOptions())
+    assert end_times == list_end_times(path, *lines, ReadOptions(state_columns=("channel",)))
+    assert abs(end_times[3] - (START_TIME + first_seconds + 3 * 300)) < 150
+
+
+@pytest.mark.parametrize(("channel", "first_row"), [(100, 574), (36, 574), (100, 560), (36, 605)])
+def test_state_may_change_again_while_the_clock_is_late(path, channel, first_row):
+    lines = [*format_lines(44, 570 * 300, 4), *format_lines(channel, first_row * 300, 50)]
+    actual, expected = (
+        list_end_times(path, format_lines(36, 0, 600), lines, ReadOptions(state_columns=columns))
+        for columns in ((), ("channel",))
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize("row_count", [4, 20, 300])
+def test_device_with_stored_rows_restarts_after_a_new_state(path, row_count):
+    lines = [*format_lines(36, 0, 600), *format_lines(44, 576 * 300, row_count)]
+    path.write_text(HEADER + "".join(lines))
+    with closing(TelemetryFollower(path, ["load"], known_time=START_TIME + 590 * 300)) as follower:
+        assert follower.start().end_time == START_TIME + (575 + row_count) * 300
+
+
+@pytest.mark.parametrize("lag_row_count", [0, 1, 5])
+def test_second_series_in_a_rewritten_export_is_no_new_state(path, lag_row_count):
+    with closing(TelemetryFollower(path, ["load"])) as follower:
+        for count in range(10):
+            second_lines = format_lines(44, (600 - lag_row_count) * 300 + 2, count)
+            path.write_text(HEADER + "".join([*format_lines(36, 0, 600 + count), *second_lines]))
+            values = follower.poll().values
+        assert "channel=36" in follower.faults[FileFault.AMBIGUOUS]
+    assert np.nanmax(values) <= 37
 
 
 @pytest.mark.parametrize(
@@ -106,9 +144,24 @@ def test_series_with_partly_overlapping_periods_are_named(path, column, overlap_
         read_telemetry(path, ["load"])
 
 
-@pytest.mark.xfail(strict=True, reason="a new state with a late clock gives the same file")
 def test_series_with_a_short_overlap_are_named_in_any_column(path):
     lines = [*format_lines(36, 0, 600), *format_lines(44, 576 * 300 + 7, 600)]
     path.write_text(HEADER + "".join(lines))
     with pytest.raises(InputError, match="channel=36"):
         read_telemetry(path, ["load"])
+
+
+def test_overlap_of_the_shortest_of_three_series_is_named(path):
+    series = (36, 0, 600), (44, 576 * 300 + 7, 50), (100, 630 * 300, 600)
+    path.write_text(HEADER + "".join(line for each in series for line in format_lines(*each)))
+    with pytest.raises(InputError, match="channel=36"):
+        read_telemetry(path, ["load"])
+
+
+@pytest.mark.xfail(strict=True, reason="a reboot gives the same file and the same stored rows")
+def test_device_with_stored_rows_names_an_appended_series(path):
+    lines = [*format_lines(36, 0, 600), *format_lines(44, 576 * 300 + 7, 600)]
+    path.write_text(HEADER + "".join(lines))
+    with closing(TelemetryFollower(path, ["load"], known_time=START_TIME + 599 * 300)) as follower:
+        follower.poll()
+    assert FileFault.AMBIGUOUS in follower.faults

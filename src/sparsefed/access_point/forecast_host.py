@@ -38,10 +38,15 @@ _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds t
 _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
-def check_model_columns(path: Path, read_options: ReadOptions, manifest: Manifest) -> None:
+def check_model_columns(
+    path: Path, read_options: ReadOptions, manifest: Manifest, known_time: float = -np.inf
+) -> None:
     """Raise InputError unless the forecaster of `manifest` can read the telemetry in `path`."""
     columns = ForecasterConfig.from_manifest(manifest).columns
-    with closing(TelemetryFollower(path, columns, read_options, HISTORY_ROW_COUNT)) as follower:
+    follower = TelemetryFollower(
+        path, columns, read_options, HISTORY_ROW_COUNT, known_time=known_time
+    )
+    with closing(follower):
         if not np.isfinite(follower.start().get_column(columns[0])).any():
             raise InputError(f"{path} has no value in the column {columns[0]!r}")
 
@@ -109,8 +114,10 @@ class ForecastHost(Host):
 
     def check_model(self, manifest: Manifest) -> None:
         """The old model keeps forecasting until the file has the columns of the new one."""
-        if ForecasterConfig.from_manifest(manifest).columns != self.source.get_telemetry().columns:
-            check_model_columns(self._telemetry_path, self._read_options, manifest)
+        rows = self.source.get_telemetry()
+        if ForecasterConfig.from_manifest(manifest).columns != rows.columns:
+            known_time = rows.end_time if rows.row_count else -np.inf
+            check_model_columns(self._telemetry_path, self._read_options, manifest, known_time)
 
     def get_interval_seconds(self) -> int:
         # Neither the first rows of a file nor an ambiguous file show the interval reliably.

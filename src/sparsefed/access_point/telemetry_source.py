@@ -61,15 +61,15 @@ class TelemetrySource:
         self._row_limit = row_limit
         self._path = path
         self._fault_log = fault_log
-        self._follower = TelemetryFollower(
-            path, columns, read_options, HISTORY_ROW_COUNT, host.get_uptime
-        )
         self._history = TelemetryHistory(storage, columns, read_options)
+        known_time = self._history.get_last_time()
+        self._follower = TelemetryFollower(
+            path, columns, read_options, HISTORY_ROW_COUNT, host.get_uptime, known_time
+        )
         self._host = host
         self.freshness = FreshnessMonitor(host)
         self.current_row = CurrentRowTracker(storage)
         self._follower.known_interval = self._history.estimate_interval()
-        self._follower.known_time = self._history.get_last_time()
         self._follower.repeats_known_rows = self._history.is_repeated_by
         self._new_times: NDArray[np.float64] = np.empty(0)
         rows = self._follower.poll() if is_reopened else self._follower.start()

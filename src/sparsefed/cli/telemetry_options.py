@@ -60,6 +60,13 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="COLUMN=VALUE,...",
         help="read only these rows of a file that has several series",
     )
+    group.add_argument(
+        "--state-columns",
+        type=split_names,
+        default=(),
+        metavar="NAME,...",
+        help="columns that describe one series although they seem to separate several",
+    )
 
 
 def get_read_options(arguments: argparse.Namespace) -> ReadOptions:

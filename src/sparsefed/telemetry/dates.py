@@ -11,9 +11,12 @@ from typing import get_args
 
 from sparsefed.telemetry.faults import AmbiguityError
 from sparsefed.telemetry.read_options import DateOrder
+from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_CORRUPT_SHARE = 0.25
 _CONFIRMING_ROW_COUNT = 3
+_MAXIMUM_DECIDING_STEP_DAYS = 14
+_MAXIMUM_KNOWN_DISTANCE_DAYS = 90  # Exchanging day and year moves a date by at least 364 days.
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 
@@ -116,6 +119,8 @@ def _list_plausible_orders(
             return True
         if is_swap:
             return not (has_times_of_day and is_one_month)
+        if len(days) == 2 and max(steps, default=0) > _MAXIMUM_DECIDING_STEP_DAYS:
+            return True  # The date of an unset clock can share its day with the true date.
         return not is_sorted and 2 * steps.count(1) < len(steps)
 
     return [order for order in readings if order == best_order or is_plausible(order)]
@@ -132,25 +137,50 @@ def _have_one_digit_days(
     return has_years and count > _MAXIMUM_CORRUPT_SHARE * len(cells)
 
 
-def infer_date_order(
-    cells: Sequence[str], split_date: Callable[[str], tuple[str, ...]], has_earlier_rows: bool
-) -> DateOrder | None:
-    """Return the order with more consecutive days, or else more valid dates or fewer years."""
+def _select_year_position(
+    orders: list[DateOrder],
+    readings: dict[DateOrder, dict[tuple[str, ...], date]],
+    known_time: float,
+) -> list[DateOrder]:
+    """Return the `orders` with the year in the only position that has a date near `known_time`."""
+    known_ordinal = date(1970, 1, 1).toordinal() + known_time / SECONDS_PER_DAY
+    positions = {
+        order == "year_first"
+        for order in orders
+        for day in readings[order].values()
+        if abs(day.toordinal() - known_ordinal) <= _MAXIMUM_KNOWN_DISTANCE_DAYS
+    }
+    return [order for order in orders if (order == "year_first") in positions] or orders
+
+
+def infer_date_orders(
+    cells: Sequence[str],
+    split_date: Callable[[str], tuple[str, ...]],
+    has_earlier_rows: bool,
+    known_time: float,
+) -> list[DateOrder]:
+    """Return the order with more consecutive days, or else more valid dates or fewer years.
+
+    In a tie, `known_time`, the time of an earlier row, can show which field is the year. The
+    result has two orders if they give the same dates, and none if `cells` need or fit none.
+    """
     if not any(needs_date_order(split_date(cell)) for cell in cells[:3]):
-        return None
-    row_dates = list(filter(needs_date_order, map(split_date, cells)))
+        return []
+    timed_cells = [cell for cell in cells if ":" in cell]
+    # Among dates with a time of day, one without may be truncated.
+    complete_cells = timed_cells if 2 * len(timed_cells) >= len(cells) else cells
+    row_dates = list(filter(needs_date_order, map(split_date, complete_cells)))
     if not has_earlier_rows and _have_one_digit_days(cells, split_date):
-        return "year_first"
+        return ["year_first"]
     dates = set(row_dates) - _find_doubtful_dates(row_dates)
     readings = {order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)}
-    # Most forms that start with the year are padded numbers. The others need consecutive days.
-    is_padded = all(len(field) == 2 for fields in dates for field in fields)
-    counts = {order: _count_consecutive_days(days.values()) for order, days in readings.items()}
-    has_most_days = counts["year_first"] > max(counts["day_first"], counts["month_first"])
-    if not (is_padded or (has_most_days and _are_sorted(row_dates, readings["year_first"]))):
-        del readings["year_first"]
-        if all(fields[1].isalpha() for fields in row_dates):
-            return None
+    readings["year_first"] = {
+        fields: day
+        for fields, day in readings["year_first"].items()
+        if len(fields[0]) == 2  # No format writes a year with one digit.
+    }
+    if all(fields[1].isalpha() for fields in row_dates):
+        readings["month_first"] = {}
     scores = {}
     for order, reading in readings.items():
         days = set(reading.values())
@@ -165,14 +195,17 @@ def infer_date_order(
     best_score = max(scores.values())
     orders: list[DateOrder] = [order for order, score in scores.items() if score == best_score]
     if best_score[1] == 0:
-        return None  # Each of these cells is reported as invalid.
+        return []  # Each of these cells is reported as invalid.
     if len(orders) == 1:
         has_times_of_day = len(set(cells)) > len(set(map(split_date, cells)))
         orders = _list_plausible_orders(orders[0], readings, row_dates, has_times_of_day)
-    if len(orders) == 1:
-        return orders[0]
     if "day_first" in orders and re.match(r"\d+\.\s?\d+\.", cells[0]):
-        return "day_first"  # The locales that use points start with the day.
+        # No locale writes month.day.year.
+        orders = [order for order in orders if order != "month_first"]
+    orders = _select_year_position(orders, readings, known_time)
+    is_day_the_year = readings["day_first"] == readings["year_first"]
+    if len(orders) == 1 or (is_day_the_year and "month_first" not in orders):
+        return orders
     subject = "day, month and year" if "year_first" in orders else "day and month"
     raise AmbiguityError(
         f"the order of {subject} in {cells[0]!r} is ambiguous; "

@@ -46,12 +46,13 @@ class TelemetryFollower:
         options: ReadOptions = DEFAULT_READ_OPTIONS,
         row_limit: int = MAXIMUM_FOLLOWED_ROW_COUNT,
         get_uptime: Callable[[], float] = time.monotonic,
+        known_time: float = -math.inf,
     ) -> None:
         self.faults: FileFaults = {}
         """What is wrong with the file as a whole, or with the lines that were read last."""
         self.known_interval: float | None = None
         """The interval of rows from before the file. It applies until the file confirms its own."""
-        self.known_time = -math.inf
+        self.known_time = known_time
         """The timestamp of the newest row. It tells the two passes of a repeated hour apart."""
         self.repeats_known_rows: Callable[[Telemetry], bool] = lambda _: False
         """Whether the given rows are mostly copies of those from before the file."""
@@ -110,6 +111,7 @@ class TelemetryFollower:
 
     def _read_lines(self, lines: LineFollower) -> None:
         read_count, has_discarded, kept_count = 0, False, sum(map(len, self._parser.batches))
+        self._parser.known_time = self.known_time
         for batch in lines.read_batches():
             self._has_new_lines = True
             # The file of the first poll continues `<path>.1`, as it does for the reader.

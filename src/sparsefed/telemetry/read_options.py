@@ -30,6 +30,8 @@ class ReadOptions:
     """How to read timestamps that are numbers: one of `NAMED_FORMATS`, or a pattern."""
     row_filter: tuple[str, ...] = ()
     """Conditions `COLUMN=VALUE` that select one series of a file that has several."""
+    state_columns: tuple[str, ...] = ()
+    """Columns that describe one series, although their values seem to separate several."""
 
     def __post_init__(self) -> None:
         if self.interval_seconds is not None and not 1e-3 <= self.interval_seconds <= 1e9:

@@ -92,11 +92,12 @@ class TelemetryFile(Diagnostics):
         if parser.timestamps.has_local_times and samples["labels"].any():
             count = _count_joined_rows(samples)
             times = np.concatenate([times[:count], resolve_times(samples[count:], samples[:count])])
-        if series := parser.labels.find_first_series(times, samples["labels"]):
+        has_history = math.isfinite(known_time)
+        if series := parser.labels.find_first_series(times, samples["labels"], has_history):
             self.report_fault(
                 "the file holds several series for the same period; split it, or select one with "
                 f"row_filter, such as {','.join(series)[:200]!r}. If that column is the state "
-                "of a single series, remove the column or add rows",
+                "of a single series, list it in state_columns",
                 FileFault.AMBIGUOUS,
             )
             samples = samples.compress(next(iter(series.values())))

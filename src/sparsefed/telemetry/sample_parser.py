@@ -53,6 +53,8 @@ class SampleParser:
         """-1 if the last file that showed its order was newest first, and otherwise 1."""
         self.rewritten_file_index: int | None = None
         """The last file that has repeated known rows. Those copies may have been discarded."""
+        self.known_time = -np.inf
+        """The time of a row from before the file. It shows which field of a date is the year."""
         self.header: Header | None = None
         self._bound_header: Header | None = None
         self._is_below_header = False  # No row has followed the header or its last repetition.
@@ -177,7 +179,8 @@ class SampleParser:
         self._conditions = [(self._find_column(header, name), value) for name, value in conditions]
         for name in (*options.counter_columns, *options.gauge_columns):
             self._find_column(header, name)
-        self.labels = LabelEncoder(names, text_indices, indices)
+        state_indices = [self._find_column(header, name) for name in options.state_columns]
+        self.labels = LabelEncoder(names, text_indices, indices, state_indices)
         self.timestamps = TimestampParser(options, diagnostics)
         self._numbers = NumberParser(header.delimiter, options.decimal_separator, diagnostics)
         self._bound_header, self._pending = header, None
@@ -231,7 +234,8 @@ class SampleParser:
         samples = np.ones(len(line_numbers), [*scalars, *flags, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
         samples["file_index"] = self.file_index
-        samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)
+        known_time = self.batches[-1]["time"][-1] if self.batches else self.known_time
+        samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers, known_time)
         samples["values"] = self._numbers.parse_columns(columns, line_numbers)
         samples["labels"] = self.labels.encode_cells(cells)
         return samples.compress(~np.isnan(samples["time"]))

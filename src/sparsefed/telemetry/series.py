@@ -1,18 +1,17 @@
 """Detects a file that holds several series, such as one for each radio."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
+from sparsefed.telemetry.backward_steps import StepClassifier
+from sparsefed.units import SECONDS_PER_DAY
 
 LABEL_COLUMN_COUNT = 8
 _OTHER_LABEL = 255
 _MINIMUM_ROW_COUNT = 3
-_MINIMUM_SUCCESSOR_ROW_COUNT = 3  # One of two series can end a row and a few seconds later.
-_MAXIMUM_OVERLAP_SECONDS = 14 * SECONDS_PER_HOUR  # The largest offset of a time zone.
 _MINIMUM_COVERAGE = 0.75
 _CHANCE_ROW_COUNT = 4
 _MAXIMUM_CHANCE_LABEL_COUNT = 8  # More rows of one label are not regular by chance.
@@ -35,13 +34,19 @@ class LabelEncoder:
     """Numbers the values of the columns that may name a series: keys, texts and numbers."""
 
     def __init__(
-        self, columns: Sequence[str], text_indices: Sequence[int], value_indices: Sequence[int]
+        self,
+        columns: Sequence[str],
+        text_indices: Sequence[int],
+        value_indices: Sequence[int],
+        state_indices: Collection[int | None],
     ) -> None:
         key_indices = [index for index, name in enumerate(columns) if _KEY_NAME.search(name)]
         self._named_indices = [*key_indices, *text_indices]
-        indices = list(dict.fromkeys([*self._named_indices, *value_indices]))[:LABEL_COLUMN_COUNT]
+        all_indices = dict.fromkeys([*self._named_indices, *value_indices])
+        indices = [i for i in all_indices if i not in state_indices][:LABEL_COLUMN_COUNT]
         self._columns = columns
         self._labels: dict[int, dict[str, int]] = {index: {} for index in indices}
+        self._step_classifiers = {index: StepClassifier() for index in indices}
 
     def encode_cells(self, cells: Sequence[Sequence[str]]) -> NDArray[np.uint8]:
         """Return `labels[row, column]`. Values are numbered in order of appearance."""
@@ -56,39 +61,48 @@ class LabelEncoder:
         return encoded
 
     def find_first_series(
-        self, all_times: _Times, encoded: NDArray[np.uint8]
+        self, times: _Times, encoded: NDArray[np.uint8], has_history: bool
     ) -> dict[str, NDArray[np.bool_]]:
-        """For each column that separates series, map `COLUMN=VALUE` of the first to its rows."""
+        """For each column that separates series, map `COLUMN=VALUE` of the first to its rows.
+
+        `has_history` says that a device has already read earlier rows as its own series.
+        """
         series = {}
-        for all_labels, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
-            if self._is_measurement(index) or not all_labels.any():
+        for column, (index, labels) in zip(encoded.T, self._labels.items(), strict=False):
+            if self._is_measurement(index) or not column.any():
                 continue
-            name = self._columns[index]
-            is_identity = bool(_IDENTITY_NAME.fullmatch(name))
-            is_kept = is_identity | ~_find_stepped_rows(all_times, all_labels)
-            times, column = _drop_copies(all_times[is_kept], all_labels[is_kept])
-            counts = np.bincount(column)[:_OTHER_LABEL]
-            # A measurement often has the same value twice.
-            is_named = index in self._named_indices
-            if np.sum(counts >= _MINIMUM_ROW_COUNT - is_named) < 2:
-                continue
-            first, second = sorted(np.argsort(-counts, kind="stable")[:2])
-            is_rare = min(counts[first], counts[second]) <= _MAXIMUM_CHANCE_LABEL_COUNT
-            if is_rare and _has_excess_labels(times, column):
-                continue
-            # A text that recurs at most daily is part of the date, such as a weekday or an hour.
-            interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
-            pair = times[column == first], times[column == second]
-            # A periodic number, such as the minute, also recurs at its own interval.
-            is_key = is_named or any(_are_grouped(rows, times) for rows in pair)
-            if is_key and (
-                _are_concurrent(pair, interval_limit)
-                or _have_own_grids(times, column, interval_limit)
-            ):
-                # A device continues with this series, so it must not be an intermittent one.
-                label = second if counts[first] < _MINIMUM_COVERAGE * counts[second] else first
-                series[f"{name}={list(labels)[label]}"] = all_labels == label
+            label = self._find_first_label(index, times, column, has_history)
+            self._step_classifiers[index].has_several_series = label is not None
+            if label is not None:
+                series[f"{self._columns[index]}={list(labels)[label]}"] = column == label
         return series
+
+    def _find_first_label(
+        self, index: int, all_times: _Times, all_labels: NDArray[np.uint8], has_history: bool
+    ) -> int | None:
+        """Return the label of the first series, or None if the column `index` separates none."""
+        name, is_named = self._columns[index], index in self._named_indices
+        is_identity = bool(_IDENTITY_NAME.fullmatch(name))
+        is_stepped, overlapping_runs = self._step_classifiers[index].classify_steps(
+            all_times, all_labels, has_history
+        )
+        is_kept = is_identity | ~is_stepped
+        times, labels = _drop_copies(all_times[is_kept], all_labels[is_kept])
+        # A text that recurs at most daily is part of the date, such as a weekday or an hour.
+        interval_limit = np.inf if _KEY_NAME.search(name) else 0.9 * SECONDS_PER_DAY
+        label = _compare_frequent_labels(times, labels, is_named, interval_limit)
+        if label is not None or has_history or not is_named:
+            return label
+        # A reboot can cause the remaining signs too, so they must not stop a working device.
+        for earlier_rows, rows in overlapping_runs:
+            label = int(all_labels[earlier_rows[0]])
+            pair = all_times[earlier_rows], all_times[rows]
+            if label != _OTHER_LABEL and _are_concurrent(pair, interval_limit):
+                return label
+        if is_identity or _KEY_NAME.search(name):
+            has_label = labels != self._labels[index].get("", _OTHER_LABEL)
+            return _find_interrupted_label(times[has_label], labels[has_label])
+        return None
 
     def _is_measurement(self, index: int) -> bool:
         """A numeric key has few values, and no missing one."""
@@ -98,26 +112,44 @@ class LabelEncoder:
         )
 
 
-def _find_stepped_rows(times: _Times, labels: NDArray[np.uint8]) -> NDArray[np.bool_]:
-    """Mark the rows with which a run of one label overlaps the run that it succeeds.
+def _compare_frequent_labels(
+    times: _Times, labels: NDArray[np.uint8], is_named: bool, interval_limit: float
+) -> int | None:
+    """Return one of the two most frequent `labels` if they are series of the same period."""
+    counts = np.bincount(labels)[:_OTHER_LABEL]
+    # A measurement often has the same value twice.
+    if np.sum(counts >= _MINIMUM_ROW_COUNT - is_named) < 2:
+        return None
+    first, second = sorted(np.argsort(-counts, kind="stable")[:2])
+    is_rare = min(counts[first], counts[second]) <= _MAXIMUM_CHANCE_LABEL_COUNT
+    if is_rare and _has_excess_labels(times, labels):
+        return None
+    pair = times[labels == first], times[labels == second]
+    # A periodic number, such as the minute, also recurs at its own interval.
+    if not (is_named or any(_are_grouped(rows, times) for rows in pair)):
+        return None
+    if not (
+        _are_concurrent(pair, interval_limit) or _have_own_grids(times, labels, interval_limit)
+    ):
+        return None
+    # A device continues with this series, so it must not be an intermittent one.
+    return int(second if counts[first] < _MINIMUM_COVERAGE * counts[second] else first)
 
-    A reboot can change a state, such as the channel, and step the clock back. The new label then
-    outlasts the old one after a short overlap, which two series of one period do not.
-    """
-    is_stepped = np.zeros(len(times), np.bool_)
-    bounds = np.concatenate([[0], np.flatnonzero(np.diff(labels)) + 1, [len(times)]])
-    for index in np.flatnonzero(np.diff(bounds)[:-1] > _MAXIMUM_CHANCE_LABEL_COUNT) + 1:
-        start, end = bounds[index : index + 2]
-        run, last_time = times[start:end], times[start - 1]
-        if run[0] >= last_time or np.sum(run > last_time) < _MINIMUM_SUCCESSOR_ROW_COUNT:
-            continue
-        earlier, stepped = times[bounds[index - 1] : start], run[run <= last_time]
-        if np.ptp(stepped) > _MAXIMUM_OVERLAP_SECONDS:
-            continue
-        overlap_count = np.sum((earlier >= stepped.min()) & (earlier <= stepped.max()))
-        if overlap_count <= min(_MINIMUM_COVERAGE * len(earlier), (len(earlier) + len(run)) / 4):
-            is_stepped[start:end] = run <= last_time
-    return is_stepped
+
+def _find_interrupted_label(times: _Times, labels: NDArray[np.uint8]) -> int | None:
+    """Return a label that has an additional row of another label between its regular rows."""
+    if len(times) < _MINIMUM_ROW_COUNT:
+        return None
+    is_enclosed = (labels[:-2] == labels[2:]) & (labels[1:-1] != labels[2:])
+    own_gaps = np.diff(times)[labels[1:] == labels[:-1]]
+    if not is_enclosed.any() or len(own_gaps) < _MINIMUM_ROW_COUNT:
+        return None
+    interval = np.sort(own_gaps)[len(own_gaps) // 2]
+    if np.mean(np.abs(own_gaps - interval) <= interval / 4) < _MINIMUM_COVERAGE:
+        return None
+    is_enclosed &= np.abs(times[2:] - times[:-2] - interval) <= interval / 4
+    is_enclosed &= labels[2:] != _OTHER_LABEL
+    return int(labels[is_enclosed.argmax()]) if is_enclosed.any() else None
 
 
 def _drop_copies(times: _Times, labels: NDArray[np.uint8]) -> tuple[_Times, NDArray[np.uint8]]:

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry import numeric_timestamps
-from sparsefed.telemetry.dates import infer_date_order, needs_date_order, parse_date
+from sparsefed.telemetry.dates import infer_date_orders, needs_date_order, parse_date
 from sparsefed.telemetry.faults import AmbiguityError, Diagnostics
 from sparsefed.telemetry.numeric_timestamps import UNIX_TIME
 from sparsefed.telemetry.read_options import DateOrder, ReadOptions, load_time_zone
@@ -51,13 +51,19 @@ class TimestampParser:
     def __init__(self, options: ReadOptions, diagnostics: Diagnostics) -> None:
         self._date_order, self._numeric_format = options.date_order, options.timestamp_format
         self._time_zone, self._diagnostics = load_time_zone(options.time_zone), diagnostics
+        self._is_date_order_final = options.date_order is not None
         self._has_ranges: bool | None = None
         self._has_text_times = self._has_earlier_rows = False
         self.has_local_times = False
         """Whether a timestamp had no offset, so that `ReadOptions.time_zone` applied."""
 
-    def parse_cells(self, cells: Sequence[str], line_numbers: Sequence[int]) -> NDArray[np.float64]:
-        """Return Unix times, with NaN for reported, invalid cells."""
+    def parse_cells(
+        self, cells: Sequence[str], line_numbers: Sequence[int], known_time: float
+    ) -> NDArray[np.float64]:
+        """Return Unix times, with NaN for reported, invalid cells.
+
+        `known_time` is the time of a row before `cells`, or negative infinity.
+        """
         if self._has_ranges is None:
             self._has_ranges = _are_ranges(cells)
         if self._has_ranges:
@@ -70,13 +76,8 @@ class TimestampParser:
             if ((times >= _PLAIN_UNIX_SECONDS[0]) & (times < _PLAIN_UNIX_SECONDS[1])).all():
                 return times.round(3)
 
-        if self._date_order is None and (
-            date_order := infer_date_order(cells, _split_date, self._has_earlier_rows)
-        ):
-            self._date_order = date_order
-            self._diagnostics.notes.add(f"Dates are read as {date_order} (date_order).")
-        elif self._date_order is None and needs_date_order(_split_date(cells[0])):
-            self._diagnostics.notes.add("Dates are read with the year last (date_order).")
+        if not self._is_date_order_final:
+            self._infer_date_order(cells, known_time)
         self._has_earlier_rows = True
         times = np.full(len(cells), np.nan)
         for row, cell in enumerate(cells):
@@ -94,6 +95,12 @@ class TimestampParser:
                     f"{advice}"
                 )
         return times.round(3)
+
+    def _infer_date_order(self, cells: Sequence[str], known_time: float) -> None:
+        if orders := infer_date_orders(cells, _split_date, self._has_earlier_rows, known_time):
+            self._date_order, self._is_date_order_final = orders[0], len(orders) == 1
+        if self._is_date_order_final:
+            self._diagnostics.notes.add(f"Dates are read as {self._date_order} (date_order).")
 
     def _infer_numeric_format(self, cells: Sequence[str]) -> None:
         numbers = list(filter(_NUMBER.fullmatch, cells))
