@@ -44,3 +44,26 @@ assert "numpy.ma" not in sys.modules
 def test_replaced_file_does_not_import_masked_arrays(tmp_path, direction, jitter_seconds):
     arguments = map(str, [tmp_path / "telemetry.csv", direction, jitter_seconds])
     subprocess.run([sys.executable, "-c", SCRIPT, *arguments], check=True)
+
+
+FAULT_SCRIPT = """
+import sys
+import numpy as np
+from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
+from sparsefed.telemetry.counters import compute_increases
+from sparsefed.telemetry.measurements import Telemetry
+
+values = np.random.default_rng(0).uniform(20, 40, (3_000, 2)).astype(np.float32)
+values[500:800, 0] *= 1_000
+values[1_500:2_000, 0] = values[1_500:2_000, 0].cumsum()
+values[:, 1] = np.nan
+for rows in (values[:0], values):
+    cleaned = clean_telemetry(Telemetry(1_800_000_000, 300, ("load", "clients"), rows))
+assert len(cleaned.faults) >= 2
+compute_increases(np.empty(0), np.empty(0))
+assert "numpy.ma" not in sys.modules
+"""
+
+
+def test_faulty_or_empty_telemetry_does_not_import_masked_arrays():
+    subprocess.run([sys.executable, "-c", FAULT_SCRIPT], check=True)

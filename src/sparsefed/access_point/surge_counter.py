@@ -126,7 +126,7 @@ class SurgeCounter:
         rows, days, is_onset = self._label_rows(telemetry)
         target = telemetry.get_column(self._config.target_column)
         scale = self._config.design.target_scale or compute_target_scale(target)
-        for index in np.flatnonzero(np.isin(rows, list(row_outputs))):
+        for index in np.flatnonzero([row in row_outputs for row in rows]):
             counts, (flag, forecasts) = self._open_day(int(days[index])), row_outputs[rows[index]]
             if forecasts:
                 outcome = target[rows[index] + self._config.horizon_steps]

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry.measurements import convert_to_datetime
-from sparsefed.telemetry.time_grid import is_confirmed
+from sparsefed.telemetry.time_grid import compute_median, is_confirmed
 from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_GAP_SECONDS = 366 * SECONDS_PER_DAY
@@ -81,8 +81,7 @@ def find_misdated_rows(
         if len(times) == 2 and known_interval:  # The only gap is the backward step itself.
             typical_gap, has_interval = known_interval, True
         # Sorting interleaves two runs with different phases, which makes the gaps uneven.
-        # The median, without the import of `numpy.ma` that `np.median` adds to the memory.
-        typical_step = float(np.sort(steps)[[(len(steps) - 1) // 2, len(steps) // 2]].mean())
+        typical_step = compute_median(steps)
         gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
         step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
         is_uneven = gap_share < min(step_share, _MINIMUM_REGULAR_SHARE)

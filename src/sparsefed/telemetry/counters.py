@@ -55,7 +55,7 @@ def compute_increases(
     implies. In doubt it is a reset: a missing value does less harm than an invented surge.
     No wrap ends at a sample with `is_restart`, where another counter was reset.
     """
-    is_failed = np.isin(counter, _LIMITS)
+    is_failed = np.equal.outer(_LIMITS, counter).any(axis=0)
     counter = counter % 2**32 if _is_signed(counter) else counter
     increases, seconds = np.diff(counter), np.diff(times)
     rows = np.flatnonzero(increases < 0)
@@ -72,7 +72,7 @@ def compute_increases(
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
     increases[_find_false_increases(counter, np.isnan(increases))] = np.nan
     # Near a wrap, a failed poll looks like traffic. But no counter stops exactly on its limit.
-    is_failed |= np.isin(counter, _LIMITS)
+    is_failed |= np.equal.outer(_LIMITS, counter).any(axis=0)
     runs = np.cumsum(np.diff(counter, prepend=counter[:1]) != 0)
     reach = _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows]
     is_near_wrap = wrapped <= reach * (np.bincount(runs)[runs[rows + 1]] + 1)

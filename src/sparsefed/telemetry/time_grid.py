@@ -89,6 +89,11 @@ def is_regular(times: _Times, interval: float) -> bool:
     return len(steps) < _MINIMUM_REGULARITY_SAMPLE or bool(deviation <= _MAXIMUM_MEAN_DEVIATION)
 
 
+def compute_median(values: NDArray[np.floating]) -> float:
+    """Like `np.median`, whose import of `numpy.ma` would exceed the smallest tier's memory."""
+    return float(np.sort(values)[(len(values) - 1) // 2 : len(values) // 2 + 1].mean())
+
+
 def round_to_rows(offsets: _Times, interval: float) -> NDArray[np.int64]:
     """Round halves up: rounding them to even would leave every other row empty."""
     return np.floor(offsets / interval + 0.5).astype(np.int64)

@@ -122,7 +122,7 @@ def _replace_overflows(column: Floats) -> _Findings:
     """Repeat the previous value for a counter's wrap: negative, at a limit, or beyond any crowd."""
     if np.count_nonzero(column < 0) > _MAXIMUM_NEGATIVE_SHARE * len(column):
         return
-    is_overflow = (column < 0) | np.isin(column, _INTEGER_LIMITS)
+    is_overflow = (column < 0) | (column == _INTEGER_LIMITS[:, None]).any(axis=0)
     earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
     if _is_dense(earlier):
         is_overflow[len(earlier) :] |= newest / OVERFLOW_RATIO > np.fmax.reduce(earlier)
@@ -147,7 +147,7 @@ def _remove_counter_runs(column: Floats, features: list[Floats], rows_per_day: i
         others = column.copy()
         others[np.concatenate(rises)] = np.nan
         for _, span in _convert_units(others, features, rows_per_day):
-            rows = np.setdiff1d(rows, span[np.isnan(others[span])])
+            rows = np.setdiff1d(rows, span[np.isnan(others[span])], assume_unique=True)
         was_observed = ~np.isnan(others)
         bound_outliers(others, rows_per_day)
         rows = rows[~(was_observed & np.isnan(others))[rows]]

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.telemetry.time_grid import compute_median
 
 _MAXIMUM_COUNT = 1_000  # Larger integers can be a rate that has changed its unit too.
 _COUNT_RATIO_EXPONENT = 0.25  # The load's ratio to this power is the count's minimum ratio.
@@ -28,7 +29,7 @@ def is_load_change(
 
 def _has_unchanged_job(loads: Floats, is_lower: _Mask, ratio: float, lag: int) -> bool:
     """Return whether a daily job of the lower rows has the same size among the higher ones."""
-    level = float(np.median(loads[is_lower & (loads > 0)]))
+    level = compute_median(loads[is_lower & (loads > 0)])
     is_high = loads / math.sqrt(ratio) > level
     rows = np.flatnonzero(is_lower & is_high)
     for step in (lag, -lag):

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.telemetry.time_grid import compute_median
 from sparsefed.units import HOURS_PER_DAY
 
 Span = tuple[int, int]
@@ -154,7 +155,7 @@ def find_counter_runs(values: Floats, rows: Rows, rows_per_day: int) -> list[Spa
 
     def is_counter(start: int, stop: int) -> bool:
         increases = np.diff(values[start:stop].astype(np.float64))
-        volatility = np.median(np.abs(np.diff(np.log(increases[increases > 0]))))
+        volatility = compute_median(np.abs(np.diff(np.log(increases[increases > 0]))))
         return float(values[stop - 1]) > OVERFLOW_RATIO * peak or (
             includes_night(rows[start:stop], rows_per_day)
             and bool(volatility > _MINIMUM_INCREASE_VOLATILITY)
