@@ -134,7 +134,8 @@ class TelemetrySource:
         """A row that the history has is not new, although the file may have gained it only now."""
         times = self._follower.new_times
         indices, earlier = rows.find_nearest_rows(times), self._recent_rows
-        is_new = np.isin(indices, self._history.find_new_rows(rows))
+        # The other `kind` imports `numpy.ma`, for which the smallest tier has no memory.
+        is_new = np.isin(indices, self._history.find_new_rows(rows), kind="table")
         is_new &= ~np.isin(indices, self._history.find_revised_rows(rows, indices[indices >= 0]))
         if earlier.row_count and len(times):
             # The history may have a similar value: of a partial row, or from before a clock step.
