@@ -1,5 +1,7 @@
 """A trainer shares the agent's process, and may fork it or change its working directory."""
 
+import contextlib
+import fcntl
 import multiprocessing
 import os
 import signal
@@ -10,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import sparsefed
+from sparsefed.device import service
 from sparsefed.device.meter import WireMeter, write_first_meter
 from sparsefed.device.metered_socket import MeteredSocket, Timeouts
 from sparsefed.device.observer import LoggingObserver
@@ -55,7 +58,6 @@ def test_relative_directory_survives_a_change_of_the_working_directory(tmp_path,
     assert list(tmp_path.rglob("rows")) == [tmp_path / "ap" / "state" / "rows"]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a forked worker shares the lock")
 def test_worker_of_a_killed_agent_does_not_keep_the_directory_locked(tmp_path):
     write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
     test_socket, worker_socket = socket.socketpair()
@@ -64,6 +66,7 @@ def test_worker_of_a_killed_agent_does_not_keep_the_directory_locked(tmp_path):
         test_socket.close()
         with sparsefed.open_agent(directory):
             if os.fork() == 0:
+                worker_socket.send(b"S")
                 worker_socket.recv(1)  # Returns when `test_socket` is closed.
             os._exit(0)
 
@@ -71,5 +74,80 @@ def test_worker_of_a_killed_agent_does_not_keep_the_directory_locked(tmp_path):
     with test_socket, worker_socket, warnings.catch_warnings(action="ignore"):
         process.start()
         process.join()
+        test_socket.settimeout(TIMEOUT_SECONDS)
+        test_socket.recv(1)
         with sparsefed.open_agent(directory) as agent:
             assert agent.credential == CREDENTIAL
+
+
+@contextlib.contextmanager
+def fork_runner(agent):
+    """Yield a function that calls `run_agent` in a process forked now, and returns the outcome."""
+    context = multiprocessing.get_context("fork")
+    test_connection, child_connection = context.Pipe()
+
+    def run_on_request():
+        service.create_ssl_context = lambda _: None  # CREDENTIAL has no certificate.
+        host = sparsefed.Host()
+        host.poll = lambda: (child_connection.send("running"), signal.pause())
+        child_connection.recv()
+        try:
+            sparsefed.run_agent(agent, None, host)
+        except InputError:
+            child_connection.send("refused")
+
+    def start_runner():
+        test_connection.send(None)
+        assert test_connection.poll(TIMEOUT_SECONDS)
+        return test_connection.recv()
+
+    process = context.Process(target=run_on_request)
+    with test_connection, child_connection, warnings.catch_warnings(action="ignore"):
+        process.start()
+        try:
+            yield start_runner
+        finally:
+            process.kill()
+            process.join()
+
+
+def assert_agent_is_refused(directory):
+    with pytest.raises(InputError, match="another agent"), sparsefed.open_agent(directory):
+        pass
+
+
+@pytest.mark.parametrize("is_parent_closed", [False, True])
+def test_forked_process_that_runs_the_agent_locks_the_directory(tmp_path, is_parent_closed):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    with contextlib.ExitStack() as parent_stack:
+        agent = parent_stack.enter_context(sparsefed.open_agent(directory))
+        with fork_runner(agent) as start_runner:
+            if is_parent_closed:
+                parent_stack.close()
+            assert start_runner() == "running"
+            parent_stack.close()
+            assert_agent_is_refused(directory)
+
+
+def test_forked_process_does_not_run_beside_another_agent(tmp_path):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    with contextlib.ExitStack() as parent_stack:
+        agent = parent_stack.enter_context(sparsefed.open_agent(directory))
+        with fork_runner(agent) as start_runner:
+            parent_stack.close()
+            with sparsefed.open_agent(directory):
+                assert start_runner() == "refused"
+                assert_agent_is_refused(directory)
+
+
+@pytest.mark.parametrize("name", ["", "credential.json"])
+def test_agent_and_the_lock_of_an_earlier_release_exclude_each_other(tmp_path, name):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    descriptor = os.open(directory / name, os.O_RDONLY)
+    try:
+        with sparsefed.open_agent(directory), pytest.raises(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert_agent_is_refused(directory)
+    finally:
+        os.close(descriptor)

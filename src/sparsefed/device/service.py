@@ -1,9 +1,7 @@
 """Runs an agent from an enrollment directory, on the real clock and network."""
 
-import fcntl
 import functools
 import logging
-import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -11,6 +9,7 @@ from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.first_boot import FirstBoot
+from sparsefed.device.enrollment.lock import lock_path, reacquire_locks
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
 from sparsefed.device.enrollment.ownership import (
     EnrollmentChanged,
@@ -74,11 +73,11 @@ def open_agent(
         )
     enrollment_directory = enrollment_directory.absolute()  # A trainer may call os.chdir.
     # Unlike a file's lock, the directory's survives tools that replace files by renaming.
-    with _lock_path(enrollment_directory), ExitStack() as stack:
+    with lock_path(enrollment_directory), ExitStack() as stack:
         if not claim_credential(enrollment_directory, observer):
             _enroll_at_first_boot(enrollment_directory, observer, create_host, proxy)
             claim_credential(enrollment_directory, observer, is_new=True)
-        stack.enter_context(_lock_path(enrollment_directory, CREDENTIAL_FILE_NAME))  # As in 0.2.0.
+        stack.enter_context(lock_path(enrollment_directory, CREDENTIAL_FILE_NAME))  # As in 0.2.0.
         manifest = Manifest.from_json(read_text(enrollment_directory / MANIFEST_FILE_NAME))
         credential = load_credential(enrollment_directory)
         storage = DirectoryStorage(enrollment_directory / STATE_DIRECTORY_NAME)
@@ -105,6 +104,8 @@ def run_agent(
     transport = Transport(agent.credential.addresses, context, proxy=proxy)
 
     storage = agent.storage if isinstance(agent.storage, DirectoryStorage) else None
+    if storage:
+        reacquire_locks(storage.directory.parent)
     locked_inode = storage and _find_inode(storage.directory.parent)
 
     @functools.cache
@@ -157,21 +158,6 @@ def _create_agent(
         if received_manifest := load_received_manifest(is_in_use=False):
             manifest, weights = decompress_manifest(received_manifest), None
     return Agent(credential, manifest, storage, observer, weights, prepare_storage, file_digest)
-
-
-@contextmanager
-def _lock_path(directory: Path, name: str = "") -> Iterator[None]:
-    descriptor, process_id = os.open(directory / name, os.O_RDONLY), os.getpid()
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"another agent is running on {directory}") from None
-        yield
-    finally:
-        if os.getpid() == process_id:  # A forked worker shares the lock, and would keep it.
-            fcntl.flock(descriptor, fcntl.LOCK_UN)
-        os.close(descriptor)
 
 
 def _enroll_at_first_boot(

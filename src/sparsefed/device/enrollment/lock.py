@@ -1,0 +1,99 @@
+"""Excludes a second agent from an enrollment directory, for as long as the first one can run.
+
+A forked process closes its copy of a lock, because a trainer's worker can outlive a killed agent.
+If it runs the agent itself, as a daemon does, it takes the lock again, even beside its parent.
+
+The processes of one agent therefore hold a shared `flock`, and every agent, also one of an earlier
+release, needs an exclusive one to start. A forked process recognizes another agent by a read lock
+on one byte, whose offset is random for each agent. That is an open file description lock: a POSIX
+one would end whenever the process closes any descriptor of the path.
+"""
+
+import fcntl
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from sparsefed.errors import InputError
+
+# `struct flock` with 64-bit offsets: type, whence, start, length and process ID.
+_FLOCK = struct.Struct("hhqqi0q")
+_OFFSET_BYTES = 7
+
+
+class _PathLock:
+    def __init__(self, directory: Path, name: str) -> None:
+        self.directory = directory
+        self._name = name
+        self._offset = 1 + int.from_bytes(os.urandom(_OFFSET_BYTES))
+        self._descriptor: int | None = None
+
+    def acquire(self, operation: int) -> None:
+        """`operation` is LOCK_EX for a new agent, and LOCK_SH for a forked process of one."""
+        if self._descriptor is not None:
+            return
+        self._descriptor = descriptor = os.open(self.directory / self._name, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
+            _control_range(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, self._offset, 1)
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            has_other_agent = any(
+                _control_range(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, length)
+                != fcntl.F_UNLCK
+                for start, length in ((0, self._offset), (self._offset + 1, 0))
+            )
+        except BlockingIOError:
+            has_other_agent = True
+        if has_other_agent:
+            self.release()
+            raise InputError(f"another agent is running on {self.directory}")
+
+    def release(self) -> None:
+        """Unlock explicitly, because a new forked process may not have closed its copy yet."""
+        if self._descriptor is not None:
+            _control_range(self._descriptor, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, self._offset, 1)
+            fcntl.flock(self._descriptor, fcntl.LOCK_UN)
+        self.close_descriptor()
+
+    def close_descriptor(self) -> None:
+        descriptor, self._descriptor = self._descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)
+
+
+_locks: list[_PathLock] = []
+
+
+@contextmanager
+def lock_path(directory: Path, name: str = "") -> Iterator[None]:
+    """Lock `directory`, or its file `name`. Raise InputError if another agent has locked it."""
+    _locks.append(lock := _PathLock(directory, name))
+    try:
+        lock.acquire(fcntl.LOCK_EX)
+        yield
+    finally:
+        lock.release()
+        _locks.remove(lock)
+
+
+def reacquire_locks(directory: Path) -> None:
+    """Take the locks of `directory` that a fork has closed, or raise InputError."""
+    for lock in tuple(_locks):
+        if lock.directory == directory:
+            lock.acquire(fcntl.LOCK_SH)
+
+
+def _control_range(descriptor: int, command: int, lock_type: int, start: int, length: int) -> int:
+    """Return the lock type that `command` reports. A `length` of 0 means an unbounded range."""
+    result = fcntl.fcntl(descriptor, command, _FLOCK.pack(lock_type, os.SEEK_SET, start, length, 0))
+    return int(_FLOCK.unpack(result)[0])
+
+
+def _close_inherited_descriptors() -> None:
+    for lock in _locks:
+        lock.close_descriptor()
+
+
+os.register_at_fork(after_in_child=_close_inherited_descriptors)
