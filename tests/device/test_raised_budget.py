@@ -57,7 +57,6 @@ def test_download_is_charged_once_if_the_budget_rises_before_its_repeat(tmp_path
     assert max(device.daily_wire_bytes.values()) <= daily_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-changed-budget-charges-twice.md")
 def test_raised_budget_is_used_on_the_day_of_a_repeated_download(tmp_path):
     device, _ = raise_budget_before_a_repeat(tmp_path, 1_000_000)
     assert max(device.daily_wire_bytes.values()) > 200_000

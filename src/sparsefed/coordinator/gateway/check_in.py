@@ -48,6 +48,9 @@ async def decide_check_in(
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
     metered = replace(metered, surge_report=report)
+    if 0 < record.ledger.daily_bytes < metered.ledger.daily_bytes:
+        # The lower budget may have deferred the device to the next day.
+        metered = selection.cancel_deferral(context, metered)
     if ledger.has_outdated_reserve(record.ledger, metered.ledger, check_in):
         # The reply carries the budget, so the next check-in has the matching reserve.
         # The new budget may not pay for that check-in, so this one counts as a contact.

@@ -110,6 +110,15 @@ def advance_due_time(
     return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
 
 
+def cancel_deferral(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
+    """Make the device due no later than a regular contact at this time would."""
+    if record.due_time is None or record.due_time < context.day_end:
+        return record
+    regular_time = advance_due_time(context, replace(record, due_time=context.time)).due_time
+    assert regular_time is not None
+    return replace(record, due_time=min(record.due_time, regular_time))
+
+
 def _is_joining_new_schedule(context: RequestContext, record: DeviceRecord) -> bool:
     """If all such devices skipped a slot, the rounds would lack a quorum for half a period."""
     view, contact = context.view, record.contact
