@@ -72,3 +72,18 @@ smallest tier writes 12.3 MB with 1,625,000 parameters and 14.7 with 162,500. A 
 15.3 MB at real size, because it contains a rewrite, so that pace must not last longer.
 
 The price is the replay of the log at each update: about 4 ms an entry for the narrowest slice.
+
+## With the exact residual and its second `fsync`
+
+The documented command was run again at `900ea18d`, once each. The earlier figures are from before `cd6ecb7f`, which added an `fsync` to
+each logged update. Other fixes lie between the runs too, and the spread between runs was not measured.
+
+| Parameters | Tier | Before, MB a day | After |
+|---|---|---|---|
+| 16,250,000 | 128 | 67, 37, 26, 20 | 66.1, 37.7, 26.8, 20.3 |
+| | 256 | 79, 58, 75, 84 | 82.3, 59.5, 82.6, 95.7 |
+| | 512 | 83, 105, 177, 174 | 86.0, 95.2, 163.6, 214.7 |
+| 1,625,000 | 128 | 19, 14 | 20.0, 15.2, 13.5, 13.6 |
+| | 512 | 46, 45, 44, 46 | 50.6, 44.7, 44.9, 43.6 |
+| 162,500 | 128 | At most 16 | 15.8, 15.0, 15.0 |
+| | 512 | At most 38 | 34.5, 40.1, 34.8 |

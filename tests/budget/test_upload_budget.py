@@ -110,9 +110,9 @@ def test_device_without_room_for_a_payload_learns_of_a_raised_budget(tmp_path, d
     assert device.observer.failures == []
 
 
-def test_minimum_of_a_site_is_at_least_that_of_the_fleet():
-    plan = planner.create_plan(SMALL_MANIFEST, Settings(daily_bytes=7_000), {512: 1})
-    assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == 7_000
+def test_site_budget_without_room_for_the_slack_is_refused():
+    plan = planner.create_plan(SMALL_MANIFEST, Settings(daily_bytes=9_230), {512: 1})
+    assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == plan.daily_bytes
 
 
 def test_new_budget_below_the_minimum_is_refused(tmp_path):
