@@ -15,10 +15,16 @@ with a request.
 **A further case.** If the quorum returned between the failed read of the tokens and the reads for the page, a revoked token
 got the whole dashboard. A cached token now gets only the outage page.
 
-**What has no fix.** A node that is cut off sees the same whether the others are down or have revoked a token. It must
-either refuse valid tokens in every outage, which ends the promised outage page and `sparsefed_metadata_up 0`, or serve the
-revoked one. A lease on the cache only delays that refusal. Making `token revoke` wait for every node would prevent a
-revocation while one node is down. Serving the page without a token would give more away. So such a token gets the nodes'
-names and states and that node's counters, and nothing about devices, sites or the model.
+**A revocation after the loss of the quorum.** A node that is cut off sees the same whether the others are down or have
+revoked a token, so that token still got the table of nodes and the node's counters. This first stayed open, because refusing
+every token would end the outage page and `sparsefed_metadata_up 0`. A lease on the cache only delays that refusal, and making
+`token revoke` wait for every node would prevent a revocation while one is down.
 
-**Test.** `tests/operations/test_token_cache.py`. Its expected failure is the case without a fix.
+A token that cannot be verified now gets only what `/readyz` tells anyone. The page has the node's own reason, which names the
+missing voters and the operator's action. `/metrics` has `metadata_up` and `ready`, with status 200, so that alerts on them still fire.
+
+**Its cost.** In an outage, a valid token gets no more. The page lacks the table of nodes and the other nodes' reasons, and names
+the missing voters only when `/readyz` does. `/metrics` lacks `leader`, `request_seconds` and `rejected_credentials_total`
+until the quorum returns, so `SparsefedRequestsFailing` ignores that node. `SparsefedNodeDown` fires for it.
+
+**Test.** `tests/operations/test_token_cache.py`.

@@ -90,8 +90,8 @@ def test_page_puts_the_action_for_a_cold_start_first(tmp_path):
         text = page.locator("main").inner_text()
         assert missing.name in page.locator("#health li").first.inner_text()
         assert not any(phrase in text for phrase in ("by itself", "etcd at", "failed to connect"))
-        table = page.locator("#nodes .table")
-        assert table.evaluate("table => table.scrollWidth <= table.clientWidth")
+        section = page.locator("#health")
+        assert section.evaluate("section => section.scrollWidth <= section.clientWidth")
 
         url = f"https://{cluster.config.nodes[1].operator_address}/"
         response = page.request.get(url, timeout=120_000)

@@ -10,11 +10,14 @@ from aiohttp.test_utils import make_mocked_request
 from sparsefed.coordinator.gateway.rejection_counts import RejectionCounter
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, NamedToken
 from sparsefed.operations import authentication
+from sparsefed.operations.access.messages import REVOKE_TOKEN_PATH
 from sparsefed.operations.access.tokens import add_token, compute_token_digest, revoke_token
 from sparsefed.operations.dashboard.pages import Dashboard
 from sparsefed.operations.metrics import MetricsExporter
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.coordinator_harness import CoordinatorHarness
+from tests.support.etcd import wait_for_reason
+from tests.support.operated_cluster import run_operated_cluster
 
 
 @pytest.fixture
@@ -94,7 +97,7 @@ async def test_undetected_loss_of_the_quorum_gives_only_the_own_metrics(
 
 async def test_cached_token_gets_only_the_outage_page_if_the_quorum_returns(node, monkeypatch):
     async def list_nodes():
-        return []
+        pytest.fail("the page has the states of other nodes")
 
     async def read_page(*_arguments):
         pytest.fail("the page has data of the cluster")
@@ -112,10 +115,21 @@ async def test_cached_token_gets_only_the_outage_page_if_the_quorum_returns(node
     assert "cannot read the metadata" in response.text
 
 
-@pytest.mark.xfail(strict=True, reason="a node without a quorum cannot learn of the revocation")
-async def test_revocation_after_the_loss_of_the_quorum_holds(node, monkeypatch):
-    node.lacks_quorum = lambda: True
-    await revoke_token(node.metadata, "vera")
-    monkeypatch.setattr(node.metadata, "read", fail_read)
+def test_token_revoked_after_the_loss_of_the_quorum_gets_only_what_readyz_says(tmp_path):
+    with run_operated_cluster(tmp_path / "cluster", 3, partitionable=True) as cluster:
+        token = cluster.read_output("token", "create", "--name=vera", "--role=viewer").strip()
+        assert cluster.send_request("GET", "/", f"Bearer {token}")[0] == 200
+        cluster.cluster.partition("node0")
+        wait_for_reason(cluster.cluster, "node0", "waiting for node1, node2")
+        with cluster.create_client(1) as client:
+            client.request("POST", REVOKE_TOKEN_PATH, "vera", object)
 
-    assert await request_dashboard(node, "vera") != 200
+        page, metrics = (
+            cluster.send_request("GET", path, f"Bearer {token}")[2].decode()
+            for path in ("/", "/metrics")
+        )
+
+    samples = [line for line in metrics.splitlines() if not line.startswith("#")]
+    assert samples == ["sparsefed_metadata_up 0.0", "sparsefed_ready 0.0"]
+    assert "waiting for node1, node2" in page
+    assert "<table" not in page

@@ -29,7 +29,7 @@ PUBLIC_PATHS = frozenset({"/healthz", "/readyz", MEMBER_CHECK_PATH})
 DASHBOARD_PATH = "/"
 METRICS_PATH = "/metrics"
 TOKEN_READ_FAILED = web.RequestKey("token_read_failed", bool)
-"""Set if the request's token was accepted from the cache, so that it may have been revoked."""
+"""Set if the token is only in the cache. It may be revoked, so it gets only what `/readyz` says."""
 
 _API_PREFIX = "/v1/"
 _READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
@@ -109,7 +109,7 @@ class Authenticator:
         """Monitoring must work without a quorum, so it may then use the tokens that were read last.
 
         A slow read is no sign of that: a busy node waits for it. A failed read is enough for
-        `/metrics`, which then has no data of the cluster.
+        `/metrics`. See `TOKEN_READ_FAILED`.
         """
         is_monitoring = not request.path.startswith(_API_PREFIX) and digest in self._callers
         has_timeout = is_monitoring and self._node.lacks_quorum()

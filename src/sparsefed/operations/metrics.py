@@ -69,17 +69,22 @@ class MetricsExporter:
         self._fleet = fleet
 
     async def get_metrics(self, request: web.Request) -> web.Response:
-        metrics = [] if request.get(TOKEN_READ_FAILED) else await self._read_cluster_metrics()
+        is_token_verified = not request.get(TOKEN_READ_FAILED)
+        metrics = await self._read_cluster_metrics() if is_token_verified else []
         is_ready = self._node.get_unready_reason() is None
         metrics += [
             _create_gauge("metadata_up", "Whether this node can read metadata.", bool(metrics)),
             _create_gauge(
                 "ready", "Whether this node has recovered and is not draining.", is_ready
             ),
-            _create_gauge("leader", "Whether this node is the leader.", self._leader.is_leading),
-            self._read_rejection_metric(),
-            *collect_request_metrics(self._context.cache_directory),
         ]
+        if is_token_verified:
+            is_leading = self._leader.is_leading
+            metrics += [
+                _create_gauge("leader", "Whether this node is the leader.", is_leading),
+                self._read_rejection_metric(),
+                *collect_request_metrics(self._context.cache_directory),
+            ]
         headers = {hdrs.CONTENT_TYPE: CONTENT_TYPE_PLAIN_0_0_4}
         return web.Response(body=generate_latest(_Collector(metrics)), headers=headers)
 

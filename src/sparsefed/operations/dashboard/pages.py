@@ -31,7 +31,10 @@ from sparsefed.operations.device_status import DeviceStatus, describe_device
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
-from sparsefed.operations.health.unavailability import explain_unavailability
+from sparsefed.operations.health.unavailability import (
+    explain_unavailability,
+    explain_unready_reason,
+)
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import pool_reports, read_quality
 from sparsefed.operations.registry import read_devices
@@ -76,9 +79,11 @@ class Dashboard:
         except InputError as error:
             http_status, message, query = HTTPStatus.BAD_REQUEST, str(error), Query(view="invalid")
         try:
-            if request.get(TOKEN_READ_FAILED):  # The quorum may be back, and the token revoked.
-                raise MetadataUnavailableError("cannot read the tokens")
-            name, values = await self._read_page(query)
+            if request.get(TOKEN_READ_FAILED):
+                http_status = HTTPStatus.SERVICE_UNAVAILABLE
+                name, values = "unavailable", self._describe_own_outage()
+            else:
+                name, values = await self._read_page(query)
         except MetadataUnavailableError as error:
             http_status = HTTPStatus.SERVICE_UNAVAILABLE
             name, values = "unavailable", await self._read_outage(error)
@@ -149,6 +154,10 @@ class Dashboard:
             "budget_chart": fleet and _create_budget_chart(fleet),
             "lag_chart": fleet and _create_lag_chart(fleet),
         }
+
+    def _describe_own_outage(self) -> dict[str, Any]:
+        findings = explain_unready_reason(self._node.get_unready_reason())
+        return {"status": None, "nodes": [], "findings": findings}
 
     async def _read_outage(self, error: MetadataUnavailableError) -> dict[str, Any]:
         nodes = await self._node.list_nodes()

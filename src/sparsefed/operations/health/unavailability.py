@@ -11,6 +11,16 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 _OPERATOR_MARKER = "An operator must"
 
 
+def explain_unready_reason(unready_reason: str | None) -> list[Finding]:
+    """Return the findings for a token that cannot be verified, from what `/readyz` tells anyone."""
+    reason, marker, action = (unready_reason or "").partition(_OPERATOR_MARKER)
+    report = f"It reports: {reason.rstrip('. ')}. " if reason else ""
+    advice = f"{report}Each node's /readyz has its state. Devices keep forecasting."
+    texts = [(f"{marker}{action}.", "")] if marker else []
+    texts.append(("This node cannot read the metadata.", advice))
+    return [Finding("unavailable", Severity.CRITICAL, *text) for text in texts]
+
+
 def explain_unavailability(
     error: MetadataUnavailableError, nodes: Sequence[NodeStatus]
 ) -> list[Finding]:
