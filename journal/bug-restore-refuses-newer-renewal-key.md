@@ -26,10 +26,10 @@ every request of the device. The gateway can then use only what the request hold
 
 | Case | Why |
 |---|---|
-| The backup has no key of the device, and a copy exchanges the secret once more | A device that has never checked in, or has an agent of 0.3.0, holds only `credential.json`, like the copy. Refusing the copy would lock out every such device |
+| The device has no key | A device that has never checked in, or has an agent of 0.3.0, holds only `credential.json`, like a copy. [Both are refused](bug-restore-repeats-keyless-exchange.md) until `rotate cluster-secret --overlap-only` |
 | The device loses its key after the rotation, or its newer key meets an exposed secret | It holds nothing that a copy or the removed node lacks. It is refused until `rotate cluster-secret --overlap-only --all-secrets` |
 
 **Tests.** In `tests/credentials/test_renewal_keys.py`: `test_restore_admits_a_renewal_key_from_after_the_backup`,
 `test_agent_with_a_key_from_after_the_backup_trains_after_a_restore` and
 `test_tag_admits_no_earlier_key_for_an_exposed_secret`, and
-`test_restore_admits_no_key_that_the_one_in_the_backup_has_replaced`. The first row is the expected failure there.
+`test_restore_admits_no_key_that_the_one_in_the_backup_has_replaced`.

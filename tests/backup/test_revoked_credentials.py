@@ -17,7 +17,7 @@ from sparsefed.operations.access.tokens import (
     get_issue_time,
 )
 from sparsefed.protocol.credentials import get_enrollment_id
-from sparsefed.protocol.messages import SecretExchange
+from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, SecretExchange, compute_digest
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.backups import lose_all_disks, restart_nodes
 from tests.support.coordinator_harness import CoordinatorHarness
@@ -25,6 +25,15 @@ from tests.support.devices.credential_agents import exchange_secret
 from tests.support.etcd import wait_for_reason
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
+
+RENEWAL_KEY = bytes(RENEWAL_KEY_BYTES)
+
+
+def enroll_with_renewal_key(cluster):
+    """Without a key, a restore would refuse the device's exchange in any overlap."""
+    (device,) = cluster.enroll([("ap", "Oslo", 128)])
+    assert device.check_in(renewal_key_digest=compute_digest(RENEWAL_KEY)).has_renewal_key
+    return device
 
 
 def get_http_status(cluster, token, path="/v1/status", node_index=0):
@@ -51,7 +60,7 @@ def list_changes(cluster):
 
 def test_nodes_that_missed_rotations_revive_neither_the_token_nor_an_overlap(tmp_path):
     with run_separate_nodes(create_config(tmp_path)) as cluster:
-        (device,) = cluster.enroll([("ap", "Oslo", 128)])
+        device = enroll_with_renewal_key(cluster)
         old_token = cluster.config.load_operator_token()
         cluster.read_output("rotate", "cluster-secret")
         cluster.read_output("backup", "--output", tmp_path / "backup")
@@ -74,7 +83,7 @@ def test_nodes_that_missed_rotations_revive_neither_the_token_nor_an_overlap(tmp
         cluster.read_output("restore", tmp_path / "backup")
         assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
         cluster.cluster.wait_until_ready()
-        assert exchange_secret(device) == 401
+        assert exchange_secret(device, RENEWAL_KEY) == 401
         assert status_without_quorum == 503
         cluster.wait_for_saved_secrets()
 
@@ -144,7 +153,7 @@ def test_later_token_in_the_files_needs_a_majority_of_the_voters(tmp_path):
 
 def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
-        (device,) = cluster.enroll([("ap", "Oslo", 128)])
+        device = enroll_with_renewal_key(cluster)
         for name, options in [("open", []), ("ended", ["--overlap-only", "--overlap-days=0"])]:
             cluster.read_output("rotate", "cluster-secret", *options)
             cluster.read_output("backup", "--output", tmp_path / f"{name}.backup")
@@ -159,7 +168,7 @@ def test_backup_or_the_operator_directory_alone_ends_an_overlap(tmp_path):
             copy_configuration(tmp_path / "open", tmp_path / "node0")
             restart_with_configuration(cluster, tmp_path / directory_name)
             cluster.read_output("restore", tmp_path / f"{backup_name}.backup")
-            assert exchange_secret(device) == expected_status
+            assert exchange_secret(device, RENEWAL_KEY) == expected_status
 
 
 async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):

@@ -4,6 +4,7 @@ import secrets
 
 import pytest
 
+from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage
@@ -85,7 +86,6 @@ def test_restore_lets_no_copy_exchange_a_secret(cluster, agent, tmp_path):
     agent.train_once()
 
 
-@pytest.mark.xfail(strict=True, reason="the backup has neither a key nor the exchange")
 def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(cluster, tmp_path):
     (device,) = cluster.enroll([("ap", "Oslo", 512)])
     exchange = SecretExchange(b"the device's nonce")
@@ -95,6 +95,48 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     )
 
     assert exchange_secret(device) == 401
+
+
+def test_restore_says_how_to_admit_a_device_without_a_key(cluster, tmp_path):
+    (device,) = cluster.enroll([("ap", "Oslo", 512)])
+    restore_after_rotation(cluster, path := tmp_path / "backup", lambda: None)
+    assert "--overlap-only" in cluster.run_cli("restore", path)
+    assert "still bound" in cluster.run_cli("rotate", "cluster-secret", "--overlap-days=1")
+    assert exchange_secret(device) == 401
+
+    cluster.run_cli("rotate", "cluster-secret", "--overlap-only")
+
+    assert "--overlap-only" not in cluster.run_cli("restore", path)
+    assert exchange_secret(device) == 200
+
+
+@pytest.mark.parametrize("is_exposed", [False, True])
+def test_restore_does_not_advise_reopening_what_the_operator_has_closed(
+    cluster, tmp_path, is_exposed
+):
+    cluster.run_cli("backup", "--output", path := tmp_path / "backup")
+    if is_exposed:
+        rotate_cluster_secret(cluster.config, SecretRotation(bytes(32), 3600, is_exposed=True))
+    else:
+        cluster.run_cli("rotate", "cluster-secret", "--overlap-days=0")
+
+    cluster.restore_to_empty_disks(path)
+
+    assert "--overlap-only" not in cluster.run_cli("restore", path)
+
+
+def test_restore_admits_the_first_renewal_key_of_a_device(cluster, agent, tmp_path):
+    (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+    cluster.restore_to_empty_disks(tmp_path / "backup")
+    assert exchange_secret(copy) == 401
+    assert send_message(copy.credential, SecretExchange(b"nonce", b"\xff" * 29)) == 401
+
+    agent.run_until("saved")
+
+    assert agent.credential.secret != copy.credential.secret
 
 
 def test_restore_admits_a_renewal_key_from_after_the_backup(cluster, agent, tmp_path):

@@ -45,12 +45,12 @@ def send_check_in(credential):
     return send_message(credential, CheckIn(0, None, 0, 0, 0, 0, (ShellProgress(0),)))
 
 
-def exchange_secret(device):
+def exchange_secret(device, renewal_key=b""):
     """Return the first HTTP status that is not a request to retry."""
     statuses = []
 
     def is_answered():
-        statuses.append(send_message(device.credential, SecretExchange(b"nonce")))
+        statuses.append(send_message(device.credential, SecretExchange(b"nonce", renewal_key)))
         return statuses[-1] != 503
 
     wait_until(is_answered)

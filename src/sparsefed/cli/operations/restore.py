@@ -1,6 +1,7 @@
 """`sparsefed restore`."""
 
 import argparse
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
+from sparsefed.operations.connection import UnknownRouteError
 from sparsefed.operations.inventory import read_device_ids, read_key_digests
 from sparsefed.operations.revocations import encode_pages
 
@@ -30,6 +32,12 @@ Devices are locked out if this configuration directory lacks a later rotation:
   of the cluster secret: those of them without a factory key.
 'cluster remove-node' rotates both. Then restore again with the newest directory, or enroll
 those devices into empty directories."""
+_KEYLESS_REFUSAL = """\
+An overlap of the cluster secret is open, and the backup may lack exchanges. So a device that still
+has its old secret now needs its renewal key or its factory key. One from 'enroll' that has never
+checked in with an agent of 0.3.1 or later has neither. Give it the files of a repeated 'enroll', or
+run 'sparsefed rotate cluster-secret --overlap-only --overlap-days DAYS'. That also admits a copy of
+such a device's old secret, and the files of a removed node."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -100,6 +108,10 @@ def run_command(arguments: argparse.Namespace) -> int:
             f"Devices that were revoked after the backup, and stay so: {len(later_revoked_ids):,}."
         )
     print(_LOSS_NOTICE)
+    # A node before 0.3.1 has neither the route nor the restriction.
+    with connect_operator(arguments) as client, suppress(UnknownRouteError):
+        if client.request("GET", "/v1/restore/restricted-overlap", None, float) > time.time():
+            print(_KEYLESS_REFUSAL)
     return 0
 
 

@@ -121,7 +121,8 @@ def _rotate_cluster_secret(config: ClusterConfig, arguments: argparse.Namespace)
 def _apply_secret_rotation(
     config: ClusterConfig, rotation: SecretRotation, fallback_tokens: Sequence[str] = ()
 ) -> None:
-    *earlier, last = rotate_cluster_secret(config, rotation, fallback_tokens).retired
+    rotated = rotate_cluster_secret(config, rotation, fallback_tokens)
+    *earlier, last = rotated.retired
     if not rotation.overlap_seconds:
         print(_CLOSED_OVERLAP_NOTICE)
         return
@@ -135,7 +136,9 @@ def _apply_secret_rotation(
         print("Afterwards it needs its factory key.")
         if rotation.is_exposed:
             print("A node is not upgraded, so the removed node's files can make that exchange too.")
-    if any(item.expiry_time < last.expiry_time or item.is_exposed for item in earlier):
+    if rotated.restore_requires_key or any(
+        item.expiry_time < last.expiry_time or item.is_exposed for item in earlier
+    ):
         print("A device that has missed an earlier rotation is still bound by that one's overlap.")
 
 

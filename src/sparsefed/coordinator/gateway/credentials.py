@@ -220,7 +220,11 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
     if not is_restored and not is_exposed:
         return False
     if record.renewal_key_digest is None:
-        return any(item.requires_key for item in retired) or record.factory_key_digest is not None
+        if any(item.requires_key for item in retired) or record.factory_key_digest is not None:
+            return True
+        # After a restore, the device may have a tag for a key that the backup lacks.
+        if not (is_restored and read.secrets.restore_requires_key):
+            return False
     if not isinstance(message, SecretExchange):
         return False
     digest = compute_digest(message.renewal_key[:RENEWAL_KEY_BYTES])

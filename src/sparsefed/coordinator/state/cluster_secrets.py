@@ -64,6 +64,14 @@ def merge_secrets(first: ClusterSecrets, second: ClusterSecrets) -> ClusterSecre
     return replace(merged, retired=(*retired, *merged.retired[len(retired) :]))
 
 
+def get_restricted_overlap_end(secrets: ClusterSecrets) -> float:
+    """Return the end of the overlap in which only a restore refuses keyless devices, or 0."""
+    if not secrets.restore_requires_key:
+        return 0.0
+    retired = secrets.retired[secrets.restored_generation - 1 :]
+    return min(0.0 if item.requires_key else item.expiry_time for item in retired)
+
+
 async def rotate_secret(
     context: CoordinatorContext,
     secret: bytes,
@@ -94,6 +102,7 @@ async def rotate_secret(
             retired[-1] = replace(retired[-1], expiry_time=expiry_time)
             if is_overlap_only:
                 _reset_overlaps(retired, expiry_time, includes_all_secrets)
+                stored = replace(stored, restore_requires_key=False)
             if includes_all_secrets:
                 stored = replace(stored, restored_generation=0)
         elif is_overlap_only:

@@ -127,6 +127,8 @@ class ClusterSecrets(Record, frozen=True):
     """From the oldest on."""
     restored_generation: int = 0
     """A restore may have lost exchanges of earlier secrets, so these count as `is_exposed`."""
+    restore_requires_key: bool = False
+    """Those secrets also count as `requires_key`, until the operator sets the overlap anew."""
 
     @property
     def generation(self) -> int:

@@ -206,7 +206,11 @@ class Restorer:
                 "would be locked out: the configuration directory is another cluster's, or is "
                 f"from before a rotation. {_COPY_REMEDY}"
             )
-        secrets = replace(secrets, restored_generation=secrets.generation)
+        secrets = replace(
+            secrets,
+            restored_generation=secrets.generation,
+            restore_requires_key=bool(secrets.retired),
+        )
         return limit_overlaps(
             secrets, header.configuration.expiry_times if header.configuration else ()
         )

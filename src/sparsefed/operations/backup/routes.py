@@ -10,6 +10,7 @@ import structlog
 from aiohttp import web
 
 from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT, delete_hold, renew_hold
+from sparsefed.coordinator.state.cluster_secrets import get_restricted_overlap_end, read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import (
@@ -59,6 +60,7 @@ class BackupRoutes:
             web.post(restore_path + "/{id}/entries", self._write_entries),
             web.post(restore_path + "/finish", self._finish_restore),
             web.get(restore_path + r"/releases/{number:\d{1,10}}", self._check_release),
+            web.get(restore_path + "/restricted-overlap", self._get_restricted_overlap),
             web.get("/v1/clock", self._get_clock),
             web.get("/v1/epoch", self._get_epoch),
         ]
@@ -158,6 +160,9 @@ class BackupRoutes:
             if names
             else "the nodes have not activated their common release yet"
         )
+
+    async def _get_restricted_overlap(self, request: web.Request) -> web.Response:
+        return create_json_response(get_restricted_overlap_end(await read_secrets(self._context)))
 
     async def _get_clock(self, request: web.Request) -> web.Response:
         return create_json_response((await read_view(self._context)).clock)
