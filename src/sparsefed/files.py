@@ -1,11 +1,18 @@
 """Crash-safe file replacement."""
 
+import contextlib
 import errno
 import glob
 import os
 import tempfile
+import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import BinaryIO
+
+# It lacks the name of the file, because each backup may have another.
+_TEMPORARY_PREFIX = ".sparsefed-"
+_ABANDONED_FILE_SECONDS = 3600
 
 
 def write_atomically(
@@ -15,21 +22,79 @@ def write_atomically(
 
     With `keeps_owner`, root gives the file the owner of the old one, or else of its directory.
     """
-    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
-    temporary_path = Path(name)
+    _write_named_file(path, chunks, mode, keeps_owner, prefix=f".{path.name}.")
+
+
+def write_with_cleanup(
+    path: Path, chunks: Iterable[bytes | memoryview], mode: int = 0o600, keeps_owner: bool = False
+) -> None:
+    """Like `write_atomically`, for a directory in which nothing else deletes temporary files.
+
+    The file has no name until it is complete, so the kernel frees it if the process is killed.
+    Without O_TMPFILE, as on NFS, a later call for the same directory deletes it.
+    """
+    _delete_abandoned_files(path.parent)
+    if (descriptor := _open_unnamed_file(path.parent)) is None:
+        _write_named_file(path, chunks, mode, keeps_owner, _TEMPORARY_PREFIX)
+        return
+    temporary_path = path.with_name(f"{_TEMPORARY_PREFIX}{os.urandom(4).hex()}.tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:
-            os.fchmod(descriptor, mode)
-            if keeps_owner:
-                _copy_owner(path if path.exists() else path.parent, descriptor)
-            file.writelines(chunks)
-            file.flush()
-            os.fsync(descriptor)
+            _write_content(file, path, chunks, mode, keeps_owner)
+            # linkat ignores `src_dir_fd` here, but without one Python calls link, which would not
+            # follow the symbolic link.
+            os.link(get_descriptor_path(descriptor), temporary_path, src_dir_fd=descriptor)
+            os.fsync(descriptor)  # The link count has changed.
         temporary_path.replace(path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def get_descriptor_path(descriptor: int) -> Path:
+    """Return a path that opens the file anew, even if it has no name. It exists only with /proc."""
+    return Path(f"/proc/self/fd/{descriptor}")
+
+
+def _open_unnamed_file(directory: Path) -> int | None:
+    with contextlib.suppress(OSError):
+        if hasattr(os, "O_TMPFILE") and get_descriptor_path(0).parent.is_dir():
+            return os.open(directory, os.O_TMPFILE | os.O_WRONLY, 0o600)
+    return None
+
+
+def _delete_abandoned_files(directory: Path) -> None:
+    for path in directory.glob(f"{_TEMPORARY_PREFIX}????????.tmp"):
+        with contextlib.suppress(OSError):  # It may be renamed meanwhile, or be another user's.
+            if time.time() - path.lstat().st_mtime > _ABANDONED_FILE_SECONDS:
+                path.unlink()
+
+
+def _write_named_file(
+    path: Path, chunks: Iterable[bytes | memoryview], mode: int, keeps_owner: bool, prefix: str
+) -> None:
+    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=prefix, suffix=".tmp")
+    temporary_path = Path(name)
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            _write_content(file, path, chunks, mode, keeps_owner)
+        temporary_path.replace(path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)
+
+
+def _write_content(
+    file: BinaryIO, path: Path, chunks: Iterable[bytes | memoryview], mode: int, keeps_owner: bool
+) -> None:
+    os.fchmod(file.fileno(), mode)
+    if keeps_owner:
+        _copy_owner(path if path.exists() else path.parent, file.fileno())
+    file.writelines(chunks)
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def create_directory(path: Path, mode: int = 0o700) -> None:

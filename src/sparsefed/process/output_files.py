@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TextIO
 
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import write_with_cleanup
 
 STANDARD_STREAM = Path("-")
 
@@ -42,7 +42,7 @@ def write_output(
         with open(sys.stdout.fileno(), "wb", closefd=False) as file:
             file.writelines(chunks)
     else:
-        write_atomically(resolve_output_file(path, "the output"), chunks, mode, keeps_owner)
+        write_with_cleanup(resolve_output_file(path, "the output"), chunks, mode, keeps_owner)
 
 
 def get_message_stream(output_path: Path) -> TextIO:

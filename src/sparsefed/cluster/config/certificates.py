@@ -20,7 +20,7 @@ from sparsefed.cluster.config.cluster_config import (
 )
 from sparsefed.cluster.config.credential_files import report_corruption
 from sparsefed.errors import InputError
-from sparsefed.files import create_directory, write_atomically
+from sparsefed.files import create_directory, write_with_cleanup
 from sparsefed.protocol.credentials import label_authority
 
 PrivateKey = ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey
@@ -61,7 +61,7 @@ def create_authorities(config: ClusterConfig, generation: int = 0) -> None:
         )
         _write_private_file(config.get_authority_key_path(listener), _encode_key(key))
         content = label_authority(_sign(builder, key), generation if listener == "device" else 0)
-        write_atomically(config.get_authority_path(listener), [content], mode=0o644)
+        write_with_cleanup(config.get_authority_path(listener), [content], mode=0o644)
 
 
 def issue_node_certificates(config: ClusterConfig, node: NodeConfig) -> None:
@@ -153,4 +153,4 @@ def _encode_key(key: PrivateKey) -> bytes:
 
 def _write_private_file(path: Path, content: bytes) -> None:
     create_directory(path.parent)
-    write_atomically(path, [content], keeps_owner=True)
+    write_with_cleanup(path, [content], keeps_owner=True)

@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import serialization
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
 from sparsefed.cluster.rotation.progress import RotationProgress
 from sparsefed.errors import InputError
-from sparsefed.files import create_directory, sync_directory, write_atomically
+from sparsefed.files import create_directory, sync_directory, write_with_cleanup
 from sparsefed.protocol.credentials import get_authority_generation
 
 _PARSE_ERRORS = (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm)
@@ -48,7 +48,7 @@ def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate
             if not path.exists() or path.read_bytes() != text.encode():
                 create_directory(path.parent)
                 sync_directory(config.directory)
-                write_atomically(path, [text.encode()], mode, keeps_owner=True)
+                write_with_cleanup(path, [text.encode()], mode, keeps_owner=True)
     except OSError as error:
         raise InputError(
             f"{node_name} must be able to write to {config.directory}: {error}"

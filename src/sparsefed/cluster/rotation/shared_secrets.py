@@ -9,7 +9,7 @@ from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operat
 from sparsefed.cluster.config.credential_files import encode_secrets, read_token
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.errors import InputError
-from sparsefed.files import sync_directory, write_atomically
+from sparsefed.files import sync_directory, write_with_cleanup
 from sparsefed.operations.access.messages import (
     CLUSTER_SECRET_PATH,
     OPERATOR_TOKEN_PATH,
@@ -32,7 +32,7 @@ def rotate_operator_token(config: ClusterConfig) -> str:
             fallback_tokens.append(_install_token(config, next_path, []))
     current_token = config.load_operator_token() if config.operator_token_path.exists() else ""
     token = generate_next_token(current_token, config.cluster_id)
-    write_atomically(next_path, [token.encode()], keeps_owner=True)
+    write_with_cleanup(next_path, [token.encode()], keeps_owner=True)
     return _install_token(config, next_path, fallback_tokens)
 
 

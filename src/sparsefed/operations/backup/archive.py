@@ -12,12 +12,14 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import IO
 
 import msgspec
 import xxhash
 
 from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1
 from sparsefed.errors import InputError
+from sparsefed.files import get_descriptor_path
 from sparsefed.operations.backup.messages import BackupPart
 from sparsefed.process.output_files import STANDARD_STREAM, write_output
 
@@ -54,11 +56,27 @@ def spool_archive(path: Path) -> Iterator[Path]:
         return
     with (
         sys.stdin.buffer if path == STANDARD_STREAM else path.open("rb") as pipe,
-        tempfile.NamedTemporaryFile(prefix="piped-backup-") as file,
+        _open_temporary_file() as (file, copy_path),
     ):
         shutil.copyfileobj(pipe, file)
         file.flush()
-        yield Path(file.name)
+        try:
+            yield copy_path
+        except InputError as error:
+            name = "the standard input" if path == STANDARD_STREAM else str(path)
+            error.args = (str(error).replace(str(copy_path), name),)
+            raise
+
+
+@contextmanager
+def _open_temporary_file() -> Iterator[tuple[IO[bytes], Path]]:
+    """With /proc, the file needs no name, so that a killed process does not leave it behind."""
+    with tempfile.TemporaryFile() as file:
+        if (path := get_descriptor_path(file.fileno())).exists():
+            yield file, path
+            return
+    with tempfile.NamedTemporaryFile(prefix="piped-backup-") as named_file:
+        yield named_file, Path(named_file.name)
 
 
 def read_archive(path: Path) -> Iterator[BackupPart]:
