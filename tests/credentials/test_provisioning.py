@@ -9,6 +9,7 @@ from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
+from tests.support.backups import lose_all_disks
 from tests.support.devices.credential_agents import RenewingAgent, send_check_in
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
@@ -18,7 +19,7 @@ from tests.support.devices.device_processes import (
     start_process,
 )
 from tests.support.devices.recording_agent import PowerLoss
-from tests.support.operated_cluster import ScriptedDevice
+from tests.support.operated_cluster import ScriptedDevice, run_operated_cluster
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 
@@ -145,3 +146,41 @@ def test_contradicting_factory_keys_are_refused_and_never_shown(tmp_path):
             assert KEY_B not in error
         assert cluster.client.get_status().device_count == 1
         assert "must not go into" in cluster.read_error("provision", "--image-directory", tmp_path)
+
+
+@pytest.mark.parametrize("is_revoked_by_restore", [False, True])
+def test_skipped_row_of_a_valid_replacement_is_not_called_a_revoked_device(
+    tmp_path, is_revoked_by_restore
+):
+    path = tmp_path / "units.csv"
+    path.write_text(f"device_id,site,tier,factory_key\na,Oslo,128,{KEY_A}\nb,Oslo,128,{KEY_B}")
+    rows = [("a", "Oslo", 128), ("b", "Oslo", 128)]
+    with run_operated_cluster(tmp_path / "cluster") as cluster:
+        cluster.enroll(rows)
+        if is_revoked_by_restore:
+            cluster.read_output("backup", "--output", tmp_path / "backup")
+            lose_all_disks(cluster)
+            cluster.read_output("restore", tmp_path / "backup", "--revoke=a", "--revoke=b")
+        else:
+            cluster.read_output("provision", "--inventory", path)
+            cluster.client.revoke_devices(["a", "b"])
+        cluster.client.enroll_devices(rows[:1], replace_revoked=True)
+
+        status, output, errors = cluster.run_command("provision", "--inventory", path)
+
+        assert [cluster.client.get_device(name).state for name in "ab"] == ["never_seen", "revoked"]
+    assert (status, "Devices provisioned: 0." in output) == (0, True)
+    assert "Revoked devices skipped: 1." in errors
+    assert "Rows of valid devices skipped: 1." in errors
+    assert "The first is 'a'" in errors
+
+
+def test_first_boot_deletes_the_credential_of_an_interrupted_one(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        directory = manufacture_unit(cluster, tmp_path / "a")
+        cluster.provision_unit(directory)
+        (path := directory / ".credential.json.abcdefgh.tmp").touch()
+
+        RenewingAgent(directory).train_once()
+
+    assert not path.exists()

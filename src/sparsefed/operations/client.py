@@ -231,7 +231,11 @@ class OperatorClient:
         self._change_devices(f"/v1/devices/release?exempt={is_exempt:d}", device_ids)
 
     def get_device(self, device_id: str) -> DeviceStatus:
-        return self.request("POST", "/v1/devices/status", [device_id], list[DeviceStatus])[0]
+        return next(self.get_devices([device_id]))
+
+    def get_devices(self, device_ids: Iterable[str]) -> Iterator[DeviceStatus]:
+        for batch in _split_batches(list(device_ids)):
+            yield from self.request("POST", "/v1/devices/status", batch, list[DeviceStatus])
 
     def list_devices(
         self, site: str | None = None, states: Iterable[DeviceState] = ()

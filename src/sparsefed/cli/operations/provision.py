@@ -2,14 +2,17 @@
 
 import argparse
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
+from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.errors import InputError
 from sparsefed.operations.access.provisioning import provision_devices, write_image_directory
+from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.inventory import read_factory_inventory
 
 
@@ -37,18 +40,30 @@ def run_command(arguments: argparse.Namespace) -> int:
         if arguments.inventory:
             rows, key_digests = read_factory_inventory(arguments.inventory)
             revocations = collect_revocations(load_config(arguments.config), client)
-            device_count, reused_key_ids = provision_devices(
+            skipped_ids, reused_key_ids = provision_devices(
                 client, rows, key_digests, revocations=revocations
             )
             for device_id in reused_key_ids:
                 notice = f"{device_id} has the factory key of a revoked unit, which is valid again."
                 print(notice, file=sys.stderr)
-            if revoked_count := len(rows) - device_count:
+            if skipped_ids:
                 save_revocations(arguments, client.list_revocation_pages())
-                notice = f"Revoked devices skipped: {revoked_count:,}. See replace-device."
-                print(notice, file=sys.stderr)
+                _report_skipped_rows(list(client.get_devices(skipped_ids)))
+            device_count = len(rows) - len(skipped_ids)
             print(f"Devices provisioned: {device_count:,}. Each enrolls at its first boot.")
         if arguments.image_directory:
             write_image_directory(client, arguments.image_directory)
             print(f"The files for the firmware image are in {arguments.image_directory}.")
     return 0
+
+
+def _report_skipped_rows(devices: Sequence[DeviceStatus]) -> None:
+    valid_ids = [item.device_id for item in devices if item.state is not DeviceState.REVOKED]
+    if revoked_count := len(devices) - len(valid_ids):
+        print(f"Revoked devices skipped: {revoked_count:,}. See replace-device.", file=sys.stderr)
+    if valid_ids:
+        print(
+            f"Rows of valid devices skipped: {len(valid_ids):,}. See replace-device: their factory "
+            f"keys may be those of revoked units. The first is {valid_ids[0]!r}.",
+            file=sys.stderr,
+        )

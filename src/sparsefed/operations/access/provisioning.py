@@ -29,8 +29,8 @@ _IMAGE_FILE_NAMES = {BOOTSTRAP_FILE_NAME, MANIFEST_FILE_NAME, INITIAL_WEIGHTS_FI
 
 
 class ProvisioningResult(NamedTuple):
-    device_count: int
-    """The rows that were not skipped for a revoked device or key."""
+    skipped_ids: list[str]
+    """The rows whose device or key is revoked, or whose key may be."""
     reused_key_ids: list[str]
     """The devices that got the factory key of a revoked one."""
 
@@ -65,14 +65,14 @@ def provision_devices(
     # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
     checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
     expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
-    device_count, reused_key_ids = 0, []
+    skipped_ids, reused_key_ids = {row.device_id for row in rows}, []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
     for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
-        device_count += len(response.secrets)
+        skipped_ids.difference_update(response.secrets)
         reused_key_ids += sorted(
             (expected_ids & response.secrets.keys()).union(response.reused_key_ids)
         )
-    return ProvisioningResult(device_count, reused_key_ids)
+    return ProvisioningResult(sorted(skipped_ids), reused_key_ids)
 
 
 def write_image_directory(client: OperatorClient, directory: Path) -> None:
