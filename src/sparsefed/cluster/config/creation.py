@@ -22,6 +22,7 @@ from sparsefed.cluster.config.cluster_config import (
     save_config,
 )
 from sparsefed.cluster.config.revocation_files import load_pages, save_pages
+from sparsefed.cluster.rotation.staging import StagedRotation
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
@@ -67,10 +68,7 @@ def create_cluster(
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
     generations = credential_source.list_device_generations() if credential_source else []
-    source_paths = (
-        _list_credential_paths(credential_source, generations) if credential_source else []
-    )
-    credentials = [path.read_bytes() for path in source_paths]
+    credentials = _read_credentials(credential_source, generations) if credential_source else []
     revocation_pages = load_pages(credential_source) if credential_source else []
     directory.mkdir(parents=True, exist_ok=True)
     save_pages(config, revocation_pages)
@@ -93,6 +91,13 @@ def create_cluster(
         issue_node_certificates(config, node)
     save_config(config)  # Last, so that no node can start from an incomplete directory.
     return config
+
+
+def _read_credentials(source: ClusterConfig, device_generations: list[int]) -> list[bytes]:
+    """New nodes have no old certificates, so they can skip the rest of an interrupted rotation."""
+    final_paths = StagedRotation(source).map_final_files()
+    paths = _list_credential_paths(source, device_generations)
+    return [final_paths.get(path, path).read_bytes() for path in paths]
 
 
 def _list_credential_paths(config: ClusterConfig, device_generations: list[int]) -> list[Path]:

@@ -15,7 +15,7 @@ from sparsefed.cluster.config.certificates import (
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig
 from sparsefed.cluster.rotation.certificate_update import CertificateUpdate
 from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
-from sparsefed.files import sync_directory, write_atomically
+from sparsefed.files import sync_directory, write_with_cleanup
 from sparsefed.protocol.credentials import get_authority_generation
 
 
@@ -82,6 +82,16 @@ class StagedRotation:
             authorities, identities, gateway_identities, self.get_progress(step)
         )
 
+    def map_final_files(self) -> dict[Path, Path]:
+        """Return the staged successor of each authority and key, once devices may use them."""
+        if not self.exists or self.get_progress().step is RotationStep.WIDENING:
+            return {}
+        return {
+            get_path(self._config, kind): get_path(self._new, kind)
+            for kind in self.list_listeners()
+            for get_path in (ClusterConfig.get_authority_path, ClusterConfig.get_authority_key_path)
+        }
+
     def abandon_keys(self) -> None:
         """Keep only the operator authority, for the next rotation: clients may already trust it."""
         if "operator" in self.list_listeners():
@@ -114,7 +124,7 @@ class StagedRotation:
                 _copy_file(get_path(postponed, "operator"), get_path(new, "operator"))
         for issuer, target in ((config, old), (new, new)):
             identity = issue_certificate(issuer, config.nodes[0], "device")
-            write_atomically(_get_gateway_path(target), [identity])
+            write_with_cleanup(_get_gateway_path(target), [identity])
         new.directory.rename(directory)
         sync_directory(directory.parent)
 
@@ -124,7 +134,7 @@ def _get_gateway_path(staging: ClusterConfig) -> Path:
 
 
 def _copy_file(source: Path, target: Path) -> None:
-    write_atomically(target, [source.read_bytes()], keeps_owner=True)
+    write_with_cleanup(target, [source.read_bytes()], keeps_owner=True)
 
 
 def _delete_directory(directory: Path) -> None:
