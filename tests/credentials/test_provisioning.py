@@ -173,14 +173,3 @@ def test_skipped_row_of_a_valid_replacement_is_not_called_a_revoked_device(
     assert "Revoked devices skipped: 1." in errors
     assert "Rows of valid devices skipped: 1." in errors
     assert "The first is 'a'" in errors
-
-
-def test_first_boot_deletes_the_credential_of_an_interrupted_one(tmp_path):
-    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
-        directory = manufacture_unit(cluster, tmp_path / "a")
-        cluster.provision_unit(directory)
-        (path := directory / ".credential.json.abcdefgh.tmp").touch()
-
-        RenewingAgent(directory).train_once()
-
-    assert not path.exists()

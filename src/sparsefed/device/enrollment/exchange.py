@@ -12,7 +12,7 @@ from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.transport import Transport
-from sparsefed.files import delete_temporary_files, write_atomically
+from sparsefed.files import write_atomically
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, decode_record
 from sparsefed.protocol.credentials import (
@@ -146,7 +146,5 @@ def request_credential(
 
 
 def write_credential(directory: Path, credential: Credential) -> None:
-    for name in (LOCATION_FILE_NAME, CREDENTIAL_FILE_NAME):
-        delete_temporary_files(directory / name)
     write_atomically(directory / LOCATION_FILE_NAME, [credential.encode_location()])
     write_atomically(directory / CREDENTIAL_FILE_NAME, [credential.to_json().encode()])
