@@ -165,3 +165,10 @@ def test_device_with_stored_rows_names_an_appended_series(path):
     with closing(TelemetryFollower(path, ["load"], known_time=START_TIME + 599 * 300)) as follower:
         follower.poll()
     assert FileFault.AMBIGUOUS in follower.faults
+
+
+def test_two_distant_boot_rows_separate_no_series(path):
+    lines = [line.replace("\n", ",up\n") for line in format_lines(36, 0, 400)]
+    lines += [f"{START_TIME + 300 * row + 100:.0f},1,36,starting\n" for row in (99, 387)]
+    path.write_text("timestamp,load,channel,status\n" + "".join(sorted(lines)))
+    assert read_telemetry(path, ["load"]).row_count == 400

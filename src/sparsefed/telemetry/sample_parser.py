@@ -32,6 +32,7 @@ _SUMMARY_LABEL = re.compile(r"(?:grand )?(?:total|sum|average|mean)s?\b", re.IGN
 _LETTER = re.compile(r"[^\W\d]")
 _DIGIT = re.compile(r"\d")
 _NUMBER = re.compile(r"[-\d.,]+")
+_DATE_AND_TIME = re.compile(r"\w[-/. ]+\d+[T, ]+\d\d?:\d\d")
 _TIMESTAMP_START = re.compile(r"\d|[\w ,.]{1,40} \d\d?:\d\d\b")
 
 
@@ -60,6 +61,7 @@ class SampleParser:
         self._is_below_header = False  # No row has followed the header or its last repetition.
         self._time_column = normalize_name(options.timestamp_column or "timestamp")
         self._time_indices: list[int] = []
+        self._last_first_cell: str | None = None
         self._pending: tuple[Sequence[int], _Cells] | None = None
 
     def add_lines(self, first_line_number: int, lines: list[str]) -> None:
@@ -102,7 +104,7 @@ class SampleParser:
                     continue  # A title, or a row of totals, names or units.
             self._is_below_header = False
             if isinstance(cells, list):
-                rows[line_number] = cells
+                rows[line_number], self._last_first_cell = cells, cells[0]
             else:
                 self.diagnostics.report_fault(cells)
         if header and rows:
@@ -115,7 +117,24 @@ class SampleParser:
     def _is_new_header(self, header: Header, has_rows: bool) -> bool:
         # Right below a plain header, one behind a comment marker is disabled or a description.
         is_below_plain = self._is_below_header and self.header and not self.header.is_commented
-        return not ((is_below_plain and header.is_commented) or (has_rows and _is_torn(header)))
+        if (is_below_plain and header.is_commented) or (has_rows and _is_torn(header)):
+            return False
+        return not self._follows_torn_row(header)
+
+    def _follows_torn_row(self, header: Header) -> bool:
+        """Return whether `header` is the current one, appended to the start of a row."""
+        if self.header is None:
+            return False
+        delimiter = self.header.delimiter
+        text, current_text = (delimiter.join(each.cells) for each in (header, self.header))
+        if text == current_text or not text.endswith(current_text):
+            return False
+        cells = text.removesuffix(current_text).split(delimiter)
+        if any(map(_is_value, cells)):
+            return True
+        # A text cell, such as a device's name, could also name a new first column.
+        is_first_row = self._is_below_header and min(len(cells), len(self.header.cells)) > 1
+        return bool(cells[0]) and (is_first_row or cells[0] == self._last_first_cell)
 
     def _split_rows(self, first_line_number: int, lines: list[str]) -> Iterable[tables.Row]:
         if self.header is None:
@@ -132,7 +151,7 @@ class SampleParser:
             if not "0" <= min(time_cells)[:1] <= max(time_cells)[:1] <= "9":
                 return False
         self._add_rows(self.header, range(first_line_number, first_line_number + len(lines)), cells)
-        self._is_below_header = False
+        self._is_below_header, self._last_first_cell = False, cells[0][-1]
         return True
 
     def _parse_header(self, line_number: int, line: str) -> Header | None:
@@ -243,4 +262,8 @@ class SampleParser:
 
 def _is_torn(header: Header) -> bool:
     """Return whether `header` is only the start of one, alone or joined with the next row."""
-    return len(header.cells) < 2 or any(map(_NUMBER.fullmatch, header.cells))
+    return len(header.cells) < 2 or any(map(_is_value, header.cells))
+
+
+def _is_value(cell: str) -> bool:
+    return bool(_NUMBER.fullmatch(cell) or _DATE_AND_TIME.search(cell))

@@ -15,6 +15,7 @@ _MINIMUM_ROW_COUNT = 3
 _MINIMUM_COVERAGE = 0.75
 _CHANCE_ROW_COUNT = 4
 _MAXIMUM_CHANCE_LABEL_COUNT = 8  # More rows of one label are not regular by chance.
+_MAXIMUM_OWN_GAP_ROW_COUNT = 12
 _MAXIMUM_NUMBER_COUNT = 32
 _KEY_NAME = re.compile(
     r"(?:id|index|key|name|item|metric|field|measurement|sensor|host|instance|device"
@@ -209,6 +210,11 @@ def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: fl
     if not len(own_gaps := _compute_own_gaps(times, labels)):
         return False
     interval = np.median(own_gaps[own_gaps < 1.5 * own_gaps.min()])
+    # Distant rows of a label, such as one at each boot, have the same phase by chance.
+    maximum_gap = _MAXIMUM_OWN_GAP_ROW_COUNT * interval
+    label_gaps = (np.diff(times[labels == label]) for label in np.flatnonzero(counts > 1))
+    if sum(each.min() <= maximum_gap for each in label_gaps) < 2:
+        return False
     steps = own_gaps / interval
     gaps = np.diff(np.unique(times))
     if len(short_gaps := gaps[gaps < 0.6 * interval]) < 2 or interval >= interval_limit:
