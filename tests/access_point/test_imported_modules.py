@@ -67,3 +67,19 @@ assert "numpy.ma" not in sys.modules
 
 def test_faulty_or_empty_telemetry_does_not_import_masked_arrays():
     subprocess.run([sys.executable, "-c", FAULT_SCRIPT], check=True)
+
+
+STATE_SCRIPT = """
+import sys
+from pathlib import Path
+from sparsefed.telemetry.reader import read_telemetry
+
+lines = [f"{1_800_000_000 + 300 * row},{row % 7},{36 + row // 5 % 2}\\n" for row in range(100)]
+(path := Path(sys.argv[1])).write_text("".join(["timestamp,load,channel\\n", *lines]))
+read_telemetry(path)
+assert "numpy.ma" not in sys.modules
+"""
+
+
+def test_state_column_does_not_import_masked_arrays(tmp_path):
+    subprocess.run([sys.executable, "-c", STATE_SCRIPT, tmp_path / "telemetry.csv"], check=True)

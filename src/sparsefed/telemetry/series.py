@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.telemetry.backward_steps import StepClassifier
+from sparsefed.telemetry.time_grid import compute_median
 from sparsefed.units import SECONDS_PER_DAY
 
 LABEL_COLUMN_COUNT = 8
@@ -166,7 +167,9 @@ def _are_concurrent(pair: tuple[_Times, _Times], interval_limit: float) -> bool:
 
     In a single series with a changing label, a row instead replaces one of the other label.
     """
-    rare, frequent = sorted(map(np.unique, pair), key=lambda times: (len(times), -times[0]))
+    # Without `return_counts`, `np.unique` imports `numpy.ma`.
+    distinct = (np.unique(times, return_counts=True)[0] for times in pair)
+    rare, frequent = sorted(distinct, key=lambda times: (len(times), -times[0]))
     first, last = rare.searchsorted(frequent[[0, -1]])
     rare = rare[first : last + 1]
     if min(len(rare), len(frequent)) < _MINIMUM_ROW_COUNT:
@@ -194,7 +197,7 @@ def _compute_own_gaps(times: _Times, labels: NDArray[np.uint8]) -> _Times:
 def _has_excess_labels(times: _Times, labels: NDArray[np.uint8]) -> bool:
     """Return whether evenly spaced rows have far more labels than could take turns in them."""
     gaps, own_gaps = np.diff(np.sort(times)), _compute_own_gaps(times, labels)
-    if not len(own_gaps) or gaps.min() <= 0.6 * (interval := np.median(gaps)):
+    if not len(own_gaps) or gaps.min() <= 0.6 * (interval := compute_median(gaps)):
         return False
     return bool(np.count_nonzero(np.bincount(labels)) > 2 * own_gaps.min() / interval + 0.5)
 
@@ -209,14 +212,14 @@ def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: fl
         return False  # A measurement with a unit repeats a few values by chance.
     if not len(own_gaps := _compute_own_gaps(times, labels)):
         return False
-    interval = np.median(own_gaps[own_gaps < 1.5 * own_gaps.min()])
+    interval = compute_median(own_gaps[own_gaps < 1.5 * own_gaps.min()])
     # Distant rows of a label, such as one at each boot, have the same phase by chance.
     maximum_gap = _MAXIMUM_OWN_GAP_ROW_COUNT * interval
     label_gaps = (np.diff(times[labels == label]) for label in np.flatnonzero(counts > 1))
     if sum(each.min() <= maximum_gap for each in label_gaps) < 2:
         return False
     steps = own_gaps / interval
-    gaps = np.diff(np.unique(times))
+    gaps = np.diff(np.unique(times, return_counts=True)[0])
     if len(short_gaps := gaps[gaps < 0.6 * interval]) < 2 or interval >= interval_limit:
         return False
     # A reboot shortens a gap too, but its new state lasts, while series take turns.
@@ -225,7 +228,7 @@ def _have_own_grids(times: _Times, labels: NDArray[np.uint8], interval_limit: fl
     if turn_count < min(_MINIMUM_COVERAGE * (len(labels) - counts.max()), 2 * label_count):
         return False
     # Each series needs a phase of its own within the interval.
-    has_phases = label_count <= interval / np.median(short_gaps) + 0.5
+    has_phases = label_count <= interval / compute_median(short_gaps) + 0.5
     return bool(has_phases and np.all(np.abs(steps - steps.round()) <= 0.2))
 
 
@@ -235,7 +238,7 @@ def _has_repeated_label(pair: tuple[_Times, _Times]) -> bool:
     Interleaved series cannot do that: the interval of each is longer than that of their union.
     """
     gaps = np.diff(np.sort(np.concatenate(pair)))
-    interval = np.median(gaps)
+    interval = compute_median(gaps)
     label_gap = min(np.diff(np.sort(times)).min() for times in pair)
     return bool(gaps.min() > 0.75 * interval and label_gap < 1.25 * interval)
 
