@@ -6,12 +6,15 @@ import re
 import signal
 import subprocess
 import sys
+from http.client import IncompleteRead, RemoteDisconnected
+from unittest.mock import Mock, call
 
 import pytest
 
 from tests.support.corruption import flip_bits
 from tests.support.etcd import create_local_cluster
 from tests.support.polling import wait_until
+from tools.bit_flips import replicated
 
 
 @pytest.mark.parametrize(("node_count", "flip_count"), [(1, 8), (3, 4)])
@@ -27,6 +30,18 @@ def test_no_flipped_bit_is_served_or_merged(pytestconfig, tmp_path, node_count, 
 
     assert result.returncode == 0, result.stdout + result.stderr
     assert sum(json.loads(result.stdout.splitlines()[-1]).values()) == flip_count
+
+
+def test_tool_repeats_a_request_whose_connection_fails(monkeypatch):
+    monkeypatch.setattr(replicated, "POLL_SECONDS", 0)
+    failures = [RemoteDisconnected(), ConnectionRefusedError(), IncompleteRead(b""), (503, b"")]
+    device, responses = Mock(post=Mock(side_effect=[*failures, (200, b"verdict")])), []
+    device.contribute = lambda: responses.append(device.post(b"update"))
+
+    replicated._contribute_update(device)
+
+    assert responses == [(200, b"verdict")]
+    assert device.post.call_args_list == [call(b"update")] * (len(failures) + 1)
 
 
 def read_exit_message(node):

@@ -3,6 +3,9 @@
 import asyncio
 import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from http import HTTPStatus
+from http.client import HTTPException
 from pathlib import Path
 from unittest import mock
 
@@ -209,9 +212,12 @@ def _contribute_update(device: ScriptedDevice) -> None:
 
     def send_until_answered(body: bytes) -> tuple[int, bytes]:
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        while (response := send_request(body))[0] == 503 and time.monotonic() < deadline:
+        while time.monotonic() < deadline:
+            with suppress(OSError, HTTPException):
+                if (response := send_request(body))[0] != HTTPStatus.SERVICE_UNAVAILABLE:
+                    return response
             time.sleep(POLL_SECONDS)
-        return response
+        return send_request(body)
 
     with mock.patch.object(device, "post", send_until_answered):
         device.contribute()
