@@ -21,6 +21,11 @@ version, and their quorum fell from 5 to 3. Holding the seal without raising the
 in the status. The wait is no longer than needed: the quorum rose from 5 to 118, and the round in which the others returned had 5
 again and published a version.
 
+**Third attempt.** While the outage excused the absent devices, the leader moved the deadline and left the quorum alone. The test
+that is expected to fail then passed, but 80 of 240 devices still published nothing in 6 rounds, with a quorum of 5 in the status.
+It was dropped, because it only hides the wait. That test now also requires a version. It thus asks of 80 devices what
+`test_remnant_publishes_nothing_after_an_outage_of_the_cluster` forbids to 30 and to 108 after the same outage.
+
 **Tests.** `test_quorum_is_restored_in_the_round_in_which_the_fleet_returns`,
 `test_outage_of_the_cluster_does_not_make_training_wait`, `test_wait_ends_when_a_round_reaches_the_raised_quorum`,
 `test_remnant_publishes_nothing_after_an_outage_of_the_cluster`.

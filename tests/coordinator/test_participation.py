@@ -366,5 +366,5 @@ async def test_quorum_is_restored_in_the_round_in_which_the_fleet_returns(fleet,
 )
 async def test_quorum_is_unchanged_while_most_devices_back_off_after_an_outage(fleet, monkeypatch):
     initial_plan = await train_through_outage(fleet, monkeypatch)
-    plan, _ = await fleet.run_rounds(DEVICE_COUNT // 3, 1)
-    assert plan.quorum == initial_plan.quorum
+    plan, version_count = await fleet.run_rounds(DEVICE_COUNT // 3, 1)
+    assert (plan.quorum, version_count) == (initial_plan.quorum, 1)
