@@ -1,7 +1,7 @@
 # A damaged database and its fresh copy confirmed a read
 
-**Found by** a review of [the check of etcd's database](bug-copy-outvotes-intact-database.md). **Fixed while the third voter
-answers.**
+**Found by** a review of [the check of etcd's database](bug-copy-outvotes-intact-database.md). **Fixed while a third voter
+has a database.**
 
 **Symptom.** Of the voters A, B and C, A leads with damage that its own check misses, and C lags and gets A's file. Both
 then returned a deleted key, and confirmed a transaction that compared it. This was shown with the check of records disabled.
@@ -21,16 +21,29 @@ has answered a linearizable request has the current leader's log, and gets a cop
 **Failed attempt.** The first version took B's error `future revision` for silence. But B is behind just when a comparison has
 held only on A and C, so that transaction was confirmed.
 
-**What has no fix.** If B is dead too, A and C cannot tell a damaged A from an intact one: their files agree and pass their
-checks in both runs. Refusing would turn the run with an intact A into an outage, which B could not end by rejoining, because
-that needs a read. The wrong read takes two failures among three voters.
+**With B down, first judged unfixable.** A and C cannot tell a damaged A from an intact one, so every rule answers in both runs
+or refuses in both. A healthy C gets a copy whenever it is one entry behind a restarted leader's snapshot, so a plain refusal
+would let the loss of B's disk stop the cluster for good. Two better checks of A's own files were
+[added](bug-extra-write-replaces-intact-voter.md) instead. That reasoning overlooked that a refusal can end as soon as B says
+that it has no data.
 
-**Examined again.** Every rule on A and C alone either answers in both runs or refuses in both. Refusing is more than a
-cost: a healthy C gets a copy whenever it is one entry behind a restarted leader's snapshot, so the loss of B's disk alone
-would stop the cluster for good, although three voters must survive that. Only evidence on A's own disk can separate the runs,
-and that is a better check, not a better vote. Two were [added](bug-extra-write-replaces-intact-voter.md): the applied index
-against the log, and gaps between records. The log cannot cover all damage, because etcd keeps only its end, and a copy has none
-of it. With five voters, the wrong read needs the damaged voter and two silent ones, which is also one failure too many.
+**Second fix.** A result needs two verified files, or all voters. Each of the other rules closes a gap that this one opens:
+
+- C is not ready until its copy is verified, so a fault after `/readyz` causes no refusal. A is not ready while results are
+  refused. It tests that only if its revision stands still.
+- A killed B would rejoin, discard the only intact database, and so merely postpone the wrong read. It now waits, and C stops
+  for a cold start, in which B keeps its database.
+- The copy is accepted if B reports no usable data, or an operator excludes B.
+- A new cluster's files and a defragmented file are no copies. Without hard links, the member process remembers the verified file.
+- A node of 0.3.0 answers the query with status 404, and counts as a witness. A silent node does not.
+- No cached answer causes a refusal. The member process still reads the membership from any two members.
+
+**What has no fix.** If B's database is lost too, or also replaced by a copy of A's, no member has other data than A's. Refusing
+would stop the same run with an intact A, which takes only a power loss and one empty or old disk, and must be survived.
+
+**Cost of the second fix.** The loss of B while C is not yet ready is an outage until B returns or is excluded. After a power loss
+with one unusable disk, a copy is compared before the cluster serves (100 s per million keys). While a voter is down, a process's
+reads wait for its query of the two nodes, every 15 s or 1,000 revisions, and a hung member process is a second failure.
 
 A transaction that only A and C apply once [replaced B](bug-extra-write-replaces-intact-voter.md).
 
@@ -39,8 +52,9 @@ reads go to all voters and wait for the slowest. A voter that stops answering th
 ranges). If B is the damaged one, the disputed keys cannot be read until it has stopped.
 
 **Tests.** `test_live_third_voter_contradicts_a_source_and_its_copy`, `test_source_and_its_copy_do_not_confirm_a_transaction`,
-`test_intact_source_and_its_copy_serve_without_the_third_voter` and `tests/storage/test_etcd_copies.py`.
-`test_source_and_its_unverified_copy_do_not_confirm_a_read`, with a dead B, is expected to fail.
+`test_source_and_its_unverified_copy_do_not_confirm_a_read`, `tests/storage/test_etcd_copies.py` and
+`tests/cluster/test_unverified_copies.py`, in which `test_source_and_two_unverified_copies_do_not_confirm_a_read` is expected to
+fail. The test that required an intact source and its unverified copy to serve alone now verifies the copy first.
 
 **Found by CI.** The second attempt of a refused read can start from B's answer. Its error then said `too few nodes`, although
 two members had contradicted it, and the first test failed now and then. The error now names such a member.

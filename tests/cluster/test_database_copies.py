@@ -345,8 +345,10 @@ async def compare_deleted_key(cluster):
         member = Member(cluster, client, "node0")
         comparisons = {KEY: (await member.read_record(KEY)).mod_revision}
         client.demote_endpoint(Member(cluster, client, "node1").endpoint)
+        # Otherwise the read with which a new store starts could be refused.
+        store = EtcdStore(client, accepts_copies=True)
         with pytest.raises(MetadataUnavailableError, match="contradicts"):
-            await member.store.transact(comparisons, {"test/other": b"lost"})
+            await store.transact(comparisons, {"test/other": b"lost"})
 
 
 @pytest.mark.usefixtures("without_record_checks")
@@ -468,8 +470,11 @@ def test_missing_record_is_damage_unless_it_is_compacted(missing_indices):
         checker.check_gaps(compacted_revision=revision - 1)
 
 
-async def test_intact_source_and_its_copy_serve_without_the_third_voter(tmp_path):
+async def test_intact_source_and_its_verified_copy_serve_without_the_third_voter(tmp_path):
     async with copy_database(tmp_path, lambda _: None) as cluster, connect_etcd(cluster) as client:
+        for node in cluster.nodes.values():
+            node.resume()
+        wait_until_verified(cluster)
         cluster.nodes["node1"].pause()
 
         await write_value(client, KEY, b"acknowledged")
@@ -477,11 +482,6 @@ async def test_intact_source_and_its_copy_serve_without_the_third_voter(tmp_path
         assert await read_value(client, KEY) == b"acknowledged"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="without the third voter, a damaged source and its copy look like intact ones",
-)
 @pytest.mark.usefixtures("without_record_checks")
 async def test_source_and_its_unverified_copy_do_not_confirm_a_read(tmp_path):
     async with copy_database(tmp_path, hide_deletion) as cluster:

@@ -6,7 +6,8 @@ from unittest.mock import AsyncMock
 import pytest
 from aetcd.rpc import rpc_pb2
 
-from sparsefed.storage.etcd_copies import CopyTracker
+from sparsefed.storage.etcd_copies import CopyTracker, UnverifiedCopyError, Verification
+from tests.support.polling import TIMEOUT_SECONDS
 
 
 def create_headers(**second_fields):
@@ -18,7 +19,7 @@ def create_headers(**second_fields):
 
 
 async def test_concurrent_and_later_reads_share_one_query_of_each_node():
-    query_node = AsyncMock(return_value=True)
+    query_node = AsyncMock(return_value=Verification.VERIFIED)
     tracker = CopyTracker(query_node)
     assert not tracker.are_known_independent(create_headers())
 
@@ -30,20 +31,51 @@ async def test_concurrent_and_later_reads_share_one_query_of_each_node():
 
 @pytest.mark.parametrize("fields", [{"member_id": 2}, {"raft_term": 6}, {"revision": 5100}])
 async def test_member_that_may_have_got_a_copy_is_no_witness(fields):
-    query_node = AsyncMock(return_value=True)
+    query_node = AsyncMock(return_value=Verification.VERIFIED)
     tracker = CopyTracker(query_node)
     assert await tracker.are_independent(create_headers())
-    query_node.side_effect = "first".__eq__
+    query_node.side_effect = {"first": Verification.VERIFIED}.get
 
     assert not tracker.are_known_independent(create_headers(**fields))
     assert not await tracker.are_independent(create_headers(**fields))
 
 
 async def test_copy_that_reports_an_old_term_is_no_witness():
-    query_node = AsyncMock(return_value=True)
+    query_node = AsyncMock(return_value=Verification.VERIFIED)
     tracker = CopyTracker(query_node)
     assert await tracker.are_independent(create_headers())
     assert await tracker.are_independent(create_headers(raft_term=6))
-    query_node.side_effect = "second".__eq__
+    query_node.side_effect = {"second": Verification.VERIFIED}.get
 
     assert not await tracker.are_independent(create_headers(raft_term=6))
+
+
+@pytest.mark.parametrize("state", [Verification.UNVERIFIED, None])
+async def test_refusal_ends_as_soon_as_the_copy_is_verified(state):
+    states = {"first": Verification.VERIFIED, "second": state}
+    tracker = CopyTracker(AsyncMock(side_effect=states.get))
+    with pytest.raises(UnverifiedCopyError):
+        await tracker.check_witness_count(create_headers())
+
+    states["second"] = Verification.VERIFIED
+
+    await tracker.check_witness_count(create_headers())
+
+
+async def test_members_of_an_earlier_release_are_witnesses_but_not_independent():
+    tracker = CopyTracker(AsyncMock(return_value=Verification.UNTRACKED))
+
+    await tracker.check_witness_count(create_headers())
+
+    assert not await tracker.are_independent(create_headers())
+
+
+async def test_two_witnesses_do_not_wait_for_a_silent_node():
+    async def query_node(address):
+        return await asyncio.Future() if address == "silent" else Verification.VERIFIED
+
+    tracker, headers = CopyTracker(query_node), create_headers()
+
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        await tracker.check_witness_count({"silent": headers["first"], **headers})
+    tracker.close()

@@ -8,28 +8,50 @@ leader's file only after it has fallen 5,000 entries behind.
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping
+from enum import Enum, auto
 from typing import Any, NamedTuple
+
+from sparsefed.storage.metadata import MetadataUnavailableError
 
 _VALID_REVISION_COUNT = 1000
 # A transaction whose comparison fails takes an entry, but no revision.
 _VALID_SECONDS = 15.0
 _UNVERIFIED_RETRY_SECONDS = 5.0
 
-# Returns whether the node of the member at an address reports its current file as verified.
-VerificationQuery = Callable[[str], Awaitable[bool]]
+
+class UnverifiedCopyError(MetadataUnavailableError):
+    """Only members whose databases may be copies of one have confirmed a result."""
+
+
+class Verification(Enum):
+    """What a node reports about its member's current file."""
+
+    VERIFIED = auto()
+    UNVERIFIED = auto()
+    UNTRACKED = auto()
+    """The node runs a release before 0.3.1, in which every file is a witness."""
+
+
+# These suffice unless a voter contradicts them, so that an upgrade costs no fault tolerance.
+WITNESS_STATES = frozenset({Verification.VERIFIED, Verification.UNTRACKED})
+
+# Asks the node of the member at an address. Returns None without an answer.
+VerificationQuery = Callable[[str], Awaitable[Verification | None]]
 # The headers of responses that agree, by the address of their member.
 Headers = Mapping[str, Any]
 
 
 class _Query(NamedTuple):
-    task: asyncio.Future[bool]
+    task: asyncio.Future[Verification | None]
     start_time: float
     header: Any
     """Of a response that the member sent before `start_time`."""
 
-    def applies_to(self, header: Any, raft_term: int) -> bool:
-        is_unverified = self.task.done() and not self.task.result()
-        seconds = _UNVERIFIED_RETRY_SECONDS if is_unverified else _VALID_SECONDS
+    def applies_to(
+        self, header: Any, raft_term: int, retry_seconds: float = _UNVERIFIED_RETRY_SECONDS
+    ) -> bool:
+        is_unverified = self.task.done() and self.task.result() not in WITNESS_STATES
+        seconds = retry_seconds if is_unverified else _VALID_SECONDS
         return bool(
             header.member_id == self.header.member_id
             and raft_term <= self.header.raft_term
@@ -52,27 +74,58 @@ class CopyTracker:
             (query := self._queries.get(address))
             and query.applies_to(header, raft_term)
             and query.task.done()
-            and query.task.result()
+            and query.task.result() is Verification.VERIFIED
             for address, header in headers.items()
         )
 
     async def are_independent(self, headers: Headers) -> bool:
         """Return whether at least two of the members have a verified file."""
         raft_term = _get_raft_term(headers)
-        checks = [self._is_verified(*item, raft_term) for item in headers.items()]
-        return sum(await asyncio.gather(*checks)) > 1
+        checks = [self._fetch_state(*item, raft_term) for item in headers.items()]
+        return (await asyncio.gather(*checks)).count(Verification.VERIFIED) > 1
+
+    async def check_witness_count(self, headers: Headers) -> None:
+        """Raise UnverifiedCopyError unless two of the members are in one of `WITNESS_STATES`.
+
+        No cached answer causes the error, because its node may have become ready since.
+        """
+        raft_term, witness_count = _get_raft_term(headers), 0
+        tasks = [
+            asyncio.create_task(self._fetch_state(*item, raft_term, retry_seconds=0))
+            for item in headers.items()
+        ]
+        try:
+            for state in asyncio.as_completed(tasks):
+                witness_count += await state in WITNESS_STATES
+                if witness_count > 1:
+                    return
+        finally:
+            for task in tasks:
+                task.cancel()
+        raise UnverifiedCopyError(
+            f"no other etcd member confirms {' and '.join(headers)}, "
+            "whose databases may be copies of one"
+        )
 
     def close(self) -> None:
         for query in self._queries.values():
             query.task.cancel()
         self._queries.clear()
 
-    async def _is_verified(self, address: str, header: Any, raft_term: int) -> bool:
+    async def _fetch_state(
+        self,
+        address: str,
+        header: Any,
+        raft_term: int,
+        retry_seconds: float = _UNVERIFIED_RETRY_SECONDS,
+    ) -> Verification | None:
         """Concurrent callers share one query."""
         call_time = time.monotonic()
         while True:
             query = self._queries.get(address)
-            if query and (query.start_time >= call_time or query.applies_to(header, raft_term)):
+            if query and (
+                query.start_time >= call_time or query.applies_to(header, raft_term, retry_seconds)
+            ):
                 return await asyncio.shield(query.task)
             if query and not query.task.done():
                 await asyncio.wait([query.task])

@@ -3,7 +3,7 @@
 etcd's database file has no checksums, and each member evaluates reads and comparisons on its own
 copy. A flipped bit can thus hide a key, expose an old revision or change a transaction's outcome
 on one member. So every result needs two members, which any quorum has. Unless both are known to
-have verified files, one may have a copy of the other's, so the other live voters must agree too.
+have verified files, one may have a copy of the other's, so all other voters must agree too.
 """
 
 import asyncio
@@ -39,15 +39,21 @@ Ranges = list[list[Entry]]
 class EtcdStore(ChecksummedStore):
     """A `MetadataStore` in etcd."""
 
-    def __init__(self, client: EtcdClient) -> None:
-        super().__init__(EtcdBackend(client), "the database of several etcd members")
+    def __init__(self, client: EtcdClient, accepts_copies: bool = False) -> None:
+        """With `accepts_copies`, an unverified copy is a witness unless a voter contradicts it.
+
+        That is only for the steps that lead to the copy's verification.
+        """
+        backend = EtcdBackend(client, accepts_copies)
+        super().__init__(backend, "the database of several etcd members")
 
 
 class EtcdBackend:
     """A `MetadataStore` without checksums, whose every result two members agree on."""
 
-    def __init__(self, client: EtcdClient) -> None:
+    def __init__(self, client: EtcdClient, accepts_copies: bool = False) -> None:
         self._client = client
+        self._accepts_copies = accepts_copies
 
     async def read(self, keys: Sequence[str]) -> list[Entry | None]:
         check_operation_count(len(keys))
@@ -182,6 +188,7 @@ class EtcdBackend:
     ) -> None:
         """Raise FailoverError if `answers` may have one source, and another voter contradicts them.
 
+        Raise UnverifiedCopyError if one is silent instead.
         The other arguments are those of `_confirm_answer` for the first of `answers`.
         """
         copies, headers = self._client.copies, _get_headers(answers)
@@ -230,6 +237,8 @@ class EtcdBackend:
                 f"another etcd member contradicts {' and '.join(headers)}, "
                 "whose databases may be copies of one"
             )
+        if len(headers) < len(client.list_endpoints()) and not self._accepts_copies:
+            await client.copies.check_witness_count(headers)
 
 
 def _get_headers(answers: Iterable[Answer]) -> Headers:

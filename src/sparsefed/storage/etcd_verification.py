@@ -199,7 +199,8 @@ class _Verification:
         start, ends, key_count = progress.start_key, deque([_UNBOUNDED]), 0
         # The comparison may find the cause of these errors.
         with suppress(FailoverError, CorruptMetadataError):
-            keys = map(str.encode, reversed(await split_keys(EtcdStore(self._client))))
+            store = EtcdStore(self._client, accepts_copies=True)
+            keys = map(str.encode, reversed(await split_keys(store)))
             ends.extendleft(key for key in keys if key > start)
         while ends:
             if not self._disputes:

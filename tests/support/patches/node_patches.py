@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import shutil
 import sys
 from pathlib import Path
 
@@ -143,6 +144,24 @@ def skip_record_checks_and_compactions():
     """Keep the revisions that decide a tie, however long the test takes."""
     skip_record_checks()
     compaction._RETENTION_SECONDS = 3600.0
+
+
+def refuse_hard_links():
+    def raise_error(*_):
+        raise PermissionError
+
+    Path.hardlink_to = raise_error
+
+
+def report_full_disk():
+    """Report no free space for a directory that has a file named `full`."""
+    get_usage = shutil.disk_usage
+
+    def get_patched_usage(directory):
+        usage = get_usage(directory)
+        return usage._replace(free=0) if Path(directory, "full").exists() else usage
+
+    shutil.disk_usage = get_patched_usage
 
 
 def ignore_anomalies():

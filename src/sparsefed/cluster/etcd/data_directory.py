@@ -66,6 +66,19 @@ def check_free_space(directory: Path, is_replacement: bool) -> None:
         os.posix_fallocate(file.fileno(), 0, byte_count)
 
 
+def read_database_inode(directory: Path) -> int | None:
+    with suppress(OSError):
+        return get_database_path(directory).stat().st_ino
+    return None
+
+
+def may_have_received_database(directory: Path) -> bool:
+    """etcd saves a snapshot's record before it installs the leader's file, and keeps its last."""
+    with suppress(OSError):
+        return any(path.suffix == ".snap" for path in get_database_path(directory).parent.iterdir())
+    return True
+
+
 def is_database_verified(directory: Path) -> bool:
     """Return False if etcd has replaced its database file since `mark_database_verified`."""
     with suppress(OSError):

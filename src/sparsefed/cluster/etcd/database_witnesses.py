@@ -1,22 +1,40 @@
 """What the voters' nodes tell each other about their database files, to settle a difference."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from typing import NoReturn
 
 import aiohttp
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.etcd.data_directory import is_database_verified
+from sparsefed.cluster.etcd.data_directory import (
+    is_database_verified,
+    mark_database_verified,
+    read_database_inode,
+)
 from sparsefed.cluster.etcd.log_scrub import find_damage
 from sparsefed.cluster.node.peers import VERIFIED_PATH, call_peer, fetch_verification
 from sparsefed.cluster.node.runtime import Node, VoterSource
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.operations.json_bodies import create_json_response
+from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_copies import WITNESS_STATES, UnverifiedCopyError, Verification
+from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError
 
 _CHECK_PATH = "/v1/database/check"
 _CHECK_TIMEOUT_SECONDS = 300.0
+
+
+async def is_witness_missing(client: EtcdClient) -> bool:
+    """Return whether etcd has a quorum, but too few verified databases to confirm a result."""
+    try:
+        await EtcdStore(client).read([MEMBERSHIP_KEY])
+    except UnverifiedCopyError:
+        return True
+    return False
 
 
 class DatabaseWitnesses:
@@ -33,10 +51,32 @@ class DatabaseWitnesses:
         self._check_lock = asyncio.Lock()
         self._start_damage: str | None = None
         self._dispute = asyncio.Event()
+        self._unlinked_inode: int | None = None
+        """That of a verified database whose hard link could not be created."""
+
+    def is_own_database_verified(self) -> bool:
+        directory = self._node.etcd_directory
+        if self._unlinked_inode != read_database_inode(directory):
+            self._unlinked_inode = None
+        return self._unlinked_inode is not None or is_database_verified(directory)
+
+    def mark_own_database(self, inode: int | None) -> None:
+        """Make the file with `inode` a witness, if it is current."""
+        directory = self._node.etcd_directory
+        mark_database_verified(directory, inode)
+        self._unlinked_inode = None if is_database_verified(directory) else inode
+
+    @contextmanager
+    def keep_verification(self) -> Iterator[None]:
+        """Enclose a defragmentation, whose new file has the member's own data."""
+        was_verified = self.is_own_database_verified()
+        yield
+        if was_verified:
+            self.mark_own_database(read_database_inode(self._node.etcd_directory))
 
     def set_start_damage(self, damage: str | None) -> None:
         """Record the result of the check before a start. A running etcd can hide that damage."""
-        self._start_damage = damage
+        self._start_damage, self._unlinked_inode = damage, None
         self._dispute.clear()
 
     async def watch_start_damage(self) -> NoReturn:
@@ -51,9 +91,10 @@ class DatabaseWitnesses:
         ]
 
     async def list_verified_addresses(self) -> Collection[str]:
-        voters = self._get_voters_by_address()
-        answers = await asyncio.gather(*map(self._is_verified, voters.values()))
-        return {address for address, answer in zip(voters, answers, strict=True) if answer}
+        return await self._list_addresses({Verification.VERIFIED})
+
+    async def list_witness_addresses(self) -> set[str]:
+        return await self._list_addresses(WITNESS_STATES)
 
     async def check_database(self, address: str) -> bool:
         if (node := self._get_voters_by_address().get(address)) is None:
@@ -71,10 +112,16 @@ class DatabaseWitnesses:
             self.check_request.set()
         return problem is None
 
-    async def _is_verified(self, node: NodeConfig) -> bool:
+    async def _list_addresses(self, states: Collection[Verification]) -> set[str]:
+        voters = self._get_voters_by_address()
+        answers = await asyncio.gather(*map(self._fetch_state, voters.values()))
+        return {address for address, state in zip(voters, answers, strict=True) if state in states}
+
+    async def _fetch_state(self, node: NodeConfig) -> Verification | None:
         if node.name == self._node.name:  # A timeout must not make the own file look like a copy.
-            return is_database_verified(self._node.etcd_directory)
-        return bool(await fetch_verification(self._session, node))
+            is_verified = self.is_own_database_verified()
+            return Verification.VERIFIED if is_verified else Verification.UNVERIFIED
+        return await fetch_verification(self._session, node)
 
     def _get_voters_by_address(self) -> dict[str, NodeConfig]:
         return {
@@ -82,7 +129,7 @@ class DatabaseWitnesses:
         }
 
     async def _handle_verified(self, _request: web.Request) -> web.Response:
-        return create_json_response(is_database_verified(self._node.etcd_directory))
+        return create_json_response(self.is_own_database_verified())
 
     async def _handle_check(self, _request: web.Request) -> web.Response:
         if self._start_damage:  # Only a dispute causes this request.

@@ -14,12 +14,11 @@ from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.compaction import compact_history
 from sparsefed.cluster.etcd.data_directory import (
     commit_replacement,
-    is_database_verified,
     is_replacement_pending,
-    mark_database_verified,
+    may_have_received_database,
+    read_database_inode,
 )
-from sparsefed.cluster.etcd.database_file import get_database_path
-from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses
+from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses, is_witness_missing
 from sparsefed.cluster.etcd.history import (
     read_history,
     read_history_times,
@@ -31,7 +30,8 @@ from sparsefed.cluster.etcd.log_scrub import scrub_log
 from sparsefed.cluster.etcd.process import get_quota_bytes
 from sparsefed.cluster.etcd.quota import QuotaAlarm
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum
+from sparsefed.cluster.etcd.reports import Report
+from sparsefed.cluster.etcd.unready_reasons import describe_missing_quorum, describe_unverified_copy
 from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
@@ -95,6 +95,10 @@ class MemberMonitor:
         self._alarm = QuotaAlarm(self._local_client, get_quota_bytes(node.cluster_config))
         self._disconnected_names: set[str] = set()
         """The voters that were unreachable at some time since the member last had a quorum."""
+        self._is_copy_pending = False
+        """Whether the member's database, or one that every result needs, is not yet verified."""
+        self._excluded_names: set[str] = set()
+        """The voters that the operator has excluded since the database was last seen verified."""
 
     async def run(self) -> StopCause:
         """Return when the member must stop."""
@@ -163,9 +167,11 @@ class MemberMonitor:
                 scrub.cancel()
 
     async def _record_scrub(self, inode: int | None, progress: VerificationProgress) -> None:
-        if not is_database_verified(self._node.etcd_directory):
+        if not self._witnesses.is_own_database_verified():
             await self._accept_copy(inode, progress)
         self._node.record_scrub()
+        if not self._witnesses.is_own_database_verified():  # The error makes the next pass early.
+            raise MetadataUnavailableError("too few voters have confirmed the member's database")
 
     async def _accept_copy(self, inode: int | None, progress: VerificationProgress) -> None:
         """Make a copy a witness if a member other than its source has confirmed it, or none can."""
@@ -179,14 +185,26 @@ class MemberMonitor:
             for node in self._exchange.list_possible_voters()
             if node.get_peer_address(PeerService.ETCD_CLIENT) in {self._address, *addresses}
         }
-        if not urls or len(addresses & {*await self._witnesses.list_verified_addresses()}) > 1:
-            mark_database_verified(self._node.etcd_directory, inode)
+        if (
+            not urls
+            or len(addresses & await self._witnesses.list_witness_addresses()) > 1
+            or urls <= await self._list_lost_urls()
+        ):
+            self._witnesses.mark_own_database(inode)
+
+    async def _list_lost_urls(self) -> set[str]:
+        """Return the peer URLs of the voters that are excluded, or stopped without usable data."""
+        reports = await self._exchange.collect_reports()
+        names = self._excluded_names - reports.keys()
+        names |= {
+            name for name, report in reports.items() if _is_waiting(report) and not report.log
+        }
+        nodes = self._exchange.list_possible_voters()
+        return {etcd_members.get_peer_url(node) for node in nodes if node.name in names}
 
     def _refresh_progress(self) -> VerificationProgress:
         """Return the same object until etcd replaces its database file."""
-        inode = None
-        with suppress(OSError):
-            inode = get_database_path(self._node.etcd_directory).stat().st_ino
+        inode = read_database_inode(self._node.etcd_directory)
         if inode != self._database_inode:
             if self._database_inode is not None:
                 self._witnesses.check_request.set()
@@ -211,7 +229,7 @@ class MemberMonitor:
         """Verify the data that the member has copied, and only then delete its previous data."""
         directory = self._node.etcd_directory
         await self._verify_database(has_vote)
-        if not is_database_verified(directory):
+        if not self._witnesses.is_own_database_verified():
             await self._accept_copy(self._database_inode, self._progress)
         try:
             await asyncio.to_thread(commit_replacement, directory)
@@ -231,16 +249,19 @@ class MemberMonitor:
             elif time.monotonic() > stop_time:
                 return cause
             is_connected = self.has_voted and not self._disconnected_names and cause is None
+            is_connected &= not self._is_copy_pending
             await (self._poll_connected_member() if is_connected else asyncio.sleep(POLL_SECONDS))
 
     async def _poll_connected_member(self) -> None:
-        """Return when the member has lost its quorum. Until then, no other member is asked."""
+        """Return when the member has lost its quorum or got a copy. No other member is asked."""
         seconds = HEALTHY_POLL_SECONDS
         with suppress(MetadataUnavailableError):
             while True:
                 idle_revision = self._revision + IDLE_REVISIONS_PER_SECOND * seconds
                 await asyncio.sleep(seconds)
                 await self._check_member()
+                if self._is_copy_pending:
+                    return
                 is_idle = self._revision <= idle_revision
                 seconds = IDLE_POLL_SECONDS if is_idle else HEALTHY_POLL_SECONDS
                 self._exchange.excluded_names = frozenset()
@@ -261,7 +282,21 @@ class MemberMonitor:
             if self._member_id not in {None, *(member.member_id for member in members)}:
                 return StopCause.REMOVAL
             await self._advance_member(members)
+            if self._is_copy_pending and await self._needs_stopped_witness():
+                return StopCause.COLD_START
         return StopCause.STALLED_CONNECTIONS if await self._has_stalled_connections() else None
+
+    async def _needs_stopped_witness(self) -> bool:
+        """Return whether only a voter that waits for a cold start can verify a copy."""
+        try:
+            is_needed = await is_witness_missing(self._client)
+        except MetadataUnavailableError:
+            return False
+        is_requested = is_needed and await self._exchange.is_cold_start_requested()
+        missing_names = self._exchange.missing_names if is_needed else []
+        self._node.set_etcd_unready_reason(describe_unverified_copy(missing_names))
+        reports = self._exchange.voter_reports.values()
+        return is_requested and any(_is_waiting(report) and report.log for report in reports)
 
     async def _has_stalled_connections(self) -> bool:
         """Without timeouts, etcd waits after a partition for TCP's next retransmission."""
@@ -273,6 +308,7 @@ class MemberMonitor:
 
     async def _advance_member(self, members: list[etcd_members.EtcdMember]) -> None:
         """Verify and promote the member, as far as it needs that, while `members` have a quorum."""
+        self._excluded_names |= self._exchange.excluded_names
         self._exchange.excluded_names = frozenset()
         peer_url = etcd_members.get_peer_url(self._node.config)
         try:
@@ -288,7 +324,8 @@ class MemberMonitor:
 
     async def _promote_learner(self, member_id: int) -> None:
         """remove-node marks a node as leaving before it removes the member that it finds."""
-        membership = await self._node.membership.refresh(EtcdStore(self._client))
+        metadata = EtcdStore(self._client, accepts_copies=True)
+        membership = await self._node.membership.refresh(metadata)
         if any(node.name == self._node.name for node in membership.remaining_nodes):
             await etcd_members.promote_learner(self._client, member_id)
         else:  # etcd admits one learner, so an interrupted removal would block every other rejoin.
@@ -296,7 +333,7 @@ class MemberMonitor:
 
     async def _adopt_history(self) -> None:
         """Give a new cluster the membership that its voters have agreed on, and report both."""
-        metadata, node = EtcdStore(self._client), self._node
+        metadata, node = EtcdStore(self._client, accepts_copies=True), self._node
         (entry,) = await metadata.read([MEMBERSHIP_KEY])
         with suppress(OSError):  # A full disk must not keep the member from voting.
             if not read_history_times(node.etcd_directory).start_time:
@@ -326,12 +363,39 @@ class MemberMonitor:
                 repair_start_time(
                     self._node.etcd_directory, [self._exchange.report.running_history]
                 )
+        is_stalled = status.revision == self._revision  # Not even the lease has been renewed.
         self.has_voted, self._revision = True, status.revision
         self._disconnected_names.clear()
         if status.has_errors and (member_ids := await self._alarm.list_member_ids()):
             self._node.set_etcd_unready_reason(self._alarm.unready_reason)
-            if not await self._alarm.shrink_database():
+            if not await self._alarm.shrink_database(self._witnesses.keep_verification()):
                 return
             for member_id in member_ids:
                 await self._alarm.clear_member_alarm(member_id)
-        self._node.set_etcd_unready_reason("")
+        await self._check_copies(is_stalled)
+
+    async def _check_copies(self, is_stalled: bool) -> None:
+        """Keep the node unready while its member is no witness, or no result can be confirmed."""
+        is_pending = self._has_unverified_copy()
+        if not is_pending and (is_stalled or self._is_copy_pending):
+            with suppress(MetadataUnavailableError):
+                is_pending = await is_witness_missing(self._client)
+        if not is_pending:
+            self._excluded_names.clear()
+            self._node.set_etcd_unready_reason("")
+        elif not self._is_copy_pending:
+            self._node.set_etcd_unready_reason(describe_unverified_copy([]))
+        self._is_copy_pending = is_pending
+
+    def _has_unverified_copy(self) -> bool:
+        """A database that the member has built from its own log needs no comparison."""
+        directory, witnesses = self._node.etcd_directory, self._witnesses
+        inode = read_database_inode(directory)
+        if not (witnesses.is_own_database_verified() or may_have_received_database(directory)):
+            witnesses.mark_own_database(inode)
+        return not witnesses.is_own_database_verified()
+
+
+def _is_waiting(report: Report) -> bool:
+    """Return whether the node's member is stopped, and `report` describes its disk."""
+    return report.report_id is not None and not report.is_etcd_running

@@ -1,6 +1,6 @@
 """Recovery from etcd's NOSPACE alarm, which refuses every write and outlasts restarts."""
 
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 import structlog
@@ -36,8 +36,11 @@ class QuotaAlarm:
         response = await self._call_member("Alarm", request, WRITE_TIMEOUT_SECONDS)
         return [alarm.memberID for alarm in response.alarms]
 
-    async def shrink_database(self) -> bool:
-        """Drop the history and the member's free pages. Return whether its file fits the quota."""
+    async def shrink_database(self, replacement_context: AbstractContextManager[None]) -> bool:
+        """Drop the history and the member's free pages. Return whether its file fits the quota.
+
+        etcd replaces the file within `replacement_context`.
+        """
         status = await fetch_member_status(self._client)
         # etcd updates its count of used bytes only on a write, so that cannot predict the result.
         is_untried = status.revision != self._defragmented_revision
@@ -46,7 +49,8 @@ class QuotaAlarm:
             with suppress(MetadataUnavailableError):  # Another member may have requested it.
                 await self._call_member("Compact", request, MAINTENANCE_TIMEOUT_SECONDS)
             request = rpc_pb2.DefragmentRequest()
-            await self._call_member("Defragment", request, MAINTENANCE_TIMEOUT_SECONDS)
+            with replacement_context:
+                await self._call_member("Defragment", request, MAINTENANCE_TIMEOUT_SECONDS)
             self._defragmented_revision = status.revision
             status = await fetch_member_status(self._client)
         return status.file_bytes <= self._maximum_bytes

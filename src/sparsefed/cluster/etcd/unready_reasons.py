@@ -1,6 +1,6 @@
 """What /readyz says while etcd has no quorum, and what an operator must do about it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
@@ -52,7 +52,20 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     )
     if len(reports) <= len(exchange.missing_names):
         return reason
-    options = " ".join(f"--missing-node {name}" for name in exchange.missing_names)
+    return _append_recovery(reason, exchange.missing_names)
+
+
+def describe_unverified_copy(missing_names: Sequence[str]) -> str:
+    """`missing_names` are the unreachable voters, if no result is confirmed without them."""
+    reason = "a copy of the etcd database is not yet verified"
+    if not missing_names:
+        return reason
+    reason += f": waiting for {', '.join(missing_names)}. Start these voters, or repair the network"
+    return _append_recovery(reason, missing_names)
+
+
+def _append_recovery(reason: str, missing_names: Iterable[str]) -> str:
+    options = " ".join(f"--missing-node {name}" for name in missing_names)
     return f"{reason}. If that is impossible, run 'sparsefed cluster recover {options}'"
 
 

@@ -1,7 +1,8 @@
 """Small JSON requests between nodes, over mutual TLS."""
 
 import asyncio
-from functools import cache
+from functools import cache, partial
+from http import HTTPStatus
 from typing import TypeVar
 
 import aiohttp
@@ -11,6 +12,7 @@ from aiohttp import hdrs
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import create_peer_client_context
+from sparsefed.storage.etcd_copies import Verification
 from sparsefed.storage.hedging import discard_outcome
 
 TIMEOUT_SECONDS = 1.0
@@ -41,18 +43,18 @@ async def call_peer(
     response_type: type[Response],
     body: object = None,
     timeout_seconds: float = TIMEOUT_SECONDS,
+    not_found_result: Response | None = None,
 ) -> Response | None:
     """Send a GET, or a PUT of `body`. Return None if the node does not answer in time.
 
     A late GET continues, because its cancellation would close the connection, and the next call
-    would be as slow. Its response is discarded.
+    would be as slow. Its response is discarded. Status 404 gives `not_found_result`.
     """
     url = get_origin(node, service) + path
+    send_request = partial(_send_request, session, node, url, response_type, body, not_found_result)
     if body is not None or timeout_seconds >= CONNECTION_TIMEOUT_SECONDS:
-        return await _send_request(session, node, url, response_type, body, timeout_seconds)
-    request = asyncio.create_task(
-        _send_request(session, node, url, response_type, None, CONNECTION_TIMEOUT_SECONDS)
-    )
+        return await send_request(timeout_seconds)
+    request = asyncio.create_task(send_request(CONNECTION_TIMEOUT_SECONDS))
     _running_requests.add(request)
     request.add_done_callback(_running_requests.remove)
     request.add_done_callback(discard_outcome)
@@ -66,6 +68,7 @@ async def _send_request(
     url: str,
     response_type: type[Response],
     body: object,
+    not_found_result: Response | None,
     timeout_seconds: float,
 ) -> Response | None:
     try:
@@ -80,16 +83,23 @@ async def _send_request(
     except aiohttp.ClientConnectorCertificateError as error:
         _log_certificate_error(node.name, str(error.certificate_error))
         return None
+    except aiohttp.ClientResponseError as error:
+        return not_found_result if error.status == HTTPStatus.NOT_FOUND else None
     except (aiohttp.ClientError, OSError):
         return None
 
 
 async def fetch_verification(
     session: aiohttp.ClientSession, voter: NodeConfig, timeout_seconds: float = TIMEOUT_SECONDS
-) -> bool | None:
+) -> Verification | None:
     """Return whether the etcd database of `voter` is verified, or None without an answer."""
-    service = PeerService.COLD_START
-    return await call_peer(session, voter, service, VERIFIED_PATH, bool, None, timeout_seconds)
+    service, untracked = PeerService.COLD_START, Verification.UNTRACKED
+    answer: bool | Verification | None = await call_peer(
+        session, voter, service, VERIFIED_PATH, bool, None, timeout_seconds, untracked
+    )
+    if isinstance(answer, bool):
+        return Verification.VERIFIED if answer else Verification.UNVERIFIED
+    return answer
 
 
 @cache

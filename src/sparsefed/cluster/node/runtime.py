@@ -27,6 +27,7 @@ from sparsefed.operations.authentication import PUBLIC_PATHS
 from sparsefed.operations.node import SLOW_REASON_PREFIX
 from sparsefed.storage.blob_nodes import MINIMUM_BYTES_PER_SECOND
 from sparsefed.storage.etcd_client import EtcdClient
+from sparsefed.storage.etcd_copies import Verification
 
 REASON_BYTES = 500
 
@@ -228,15 +229,17 @@ class Node:
         port = self.config.get_peer_listen_port(PeerService.COLD_START)
         return self.serve(application, "peer", port)
 
-    async def _query_verification(self, list_voters: VoterSource, address: str) -> bool:
+    async def _query_verification(
+        self, list_voters: VoterSource, address: str
+    ) -> Verification | None:
         """Queries are so rare that a connection would time out between two of them."""
         for voter in list_voters():
             if voter.get_peer_address(PeerService.ETCD_CLIENT) == address:
                 with suppress(OSError):  # The certificate's file is unreadable.
                     async with create_peer_session(self.cluster_config, self.name) as session:
                         seconds = CONNECTION_TIMEOUT_SECONDS
-                        return bool(await fetch_verification(session, voter, seconds))
-        return False
+                        return await fetch_verification(session, voter, seconds)
+        return None
 
     def _list_voters(self) -> list[NodeConfig]:
         """The cache is current once the node has registered."""

@@ -31,7 +31,7 @@ from sparsefed.cluster.etcd.data_directory import (
     is_replacement_pending,
     roll_back_replacement,
 )
-from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses
+from sparsefed.cluster.etcd.database_witnesses import DatabaseWitnesses, is_witness_missing
 from sparsefed.cluster.etcd.history import History, read_history
 from sparsefed.cluster.etcd.log import (
     CorruptLogError,
@@ -56,6 +56,7 @@ from sparsefed.cluster.etcd.unready_reasons import (
     describe_missing_quorum,
     describe_removal,
     describe_unsafe_logs,
+    describe_unverified_copy,
     describe_write_failure,
 )
 from sparsefed.cluster.etcd.versions import (
@@ -230,7 +231,7 @@ class MemberService:
             if self._failed_start_count and self._exchange.is_disk_current:
                 # The error may come from a corrupt file, so a new copy of the data is better.
                 await asyncio.wait([quorum], timeout=REJOIN_PREFERENCE_SECONDS)
-                if quorum.done() and not await self._find_space_error():
+                if quorum.done() and not await self._find_rejoin_error():
                     return await self._prepare_rejoin(quorum.result())
             while True:
                 try:
@@ -265,7 +266,7 @@ class MemberService:
                     logger.info("etcd_late_start")
                     return await self._prepare_restart()
                 if quorum.done() and time.monotonic() >= rejoin_time:
-                    if not (reason := await self._find_space_error()):
+                    if not (reason := await self._find_rejoin_error()):
                         return await self._prepare_rejoin(quorum.result())
                     rejoin_time = time.monotonic() + DISK_RETRY_SECONDS
                     self._node.set_etcd_unready_reason(reason)
@@ -310,6 +311,20 @@ class MemberService:
         exponent = min(self._failed_rejoin_count - MAXIMUM_FAILED_REJOIN_COUNT, 10)
         return min(2.0**exponent, MAXIMUM_REJOIN_DELAY_SECONDS) if exponent > 0 else 0.0
 
+    async def _find_rejoin_error(self) -> str:
+        """Return the unready reason if the member must not or cannot start empty now.
+
+        A rejoin would discard the only database that can verify a copy. A cold start keeps it.
+        """
+        if (
+            self._exchange.report.log
+            and not self._exchange.excluded_names
+            and await is_witness_missing(self._client)
+            and await self._is_still_voter()
+        ):
+            return describe_unverified_copy(self._exchange.missing_names)
+        return await self._find_space_error()
+
     async def _find_space_error(self) -> str:
         """Return the unready reason if the disk cannot take a second data directory."""
         try:
@@ -342,9 +357,10 @@ class MemberService:
 
     async def _wait_for_quorum(self) -> Membership:
         """Return a membership from a running quorum in which this node is a voter."""
+        metadata = EtcdStore(self._client, accepts_copies=True)
         while True:
             try:
-                membership = await self._node.membership.refresh(EtcdStore(self._client))
+                membership = await self._node.membership.refresh(metadata)
             except MetadataUnavailableError:
                 self._is_leaving = False
             else:
