@@ -125,6 +125,37 @@ def test_units_that_enrolled_after_the_backup_continue_after_a_restore(tmp_path)
         assert send_check_in(load_credential(listed.directory)) == 401
 
 
+@pytest.fixture(scope="module")
+def renumbered_agents(tmp_path_factory):
+    """The agents of one unit, before and after a restore that gives it another device number."""
+    tmp_path = tmp_path_factory.mktemp("renumbered")
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:
+        cluster.run_cli("backup", "--output", tmp_path / "backup")
+        cluster.provision_unit(directory := manufacture_unit(cluster, tmp_path / "a"))
+        earlier, later = RenewingAgent(directory), RenewingAgent(directory)
+        for _ in range(2):
+            earlier.train_once()
+        cluster.restore_to_empty_disks(tmp_path / "backup")
+        cluster.enroll([("shifts the numbers", "Oslo", 128)])
+        cluster.provision_unit(directory)
+
+        with pytest.raises(EnrollmentChanged):
+            earlier.train_once()
+        later.train_once()
+    return earlier, later
+
+
+def test_version_increases_if_a_restore_renumbers_a_unit(renumbered_agents):
+    earlier, later = renumbered_agents
+    assert min(later.active_versions) > max(earlier.active_versions) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as another enrollment")
+def test_update_log_stays_if_a_restore_renumbers_a_unit(renumbered_agents):
+    earlier, later = renumbered_agents
+    assert min(later.acknowledged_payloads) > max(earlier.acknowledged_payloads)
+
+
 def test_contradicting_factory_keys_are_refused_and_never_shown(tmp_path):
     path = tmp_path / "inventory.csv"
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:

@@ -10,6 +10,7 @@ from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.anchors import ANCHOR_FILE_NAMES
 from sparsefed.device.state.budget import BUDGET_FILE_NAME
+from sparsefed.device.state.epochs import EpochStore
 from sparsefed.device.state.origin import ORIGIN_FILE_NAME
 from sparsefed.device.state.state_files import check_format, load_record, write_state
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
@@ -19,6 +20,7 @@ from sparsefed.protocol.messages import compute_digest
 
 _OWNER_FILE_NAME = "owner"
 _UNIT_FILE_NAME = "unit"
+_SUCCESSOR_FILE_NAME = "successor"
 _TELEMETRY_FILE_NAMES = {"current-row", "history", "surges"}
 # Bytes count across enrollments. The last four are here only if the enrollment is read-only.
 _KEPT_FILE_NAMES = {
@@ -26,6 +28,7 @@ _KEPT_FILE_NAMES = {
     *ANCHOR_FILE_NAMES,
     ORIGIN_FILE_NAME,
     _OWNER_FILE_NAME,
+    _SUCCESSOR_FILE_NAME,
     "renewal",
     "renewal-key",
     "addresses",
@@ -78,6 +81,18 @@ class _UnitRecord:
     factory_key_digest: bytes
 
 
+@dataclass(frozen=True, slots=True)
+class _SuccessorRecord:
+    secret_digest: bytes
+    version_offset: int
+
+
+def save_successor_offset(storage: StateStorage, secret: bytes, version_offset: int) -> None:
+    """Let the enrollment with `secret` start at `version_offset` when it takes over `storage`."""
+    record = _SuccessorRecord(compute_digest(secret), version_offset)
+    write_state(storage, _SUCCESSOR_FILE_NAME, record)
+
+
 def discard_foreign_state(
     storage: DirectoryStorage,
     credential: credentials.Credential,
@@ -108,6 +123,11 @@ def discard_foreign_state(
             storage.delete(name)
         if is_in_use and names:  # The next agent deletes what this one's host still writes.
             raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
+        successor = load_record(storage, _SUCCESSOR_FILE_NAME, _SuccessorRecord, observer)
+        if successor and successor.secret_digest == owner.secret_digest:
+            epochs = EpochStore(storage, observer)
+            epochs.load()
+            epochs.set_version_offset(successor.version_offset)
     if stored_owner != owner:
         write_state(storage, _OWNER_FILE_NAME, owner)
 

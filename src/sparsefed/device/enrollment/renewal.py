@@ -14,7 +14,7 @@ from sparsefed.device.enrollment.exchange import (
     request_credential,
     write_credential,
 )
-from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.device.enrollment.ownership import EnrollmentChanged, save_successor_offset
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
@@ -101,6 +101,10 @@ class CredentialRenewal:
             == (credential.device_number, credential.device_id, credential.tier)
         )
         if self._directory and not has_same_record:
+            if not is_first_contact and renewed.device_id == credential.device_id:
+                # A restore may have lost the record. The host must see no lower version then.
+                version_offset = self._agent.model.version + 1
+                save_successor_offset(self._agent.storage, renewed.secret, version_offset)
             _install_enrollment(self._directory, renewed)
         self._is_key_registered = False  # A copy of the old secret may have registered its own.
         self._file.save_credential(renewed)
