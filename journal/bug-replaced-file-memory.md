@@ -19,6 +19,25 @@ imports `numpy.ma`. With a binary search instead, three runs peaked at 63.4 to 6
 
 **Failed attempts.** Keeping each version in its own array lowered the traced peak of a poll, but not the process's. Neither did
 trimming the heap after each poll, and reading 16 KiB at a time gained at most 0.3 MB. An expected failure had limited the traced
-peak to 0.7 MB above that of an append, as a proxy for 64 MB. It was removed: the difference is still 1.1 MB, and the process fits.
+peak to 0.7 MB above that of an append, as a proxy for 64 MB. It was removed: the difference is still 1.1 MB.
 
 **Cost.** None known. The time of a poll was not measured.
+
+**Open.** A model that checked the limit again found it still exceeded. Peak RSS in MB of `experiments.device.peak_memory
+--replace-file --replacement-count 2`, on Debian 12 with Python 3.11, NumPy 2.4 and cached bytecode. 26 MB of each are library pages.
+
+| Variant | 28 days in the file | 60 days |
+|---|---|---|
+| 2 columns | 61.8 | 62.7 |
+| 5 columns | 62.9 | |
+| 10 columns | 63.9 to 64.5, in 6 runs | 65.8 |
+| Tried: a quarter fewer rows in each fit, which changes the forecasts | 63.3, 63.4 | 63.8, 64.2 |
+| Tried: no `bz2` and `lzma`, which `shutil` imports | 63.6 | |
+| Tried: `M_MMAP_THRESHOLD` of 20 KiB | 63.8, 64.2 | |
+| Tried: `PYTHONMALLOC=malloc` | 64.2, 64.9 | |
+
+Without cached bytecode and model replacements, 60 days took 65.2 to 66.8 MB in 5 runs. The highest peak is in
+`_discard_expired_samples`, in a poll during training, but training and forecasts alone also exceed 64 MB then. No attempt sufficed
+alone, and combinations were not measured. Appending to 180 days of 10 columns took 63.5 to 63.9 MB.
+`test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier` is expected to fail. Its mark is not strict, and the test of
+`bench device` (62.1 to 62.4 MB) keeps its limit of 64 MiB, because installations have had from 23 to 32 MB of library pages.

@@ -269,7 +269,19 @@ def test_real_size_agent_stays_within_half_of_the_smallest_tier():
     result = json.loads(run_command(*SPARSEFED, "bench", "device", "--tier", 128, "--json"))
     assert (result["acknowledged"], result["forecast_source"]) == (True, "model")
     assert result["download_bytes"] > 0
+    # 64 MB would leave 1.6 MB, and the libraries' pages differ by more between installations.
     assert result["peak_rss_bytes"] <= 64 << 20
+
+
+@pytest.mark.xfail(
+    strict=False,  # An installation with fewer library pages passes.
+    raises=AssertionError,
+    reason="journal/bug-replaced-file-memory.md",
+)
+def test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier():
+    options = "--column-count=10", "--day-count=60", "--replace-file"
+    output = run_command(sys.executable, "-m", "experiments.device.peak_memory", *options)
+    assert float(output.partition("VmHWM:")[2].split()[0]) <= 64
 
 
 @pytest.mark.parametrize("tier", [256, 512])
