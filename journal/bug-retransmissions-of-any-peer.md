@@ -37,11 +37,17 @@ IPv6's headers, so a first download could never end. And a raised budget sized a
 had, which cost the device that day. The gateway now first sends the budget alone, and the agent connects again
 (`test_download_for_a_raised_budget_has_full_segments`). A first check-in and a lost reply needed [another fix](bug-raised-budget-unknown-to-device.md).
 
-**Tiny budgets** kept too little slack at first, and needed [another fix](bug-tiny-budgets-lack-slack.md).
+**Open.** Below 14,000 bytes, the slack covers fewer than 16 retransmissions of another peer: 8 at 9,230 bytes, which is an
+uplink failure of about 25 s. Sixteen of 240 bytes take 5,760 wire bytes, and a contact takes 2,700, which leaves 500 payload
+bytes for a day's versions of about 1,300. Linux's smallest segment (76 bytes) still takes 3,136, and a contact about 5,000
+(computed). The device cannot stop a peer that does not hear it, so the only other bound is not to train. Below 7,000 bytes,
+the same holds for a gateway's three retransmissions: a stored or a site's budget keeps full segments and trains as
+before, and a stall took 5,200 bytes to 6,830. [The whole slack for these budgets](bug-tiny-budgets-lack-slack.md) was tried and reverted.
 
 **Tests.** `test_smallest_budget_holds_if_the_uplink_fails_in_a_download`, `test_minimum_budget_holds_if_the_uplink_fails`,
 `test_small_budget_holds_with_ipv6`, `test_small_budget_holds_behind_a_load_balancer`,
-`test_budget_holds_through_all_retransmissions`, `test_small_budget_of_an_earlier_release_trains_every_day`.
+`test_budget_holds_through_all_retransmissions`, `test_small_budget_of_an_earlier_release_trains_every_day`, and, expected to
+fail, `test_smallest_budget_holds_through_all_retransmissions` and `test_budget_below_7000_bytes_holds_if_the_link_stalls`.
 
 **Regression.** With 15,000 parameters, `bench round` no longer verified: its widest device could not pay for its slice. The
 benchmark now adds the slack to its budget (`test_verification_notices_a_wrong_sum_and_a_used_cluster_is_refused`).

@@ -133,7 +133,11 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
-    return bisect.bisect_left(range(plan.daily_bytes), True, MINIMUM_DAILY_BYTES, key=is_sufficient)
+    # The first budget with smaller segments carries less than the ones just below it.
+    start = 0 if is_sufficient(MINIMUM_DAILY_BYTES) else MINIMUM_DAILY_BYTES
+    return bisect.bisect_left(
+        range(plan.daily_bytes), True, min(start, plan.daily_bytes), key=is_sufficient
+    )
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:

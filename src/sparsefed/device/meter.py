@@ -20,7 +20,7 @@ from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import DirectoryStorage, StateStorage
 from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.messages import Reason, Reply, Verdict
-from sparsefed.protocol.slack import compute_exchange_slack_bytes, compute_margin_bytes
+from sparsefed.protocol.slack import compute_margin_bytes
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
 METER_FILE_NAME = "meter"
@@ -166,10 +166,6 @@ class WireMeter:
         carried_bytes += compute_margin_bytes(self.daily_bytes)
         carried_bytes += compute_recovery_bytes(self.daily_bytes)
         return self._state.dated_bytes + carried_bytes, carried_bytes
-
-    def get_slack_bytes(self, is_gateway: bool) -> int:
-        """Return the bytes that the next exchange must leave for its peer's retransmissions."""
-        return compute_exchange_slack_bytes(self.daily_bytes, is_gateway, self.get_spent_bytes())
 
     def get_wait_seconds(self, size: int, slack_bytes: int = 0) -> float:
         """Return the time until an exchange of `size` wire bytes may start; 0 if it may now.

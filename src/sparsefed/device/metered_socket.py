@@ -146,10 +146,6 @@ class MeteredSocket:
 
     @property
     def _slack_bytes(self) -> int:
-        return self._meter.get_slack_bytes(self.is_gateway)
-
-    @property
-    def _payload_slack_bytes(self) -> int:
         return compute_retransmission_bytes(self._meter.daily_bytes, self.is_gateway)
 
     def _choose_segment_bytes(self) -> int:
@@ -207,7 +203,7 @@ class MeteredSocket:
         time, after a part of it has been stored.
         """
         daily_bytes = self._meter.daily_bytes
-        size = max(self._payload_slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
+        size = max(self._slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
         if self._header_bytes > _IPV4_HEADER_BYTES:
             size += compute_ipv6_bytes(daily_bytes)
         return size
@@ -364,7 +360,7 @@ class MeteredSocket:
     def can_afford_request(self, size: int, overhead_bytes: int) -> bool:
         """Return whether `size` payload bytes fit now, even if each segment is acknowledged."""
         wire_bytes = overhead_bytes + self._estimate_stray_bytes(size)
-        return wire_bytes + self._payload_slack_bytes <= self._meter.get_remaining_bytes()
+        return wire_bytes + self._slack_bytes <= self._meter.get_remaining_bytes()
 
     def _estimate_wire_bytes(self, size: int) -> int:
         return estimate_wire_bytes(size, self._segment_bytes, self._header_bytes)
@@ -420,7 +416,7 @@ class MeteredSocket:
             self._meter.reserve(required_bytes, possible_bytes, self._slack_bytes)
             return
         is_download = self._response_end - self._response_start > self._segment_bytes
-        slack_bytes = compute_margin_bytes(self._meter.daily_bytes) if is_download else 0
+        slack_bytes = compute_download_slack_bytes(self._meter.daily_bytes) if is_download else 0
         required_bytes += self._estimate_wire_bytes(size)
         self._meter.reserve(
             required_bytes, retransmitted_bytes, max(slack_bytes, self._slack_bytes)

@@ -149,8 +149,6 @@ class Runner:
                 self._schedule.wait_for_next_round()
                 return
             else:
-                if reply.action is Action.UPLOAD:  # The slack depends on the committed bytes.
-                    self._transport.commit_bytes()
                 reply = self._upload_update()
         self._transport.close()
         self._deadline = math.inf

@@ -16,6 +16,7 @@ from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 from sparsefed.protocol.framing import FIRST_INTERIM_SECONDS, RENEWAL_REQUIRED_STATUS
+from sparsefed.protocol.slack import compute_retransmission_bytes
 
 CHECK_IN_WIRE_BYTES = 2_000
 """A new connection, a check-in, a reply without parts, and the close."""
@@ -172,13 +173,11 @@ class Transport:
     def compute_wait_seconds(self, meter: WireMeter, wire_bytes: int, uptime: float) -> float:
         """Return the time until `meter` allows a new connection for an exchange of `wire_bytes`."""
         wire_bytes += self.count_routing_bytes(uptime)
-        # More than the whole budget would never fit, although the next day's first exchange does.
-        slack_bytes = min(self.count_slack_bytes(meter), meter.daily_bytes - wire_bytes)
-        return meter.get_wait_seconds(wire_bytes, slack_bytes)
+        return meter.get_wait_seconds(wire_bytes, self.count_slack_bytes(meter))
 
     def count_slack_bytes(self, meter: WireMeter) -> int:
         """Return the bytes that the retransmissions of the current or last peer can take."""
-        return meter.get_slack_bytes(self._is_gateway)
+        return compute_retransmission_bytes(meter.daily_bytes, self._is_gateway)
 
     def count_overhead_bytes(self) -> int:
         """Return what the current connection needs beyond one with a gateway over IPv4."""

@@ -11,7 +11,7 @@ RETRANSMISSION_WIRE_BYTES = 1_600
 FULL_SEGMENT_BYTES = 1_448
 """The TCP payload of an IPv4 packet of 1,500 bytes with timestamps."""
 MINIMUM_DAILY_BYTES = 7_000
-"""Below this, a contact and the retransmissions of a gateway leave too little for training."""
+"""Below this, the retransmissions of a handshake and a request alone can exceed the slack."""
 GATEWAY_WINDOW_BYTES = 56_000
 """The TCP_WINDOW_CLAMP of a gateway that limits its retransmissions. Linux's default is larger."""
 
@@ -34,11 +34,11 @@ MAXIMUM_BUFFER_BYTES = 65_536
 # whose headers would cost more than they save.
 _SLACK_DIVISOR = 3
 _MINIMUM_SEGMENT_BYTES = 240
+# A budget keeps 4,400 bytes for a contact. Each further 600 pay for a minimal retransmission and
+# for their share of a day's versions.
 _CONTACT_BYTES = 4_400
-# An exchange without a payload, with a name lookup, a proxy's tunnel and IPv6's headers.
-_FIRST_EXCHANGE_BYTES = 5_100
-# A handshake and a request cost more, and a name lookup costs less.
-_MINIMUM_EXCHANGE_BYTES = 1_000
+_DAILY_BYTES_PER_MINIMAL_RETRANSMISSION = 600
+_SLACK_DIVISOR_BELOW_MINIMUM = 5
 _IPV6_BUDGET_DIVISOR = 10
 _MAXIMUM_IPV6_BYTES = 2_000
 
@@ -51,6 +51,8 @@ def compute_margin_bytes(daily_bytes: int) -> int:
 
 def compute_ipv6_bytes(daily_bytes: int) -> int:
     """Return the bytes that a device leaves for the larger headers of IPv6."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:  # It would leave no room for a contact.
+        return 0
     return min(daily_bytes // _IPV6_BUDGET_DIVISOR, _MAXIMUM_IPV6_BYTES)
 
 
@@ -61,9 +63,10 @@ def is_gateway_window(window_bytes: int) -> bool:
 
 def count_retransmissions(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return how many retransmissions of its peer a device with `daily_bytes` leaves room for."""
-    if not is_gateway:
-        return _MAXIMUM_RETRANSMISSION_COUNT
-    count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
+    if is_gateway:
+        count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
+    else:
+        count = (daily_bytes - _CONTACT_BYTES) // _DAILY_BYTES_PER_MINIMAL_RETRANSMISSION
     return min(max(count, _MINIMUM_RETRANSMISSION_COUNT), _MAXIMUM_RETRANSMISSION_COUNT)
 
 
@@ -78,6 +81,8 @@ def compute_user_timeout_seconds(daily_bytes: int) -> float:
 
 def compute_segment_bytes(daily_bytes: int) -> int:
     """Return the largest TCP payload of an IPv4 packet for a device that has `daily_bytes`."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:  # An earlier release's budget cannot pay for the headers.
+        return FULL_SEGMENT_BYTES
     wire_bytes = daily_bytes // _SLACK_DIVISOR // _MAXIMUM_RETRANSMISSION_COUNT
     size = wire_bytes - _RETRANSMISSION_HEADER_BYTES
     return min(max(size, _MINIMUM_SEGMENT_BYTES), FULL_SEGMENT_BYTES)
@@ -85,21 +90,11 @@ def compute_segment_bytes(daily_bytes: int) -> int:
 
 def compute_retransmission_bytes(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return the bytes that must be left after every step of a connection."""
+    if daily_bytes < MINIMUM_DAILY_BYTES:
+        return daily_bytes // _SLACK_DIVISOR_BELOW_MINIMUM
     wire_bytes = compute_segment_bytes(daily_bytes) + _RETRANSMISSION_HEADER_BYTES
     gateway_bytes = count_retransmissions(daily_bytes) * wire_bytes + _ABORT_BYTES
     return max(count_retransmissions(daily_bytes, is_gateway) * wire_bytes, gateway_bytes)
-
-
-def compute_exchange_slack_bytes(daily_bytes: int, is_gateway: bool, spent_bytes: int) -> int:
-    """Return the bytes that an exchange must leave, if earlier ones have cost `spent_bytes` today.
-
-    The day's first one always fits, or the device would never learn of a raised budget. Its payload
-    still gets only what `compute_retransmission_bytes` leaves.
-    """
-    size = compute_retransmission_bytes(daily_bytes, is_gateway)
-    if spent_bytes >= _MINIMUM_EXCHANGE_BYTES:
-        return size
-    return min(size, max(daily_bytes - _FIRST_EXCHANGE_BYTES, 0))
 
 
 def compute_buffer_bytes(daily_bytes: int) -> int:
