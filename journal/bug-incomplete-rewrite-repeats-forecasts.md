@@ -33,3 +33,7 @@ the next start or rename: noticing it would take a read of the whole file for ea
 and after a power loss that has removed stored rows from the end of the file.
 
 **Tests.** `tests/access_point/test_rewritten_files.py` and `test_incomplete_rewrite_with_a_revised_row_has_no_new_rows`.
+
+**Regression**, found by a model that ran the device's tests. `bench device` failed: it restarted its agent with a file that lacked the
+last stored rows, and an agent that checks in during the wait has no rows and gets no assignment. The benchmark's second run now
+continues the file (`test_real_size_agent_stays_within_half_of_the_smallest_tier`).

@@ -134,7 +134,9 @@ def _run_agent_process(device_directory: Path, launcher: list[str]) -> Measureme
     for time, values in zip(telemetry.timestamps, telemetry.values, strict=True):
         lines.append(",".join([f"{time:.0f}", *map(str, values)]))
     telemetry_path = device_directory / "telemetry.csv"
-    history, future = lines[:-_FUTURE_ROW_COUNT], lines[-_FUTURE_ROW_COUNT:]
+    # The second run continues the first: an agent waits if its file ends before the stored rows.
+    stop_index = -_FUTURE_ROW_COUNT * (1 if telemetry_path.exists() else 2)
+    history, future = lines[:stop_index], lines[stop_index:][:_FUTURE_ROW_COUNT]
     telemetry_path.write_text("\n".join(history) + "\n", "utf-8")
     arguments = ["-m", Measurements.__module__, str(device_directory), str(telemetry_path)]
     process = subprocess.run([*launcher, *arguments, *future], stdout=subprocess.PIPE)
