@@ -15,9 +15,14 @@ in earlier releases. An open file description lock on a random byte tells one ag
 | POSIX record locks | The same. They also end when the process closes any descriptor of the path, and ignore an older agent's `flock` |
 | An exclusive lock in `run_agent` | Refuses a child whose parent waits for it inside `open_agent`, which worked |
 
-**Cost.** A program that daemonizes inside `open_agent` has no lock from its parent's exit until it calls `run_agent`. It does not
-notice an agent that both starts and ends in that time. A worker that C code forks without Python's fork handlers keeps the lock.
+**Cost.** A program that daemonizes inside `open_agent` has no lock from its parent's exit until it calls `run_agent`. Each fork
+reads the meter. A worker that C code forks without Python's fork handlers keeps the lock.
 
 **Tests.** `test_worker_of_a_killed_agent_does_not_keep_the_directory_locked`, which now waits until the worker runs,
 `test_forked_process_that_runs_the_agent_locks_the_directory`, `test_forked_process_does_not_run_beside_another_agent`,
 `test_agent_and_the_lock_of_an_earlier_release_exclude_each_other`.
+
+**Regression**, found by a model that tested the fix. If another agent started and ended in that time, the daemon ran with outdated
+state in memory: it lost the residual and activated version 0 after 9. `run_agent` now refuses if the meter, which every contact saves
+first, has changed since the fork (`test_forked_process_does_not_run_with_outdated_state`). Comparing all state files would also
+refuse a daemon whose own host has saved its rows.

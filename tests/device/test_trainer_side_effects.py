@@ -140,6 +140,20 @@ def test_forked_process_does_not_run_beside_another_agent(tmp_path):
                 assert_agent_is_refused(directory)
 
 
+@pytest.mark.parametrize("has_other_agent_run", [False, True])
+def test_forked_process_does_not_run_with_outdated_state(tmp_path, has_other_agent_run):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    with contextlib.ExitStack() as parent_stack:
+        agent = parent_stack.enter_context(sparsefed.open_agent(directory))
+        with fork_runner(agent) as start_runner:
+            agent.storage.replace("rows", [b"data"])
+            parent_stack.close()
+            with sparsefed.open_agent(directory) as other:
+                if has_other_agent_run:
+                    WireMeter(other.storage, CREDENTIAL, lambda: 0.0, other.observer).reserve(2_000)
+            assert start_runner() == ("refused" if has_other_agent_run else "running")
+
+
 @pytest.mark.parametrize("name", ["", "credential.json"])
 def test_agent_and_the_lock_of_an_earlier_release_exclude_each_other(tmp_path, name):
     write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)

@@ -2,6 +2,8 @@
 
 A forked process closes its copy of a lock, because a trainer's worker can outlive a killed agent.
 If it runs the agent itself, as a daemon does, it takes the lock again, even beside its parent.
+That fails if the meter has changed since the fork: every contact saves it first, so the state in
+memory may be outdated.
 
 The processes of one agent therefore hold a shared `flock`, and every agent, also one of an earlier
 release, needs an exclusive one to start. A forked process recognizes another agent by a read lock
@@ -13,10 +15,12 @@ import fcntl
 import os
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from sparsefed.device.meter import METER_FILE_NAME
 from sparsefed.errors import InputError
+from sparsefed.protocol.credentials import STATE_DIRECTORY_NAME
 
 # `struct flock` with 64-bit offsets: type, whence, start, length and process ID.
 _FLOCK = struct.Struct("hhqqi0q")
@@ -29,6 +33,7 @@ class _PathLock:
         self._name = name
         self._offset = 1 + int.from_bytes(os.urandom(_OFFSET_BYTES))
         self._descriptor: int | None = None
+        self._meter_at_fork: bytes | None = None
 
     def acquire(self, operation: int) -> None:
         """`operation` is LOCK_EX for a new agent, and LOCK_SH for a forked process of one."""
@@ -49,6 +54,16 @@ class _PathLock:
         if has_other_agent:
             self.release()
             raise InputError(f"another agent is running on {self.directory}")
+        if operation == fcntl.LOCK_SH and self._read_meter() != self._meter_at_fork:
+            self.release()
+            raise InputError(
+                f"another agent has run on {self.directory} since this process was forked; "
+                "call open_agent again"
+            )
+
+    def prepare_fork(self) -> None:
+        if self._descriptor is not None:
+            self._meter_at_fork = self._read_meter()
 
     def release(self) -> None:
         """Unlock explicitly, because a new forked process may not have closed its copy yet."""
@@ -61,6 +76,11 @@ class _PathLock:
         descriptor, self._descriptor = self._descriptor, None
         if descriptor is not None:
             os.close(descriptor)
+
+    def _read_meter(self) -> bytes | None:
+        with suppress(OSError):
+            return (self.directory / STATE_DIRECTORY_NAME / METER_FILE_NAME).read_bytes()
+        return None
 
 
 _locks: list[_PathLock] = []
@@ -91,9 +111,14 @@ def _control_range(descriptor: int, command: int, lock_type: int, start: int, le
     return int(_FLOCK.unpack(result)[0])
 
 
+def _prepare_fork() -> None:
+    for lock in tuple(_locks):
+        lock.prepare_fork()
+
+
 def _close_inherited_descriptors() -> None:
     for lock in _locks:
         lock.close_descriptor()
 
 
-os.register_at_fork(after_in_child=_close_inherited_descriptors)
+os.register_at_fork(before=_prepare_fork, after_in_child=_close_inherited_descriptors)
