@@ -172,3 +172,29 @@ def test_two_distant_boot_rows_separate_no_series(path):
     lines += [f"{START_TIME + 300 * row + 100:.0f},1,36,starting\n" for row in (99, 387)]
     path.write_text("timestamp,load,channel,status\n" + "".join(sorted(lines)))
     assert read_telemetry(path, ["load"]).row_count == 400
+
+
+@pytest.mark.parametrize("known_time", [-np.inf, START_TIME])
+@pytest.mark.parametrize("lag_seconds", [2, 200, 3_607])
+def test_interleaved_series_with_earlier_times_is_no_clock_step(path, lag_seconds, known_time):
+    pairs = zip(format_lines(36, 0, 100), format_lines(44, -lag_seconds, 100), strict=True)
+    path.write_text(HEADER + "".join([*format_lines(36, -100 * 300, 100), *map("".join, pairs)]))
+    with closing(TelemetryFollower(path, ["load"], known_time=known_time)) as follower:
+        assert follower.poll().values.max() <= 37
+    assert "channel=36" in follower.faults[FileFault.AMBIGUOUS]
+
+
+def test_interleaved_series_with_missing_rows_is_no_clock_step(path):
+    pairs = zip(format_lines(36, 0, 100), format_lines(44, -2, 100), strict=True)
+    lines = [line for row, pair in enumerate(pairs) for line in pair[: row % 3]]
+    text = "".join([*format_lines(36, -100 * 300, 100), *lines]).replace("\n", "-east\n")
+    path.write_text("timestamp,load,network\n" + text)
+    with pytest.raises(InputError, match="network=36-east"):
+        read_telemetry(path, ["load"])
+
+
+def test_later_outage_of_a_second_series_corrects_no_clock(path):
+    parts = (36, 0, 600), (44, 576 * 300 + 7, 200), (44, 800 * 300 + 7, 200)
+    path.write_text(HEADER + "".join(line for part in parts for line in format_lines(*part)))
+    with pytest.raises(InputError, match="channel=36"):
+        read_telemetry(path, ["load"])

@@ -17,6 +17,9 @@ _MINIMUM_SUCCESSOR_ROW_COUNT = 3  # One of two series can end a row and a few se
 _MAXIMUM_OVERLAP_SECONDS = 14 * SECONDS_PER_HOUR  # The largest offset of a time zone.
 _MAXIMUM_OVERLAP_SHARE = 0.75
 _MAXIMUM_REBOOT_SECONDS = 900
+_MAXIMUM_CORRECTION_DELAY_SECONDS = 2 * SECONDS_PER_HOUR
+_MINIMUM_GAP_RATIO = 1.25
+_FREQUENT_STEP_COUNT, _FREQUENT_ROW_COUNT = 4, 27
 
 _Times = NDArray[np.float64]
 _Rows = NDArray[np.intp]
@@ -38,14 +41,22 @@ class _Step:
         return bool(np.ptp(stepped) <= _MAXIMUM_OVERLAP_SECONDS and overlap_count <= count_limit)
 
     def is_corrected(self) -> bool:
-        """Return whether a forward step cancels this one, apart from the downtime."""
+        """Return whether the first gap in `later` cancels this step, apart from the downtime."""
         times = np.append(self.later, self.return_time or [])
         interval = _compute_median_gap(self.earlier)
-        downtimes = np.diff(times) - interval - (self.earlier[-1] - times[0])
+        # The rows of a late clock take time, so they leave a gap in the earlier label's rows.
+        if self.return_time and self.return_time < self.earlier[-1] + _MINIMUM_GAP_RATIO * interval:
+            return False
+        gaps = np.diff(times)
+        if not (is_long := gaps > _MINIMUM_GAP_RATIO * interval).any():
+            return False
+        row = is_long.argmax()
+        downtime = gaps[row] - interval - (self.earlier[-1] - times[0])
+        if downtime <= -interval / 2 or times[row] - times[0] > _MAXIMUM_CORRECTION_DELAY_SECONDS:
+            return False
         # After the overlap, a longer gap may just as well be an outage of a second series.
-        is_match = downtimes <= interval + _MAXIMUM_REBOOT_SECONDS
-        is_match |= times[:-1] < self.earlier[-1] - 1.5 * interval
-        return bool(np.any(is_match & (downtimes > -interval / 2)))
+        is_inside = times[row] < self.earlier[-1] - 1.5 * interval
+        return bool(is_inside or downtime <= interval + _MAXIMUM_REBOOT_SECONDS)
 
     def has_successor(self) -> bool:
         return bool(np.sum(self.later > self.earlier[-1]) >= _MINIMUM_SUCCESSOR_ROW_COUNT)
@@ -75,7 +86,7 @@ class StepClassifier:
         is_stepped, overlapping_runs = np.zeros(len(times), np.bool_), []
         starts = np.flatnonzero(np.diff(times) < 0) + 1
         self._end_times = {k: end for k, end in self._end_times.items() if k[1] in times[starts]}
-        earlier = np.arange(0)
+        earlier, frequent_starts = np.arange(0), _find_frequent_steps(starts, labels)
         for start, end in pairwise([0, *starts.tolist(), len(times)]):
             rows = np.arange(start, end)
             if len(earlier) >= _MINIMUM_EARLIER_ROW_COUNT:
@@ -84,7 +95,8 @@ class StepClassifier:
                 later = rows[rows < returns.min(initial=end)]
                 return_time = float(times[returns[0]]) if len(returns) else None
                 step = _Step(times[earlier], times[later], return_time)
-                if self._is_clock_step(step, int(labels[start]), has_history):
+                is_rare = start not in frequent_starts
+                if is_rare and self._is_clock_step(step, int(labels[start]), has_history):
                     is_stepped[rows] = times[rows] <= step.earlier[-1]
                     rows = np.append(earlier, rows[~is_stepped[rows]])
                 elif is_other[0]:
@@ -107,6 +119,13 @@ class StepClassifier:
         if has_ended and not step.is_earlier_label_continued():
             return True
         return is_short and step.has_successor()
+
+
+def _find_frequent_steps(starts: _Rows, labels: NDArray[np.uint8]) -> set[int]:
+    """Return the `starts` that change the label in close succession, as interleaved series do."""
+    rows = starts[labels[starts] != labels[starts - 1]].tolist()
+    groups = zip(*(rows[offset:] for offset in range(_FREQUENT_STEP_COUNT)), strict=False)
+    return {row for group in groups if group[-1] - group[0] < _FREQUENT_ROW_COUNT for row in group}
 
 
 def _compute_median_gap(times: _Times) -> float:
