@@ -76,7 +76,8 @@ def check_next_check_in(reply, deadline):
     offset_seconds = (reply.next_check_in - deadline) % reply.round_seconds
     # While a late seal is in progress, the reply can name a retry in the same round.
     is_same_round = reply.next_check_in - reply.time <= offset_seconds
-    assert offset_seconds < reply.round_seconds / 2 or is_same_round
+    is_retry = is_same_round and reply.reason is Reason.ROUND_CLOSING
+    assert offset_seconds < reply.round_seconds * (0.8 if is_retry else 0.5)
     assert 0 < reply.next_check_in - reply.time < 1.5 * reply.round_seconds
 
 
