@@ -8,8 +8,8 @@ forecasts were dated 1970. 0.3.0 does the same.
 **Cause.** Only a plain number showed that a header was joined with a row, and only after the first valid row.
 
 **Fix.** A date with a time shows it too. A line that ends with the current header is an invalid row if it starts with a value,
-with the previous row's first cell, or with any whole cell directly below that header.
+with the previous row's first cell, or with any whole cell before the first row.
 
-**Cost.** A header that gains a first column directly below the earlier header, without a row between them, is reported as invalid, and so are its rows.
+**Cost.** A header that gains a first column before the first row of a file is reported as invalid, and so are its rows.
 
 **Test.** `tests/telemetry/test_torn_rows.py` cuts a row at each character, in six formats.

@@ -21,7 +21,7 @@ changed the order of a followed file. Only a file's first rows count now, and on
 **Ties.** One day of `26-Oct-21`, `26.09.24` or `26/1/15` was still read with the year last, and so were some days that are not
 consecutive. Every form now has the same scores, and a tie is an error that names `date_order`. The present date is no evidence,
 because exports can be old, but a device's stored rows are: the two readings lie at least 364 days apart, so one within 90 days
-of those rows decides. A day that equals the year is read, and leaves the order open. Two dates over 14 days apart decide nothing,
+of those rows decides. A day that equals the year is read, and leaves the order open. Two dates of different months decide nothing,
 because the firmware's date can share its day with the true one.
 
 Of 6,720 generated files in 14 forms, 94 are misread instead of 496 (0.3.0: 1,246). All 94 are
@@ -30,3 +30,7 @@ Of 6,720 generated files in 14 forms, 94 are misread instead of 496 (0.3.0: 1,24
 **Cost of that.** Without stored rows, 331 of 420 files of one day with the year last need `date_order`, instead of 104 (0.3.0: 62).
 With stored rows 62 do, as in 0.3.0. No file of several whole days is refused. Two cases that 0.3.0 read need the option
 too: a first day of over 32,768 cells without stored rows, and a device that starts with only a distant firmware date in its file.
+
+**Regressions.** A model that tested this found three refusals. A firmware date that was within 90 days in the wrong order made a tie, so a
+much nearer date now wins. Two days of one month, over 14 days apart, were ambiguous. After a failed start, the check of a replacing model
+lacked the stored rows, and refused it (`test_failed_start_checks_a_model_with_the_stored_rows`).

@@ -65,3 +65,12 @@ def test_export_of_a_stalled_collector_stays_in_the_first_pass(tmp_path):
         for time, load in list(device.loads.items())[-2 - index % 2 :]:
             device.write_sample(time, load)
         assert device.poll() == []
+
+
+def test_late_export_that_repeats_stored_rows_stays_in_the_first_pass(tmp_path):
+    device = TimedAccessPoint(tmp_path, FIRST_PASS_TIME + 2 * INTERVAL, 3_600)
+    device.write_row()
+    device.empty_file()
+    for time, load in list(device.loads.items())[-3:]:
+        device.write_sample(time, load)
+    assert device.start_agent() == [device.time]

@@ -63,3 +63,15 @@ def test_unset_clock_with_the_same_day_decides_no_order(path, pattern):
     write_rows(path, pattern, [unset_hours, *range(24)])
     with pytest.raises(InputError, match="date_order"):
         read_telemetry(path, ["load"])
+
+
+def test_two_distant_days_of_one_month_show_the_year(path):
+    end_time = write_rows(path, "%d.%m.%y", [*range(24), *range(16 * 24, 17 * 24)])
+    assert read_telemetry(path, ["load"]).end_time == end_time
+
+
+def test_stored_rows_decide_although_a_swapped_firmware_date_is_near(path):
+    unset_hours = 24 * (START.replace(2024, 8, 26) - START).days
+    end_time = write_rows(path, "%d.%m.%y", [unset_hours, *range(24)])
+    with closing(TelemetryFollower(path, ["load"], known_time=START.timestamp())) as follower:
+        assert follower.start().end_time == end_time

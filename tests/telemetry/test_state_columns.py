@@ -198,3 +198,9 @@ def test_later_outage_of_a_second_series_corrects_no_clock(path):
     path.write_text(HEADER + "".join(line for part in parts for line in format_lines(*part)))
     with pytest.raises(InputError, match="channel=36"):
         read_telemetry(path, ["load"])
+
+
+def test_frequent_state_between_two_short_gaps_is_no_series(path):
+    parts = (44, 0, 100), (36, 100 * 300, 50), (44, 149 * 300 + 170, 1), (36, 150 * 300, 50)
+    path.write_text(HEADER + "".join(line for part in parts for line in format_lines(*part)))
+    assert read_telemetry(path, ["load"]).row_count == 200

@@ -41,3 +41,10 @@ def test_header_may_gain_a_first_column(tmp_path, name):
     lines[15:] = [f"{name},timestamp,load\n", *(f"4,{line}" for line in lines[15:])]
     (path := tmp_path / "telemetry.csv").write_text("".join(["timestamp,load\n", *lines]))
     assert read_telemetry(path, ["load"]).values[:, 0].tolist() == [row % 7 for row in range(30)]
+
+
+def test_header_may_gain_a_first_column_below_a_repeated_header(tmp_path):
+    lines = [f"{time:%F %T},{row % 7}\n" for row, time in enumerate(TIMES)]
+    lines[15:] = ["timestamp,load\nhost,timestamp,load\n", *(f"ap,{line}" for line in lines[15:])]
+    (path := tmp_path / "telemetry.csv").write_text("".join(["timestamp,load\n", *lines]))
+    assert read_telemetry(path, ["load"]).row_count == 30

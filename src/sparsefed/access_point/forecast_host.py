@@ -14,6 +14,7 @@ import numpy as np
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.heap import compute_row_limit, trim_heap
+from sparsefed.access_point.history import TelemetryHistory
 from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.telemetry_source import TelemetrySource
@@ -39,7 +40,7 @@ _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
 def check_model_columns(
-    path: Path, read_options: ReadOptions, manifest: Manifest, known_time: float = -np.inf
+    path: Path, read_options: ReadOptions, manifest: Manifest, known_time: float
 ) -> None:
     """Raise InputError unless the forecaster of `manifest` can read the telemetry in `path`."""
     columns = ForecasterConfig.from_manifest(manifest).columns
@@ -49,6 +50,15 @@ def check_model_columns(
     with closing(follower):
         if not np.isfinite(follower.start().get_column(columns[0])).any():
             raise InputError(f"{path} has no value in the column {columns[0]!r}")
+
+
+def read_last_stored_time(agent: Agent, read_options: ReadOptions) -> float:
+    """Return the timestamp of the row that `agent` has stored last, or negative infinity."""
+    try:
+        columns = ForecasterConfig.from_manifest(agent.manifest).columns
+    except InputError:  # Its model is no forecaster.
+        return -np.inf
+    return TelemetryHistory(agent.storage, columns, read_options).get_last_time()
 
 
 class ForecastHost(Host):

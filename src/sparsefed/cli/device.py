@@ -11,7 +11,11 @@ from functools import partial
 from pathlib import Path
 
 from sparsefed.access_point.failed_start import FailedStartHost
-from sparsefed.access_point.forecast_host import ForecastHost, check_model_columns
+from sparsefed.access_point.forecast_host import (
+    ForecastHost,
+    check_model_columns,
+    read_last_stored_time,
+)
 from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
@@ -100,7 +104,10 @@ def run_command(arguments: argparse.Namespace) -> int:
                 is_reopened=has_started,
             )
         except InputError as error:
-            check_model = partial(check_model_columns, arguments.telemetry, options)
+            known_time = read_last_stored_time(agent, options)
+            check_model = partial(
+                check_model_columns, arguments.telemetry, options, known_time=known_time
+            )
             return FailedStartHost(agent, error, check_model)
         has_started = True
         return host

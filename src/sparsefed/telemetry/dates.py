@@ -15,8 +15,8 @@ from sparsefed.units import SECONDS_PER_DAY
 
 _MAXIMUM_CORRUPT_SHARE = 0.25
 _CONFIRMING_ROW_COUNT = 3
-_MAXIMUM_DECIDING_STEP_DAYS = 14
 _MAXIMUM_KNOWN_DISTANCE_DAYS = 90  # Exchanging day and year moves a date by at least 364 days.
+_KNOWN_DISTANCE_RATIO = 4
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 
@@ -119,7 +119,7 @@ def _list_plausible_orders(
             return True
         if is_swap:
             return not (has_times_of_day and is_one_month)
-        if len(days) == 2 and max(steps, default=0) > _MAXIMUM_DECIDING_STEP_DAYS:
+        if len(days) == len(months) == 2:
             return True  # The date of an unset clock can share its day with the true date.
         return not is_sorted and 2 * steps.count(1) < len(steps)
 
@@ -142,14 +142,16 @@ def _select_year_position(
     readings: dict[DateOrder, dict[tuple[str, ...], date]],
     known_time: float,
 ) -> list[DateOrder]:
-    """Return the `orders` with the year in the only position that has a date near `known_time`."""
+    """Return the `orders` whose year position gives by far the nearest date to `known_time`."""
     known_ordinal = date(1970, 1, 1).toordinal() + known_time / SECONDS_PER_DAY
-    positions = {
-        order == "year_first"
+    distances = [
+        (abs(day.toordinal() - known_ordinal), order == "year_first")
         for order in orders
         for day in readings[order].values()
-        if abs(day.toordinal() - known_ordinal) <= _MAXIMUM_KNOWN_DISTANCE_DAYS
-    }
+    ]
+    # In the wrong order, the date of an unset clock can be near by chance.
+    limit = min(_MAXIMUM_KNOWN_DISTANCE_DAYS, _KNOWN_DISTANCE_RATIO * max(min(distances)[0], 1))
+    positions = {is_year_first for distance, is_year_first in distances if distance <= limit}
     return [order for order in orders if (order == "year_first") in positions] or orders
 
 

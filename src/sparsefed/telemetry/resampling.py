@@ -121,18 +121,18 @@ class TelemetryFile(Diagnostics):
         if parser.timestamps.has_local_times and (zone := self._options.time_zone) != "UTC":
             known_time = max(known_time, compute_known_time(file, joined))
             if len(file) and file["file_index"][0] == self._last_file_index:
-                known_time = self._apply_expected_time(known_time, times[-1])
+                known_time = self._apply_expected_time(known_time, times)
             chronology.resolve_repeated_hour(times, load_time_zone(zone), known_time)
         return times
 
-    def _apply_expected_time(self, known_time: float, first_pass_time: float) -> float:
-        """Return the time that a file must reach, if its last row is at `first_pass_time`."""
-        offset = self._expected_time - first_pass_time
+    def _apply_expected_time(self, known_time: float, times: NDArray[np.float64]) -> float:
+        """Return the time that a file must reach, given its `times` in the first pass."""
+        offset = self._expected_time - times[-1]
         if abs(offset) <= _PASS_TOLERANCE_SECONDS:
             return -math.inf
         is_second_pass = abs(offset - SECONDS_PER_HOUR) <= _PASS_TOLERANCE_SECONDS
-        # The rows of a stalled collector can still be exported an hour later.
-        is_new = first_pass_time > self._latest_known_time
+        # An export can repeat known rows an hour later.
+        is_new = times[0] > self._latest_known_time
         return self._expected_time if is_second_pass and is_new else known_time
 
     def _orient_last_file(self, samples: Samples) -> Samples:

@@ -133,8 +133,9 @@ class SampleParser:
         if any(map(_is_value, cells)):
             return True
         # A text cell, such as a device's name, could also name a new first column.
-        is_first_row = self._is_below_header and min(len(cells), len(self.header.cells)) > 1
-        return bool(cells[0]) and (is_first_row or cells[0] == self._last_first_cell)
+        if self._last_first_cell is None:
+            return bool(cells[0]) and min(len(cells), len(self.header.cells)) > 1
+        return bool(cells[0]) and cells[0] == self._last_first_cell
 
     def _split_rows(self, first_line_number: int, lines: list[str]) -> Iterable[tables.Row]:
         if self.header is None:

@@ -151,6 +151,8 @@ def _find_interrupted_label(times: _Times, labels: NDArray[np.uint8]) -> int | N
         return None
     is_enclosed &= np.abs(times[2:] - times[:-2] - interval) <= interval / 4
     is_enclosed &= labels[2:] != _OTHER_LABEL
+    # A frequent state lies between two short gaps by chance.
+    is_enclosed &= np.bincount(labels)[labels[1:-1]] <= _MAXIMUM_CHANCE_LABEL_COUNT
     return int(labels[is_enclosed.argmax()]) if is_enclosed.any() else None
 
 
