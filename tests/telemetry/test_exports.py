@@ -759,3 +759,19 @@ def test_first_equal_row_after_a_backward_clock_step_is_new(tmp_path):
             file.write(lines[88])
         follower.poll()
         assert follower.new_times.tolist() == [START_TIME + 300 * 88]
+
+
+@pytest.mark.parametrize("error_code", [-99_999, -999_999_999])
+def test_large_error_code_makes_no_counter_signed(read_lines, error_code):
+    totals = [error_code if row in (20, 40) else 1_000 * (row + 1) for row in range(60)]
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(totals)]
+    assert np.nanmax(read_lines("time,load", lines, counter_columns=("load",)).values) == 1_000
+
+
+@pytest.mark.parametrize("intervals", [(300, 60, 300), (60, 300, 900)])
+def test_counter_keeps_its_rows_after_a_second_change_of_the_interval(read_lines, intervals):
+    counts = 86_400 * np.array([2, 1, 5]) // intervals
+    lines = [f"{START_TIME + time},{10 * time}" for time in np.repeat(intervals, counts).cumsum()]
+    telemetry = read_lines("time,load", lines, counter_columns=("load",))
+    assert telemetry.interval_seconds == intervals[-1]
+    assert set(telemetry.values[-400:, 0]) == {10 * intervals[-1]}

@@ -13,6 +13,7 @@ _MINIMUM_RISING_SHARE = 0.9
 _MAXIMUM_WRAP_FACTOR = 1.25
 _MAXIMUM_REVISION_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
+_MAXIMUM_ERROR_CODE_COUNT = 2
 _LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
 _NEIGHBOR_COUNT = 6  # On each side.
 
@@ -104,8 +105,12 @@ def find_resets(times: _Floats, counter: _Floats) -> NDArray[np.bool_]:
 
 
 def _is_signed(values: _Floats) -> bool:
-    """Return whether `values` print a 32-bit counter as signed. An error code is nearer to 0."""
-    return bool(len(values) and -(2**31) <= values.min() < -(2**16) and values.max() < 2**31)
+    """Return whether `values` print a 32-bit counter as signed, and not error codes."""
+    if not (len(values) and -(2**31) <= values.min() < -(2**16) and values.max() < 2**31):
+        return False
+    changes_sign = ((values[:-1] > 2**30) & (values[1:] < -(2**30))).any()
+    distinct_count = 1 + np.count_nonzero(np.diff(np.sort(values[values < -(2**16)])))
+    return bool(changes_sign or distinct_count > _MAXIMUM_ERROR_CODE_COUNT)
 
 
 def _find_false_increases(counter: _Floats, is_reset: NDArray[np.bool_]) -> NDArray[np.bool_]:

@@ -24,6 +24,7 @@ MAXIMUM_VALUE_COUNT = 50_000_000  # Of a file and of its grid.
 _MAXIMUM_ROWS_PER_SAMPLE = 100
 _ALWAYS_ACCEPTED_ROW_COUNT = 100_000
 _MINIMUM_CONFIRMING_ROW_COUNT = 12
+_MAXIMUM_IDLE_SECONDS = 4 * SECONDS_PER_DAY  # A long weekend.
 _PASS_TOLERANCE_SECONDS = 900
 _MAXIMUM_KEPT_COPY_COUNT = 500  # A few equal rows can be the start of a second series.
 
@@ -250,7 +251,8 @@ class TelemetryFile(Diagnostics):
                 f"interval is {other_interval:g} s instead of {interval:g} s."
             )
             # If an earlier run has ended, the device only logs less often while it is idle.
-            if len(runs) == 1 and last == len(times) - 1:
+            is_lasting = len(runs) == 1 or times[last] - times[first] > _MAXIMUM_IDLE_SECONDS
+            if is_lasting and last == len(times) - 1:
                 times, interval = times[first:], other_interval
             self.notes.add(f"{note} All rows are read at {interval:g} s (interval_seconds).")
         elif change := time_grid.find_small_interval_change(times, interval):

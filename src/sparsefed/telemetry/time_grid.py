@@ -55,6 +55,14 @@ def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int
         is_single = (np.abs(ratios - 1) <= _GAP_TOLERANCE) & ~is_short[first:last]
         if is_single.sum() >= max(_CONFIRMING_GAP_COUNT, 0.75 * len(ratios)):
             runs.append((first, last))
+        elif last == len(gaps):  # The interval may have grown twice.
+            is_latest = ~is_short & (
+                np.abs(gaps / compute_median(gaps[-_CONFIRMING_GAP_COUNT:]) - 1) <= _GAP_TOLERANCE
+            )
+            # The best suffix in which three of four gaps match.
+            scores = np.where(is_latest[first:], 1, -3)[::-1].cumsum()
+            if scores.max() >= _CONFIRMING_GAP_COUNT:
+                runs.append((last - 1 - int(scores.argmax()), last))
     return runs
 
 
