@@ -56,3 +56,14 @@ def test_misdated_lines_within_a_row_leave_its_average(tmp_path, wrong_time, lin
     lines[101:101] = [f"{wrong_time + 60 * index + 1},99\n" for index in range(line_count)]
     path.write_text("".join(["time,load\n", *lines]))
     np.testing.assert_array_equal(read_telemetry(path, ["load"], options).values, expected)
+
+
+def test_export_that_repeats_samples_and_revises_one_is_no_clock_step(tmp_path):
+    lines = [f"{START_TIME + 60 * index},{index % 7}\n" for index in range(200)]
+    path, options = tmp_path / "lines.csv", ReadOptions(interval_seconds=600)
+    path.write_text("".join(["time,load\n", *lines]))
+    expected = read_telemetry(path, ["load"], options).values
+    partial_line = f"{START_TIME + 60 * 99},0.5\n"
+    path.write_text("".join(["time,load\n", *lines[:99], partial_line, *lines[93:]]))
+    with closing(TelemetryFollower(path, ["load"], options)) as follower:
+        np.testing.assert_array_equal(follower.start().values, expected)

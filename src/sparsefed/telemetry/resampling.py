@@ -329,8 +329,19 @@ class TelemetryFile(Diagnostics):
 def _remove_rows(samples: Samples, is_removed: NDArray[np.bool_]) -> Samples:
     kept_samples = samples.compress(~is_removed)
     kept_samples["has_predecessor"] &= ~np.roll(is_removed, 1)[~is_removed]
-    kept_samples["has_same_clock"][chronology.find_clock_steps(samples["time"], is_removed)] = False
+    if len(rows := chronology.find_clock_steps(samples["time"], is_removed)):
+        # An overlapping export starts with a copy, unlike the samples of another clock.
+        is_copy = _mark_copies(kept_samples[rows], samples.compress(is_removed))
+        kept_samples["has_same_clock"][rows[~is_copy]] = False
     return kept_samples
+
+
+def _mark_copies(samples: Samples, others: Samples) -> NDArray[np.bool_]:
+    """Return which `samples` have the values of the last of `others` with their time."""
+    order = np.argsort(others["time"], kind="stable")
+    matches = others[order[others["time"][order].searchsorted(samples["time"], "right") - 1]]
+    is_equal = np.isclose(samples["values"], matches["values"], 0, 0, equal_nan=True).all(axis=1)
+    return np.asarray(is_equal & (samples["time"] == matches["time"]))
 
 
 def _mark_last_clock(rows: NDArray[np.intp], clock_indices: NDArray[np.intp]) -> NDArray[np.bool_]:
