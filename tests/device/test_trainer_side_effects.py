@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import signal
 import socket
+import sys
 import warnings
 from pathlib import Path
 
@@ -152,6 +153,27 @@ def test_forked_process_does_not_run_with_outdated_state(tmp_path, has_other_age
                 if has_other_agent_run:
                     WireMeter(other.storage, CREDENTIAL, lambda: 0.0, other.observer).reserve(2_000)
             assert start_runner() == ("refused" if has_other_agent_run else "running")
+
+
+def test_process_that_is_forked_after_a_contact_of_another_one_does_not_run(tmp_path):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    with sparsefed.open_agent(directory) as agent:
+        WireMeter(agent.storage, CREDENTIAL, lambda: 0.0, agent.observer).reserve(2_000)
+        with fork_runner(agent) as start_runner:
+            assert start_runner() == "refused"
+
+
+def test_process_that_is_forked_after_a_run_of_its_parent_runs(tmp_path, monkeypatch):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    monkeypatch.setattr(service, "create_ssl_context", lambda _: None)
+    with sparsefed.open_agent(directory) as agent:
+        meter = WireMeter(agent.storage, CREDENTIAL, lambda: 0.0, agent.observer)
+        host = sparsefed.Host()
+        host.poll = lambda: sys.exit(meter.reserve(2_000))
+        with pytest.raises(SystemExit):
+            sparsefed.run_agent(agent, None, host)
+        with fork_runner(agent) as start_runner:
+            assert start_runner() == "running"
 
 
 @pytest.mark.parametrize("name", ["", "credential.json"])

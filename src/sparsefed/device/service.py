@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.first_boot import FirstBoot
-from sparsefed.device.enrollment.lock import lock_path, reacquire_locks
+from sparsefed.device.enrollment.lock import lock_path, reacquire_locks, record_current_state
 from sparsefed.device.enrollment.model_replacement import ModelReplaced, finish_installation
 from sparsefed.device.enrollment.ownership import (
     EnrollmentChanged,
@@ -88,6 +88,7 @@ def open_agent(
             agent.model.check_digest()
         except IdentityError as error:
             _logger.error("%s", error)
+        record_current_state(enrollment_directory)
         yield agent
 
 
@@ -124,10 +125,14 @@ def run_agent(
         return create_runner().run()
 
     steps = _generate_steps(start_steps, host)
-    while True:
-        _wait_until(host, next(steps))
-        if storage and _find_inode(storage.directory.parent) not in (None, locked_inode):
-            raise EnrollmentChanged("the enrollment directory was replaced; restart the agent")
+    try:
+        while True:
+            _wait_until(host, next(steps))
+            if storage and _find_inode(storage.directory.parent) not in (None, locked_inode):
+                raise EnrollmentChanged("the enrollment directory was replaced; restart the agent")
+    finally:
+        if storage:
+            record_current_state(storage.directory.parent)
 
 
 def _find_inode(path: Path) -> int | None:

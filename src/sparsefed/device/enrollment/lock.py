@@ -2,7 +2,7 @@
 
 A forked process closes its copy of a lock, because a trainer's worker can outlive a killed agent.
 If it runs the agent itself, as a daemon does, it takes the lock again, even beside its parent.
-That fails if the meter has changed since the fork: every contact saves it first, so the state in
+That fails if another process has changed the meter: every contact saves it first, so the state in
 memory may be outdated.
 
 The processes of one agent therefore hold a shared `flock`, and every agent, also one of an earlier
@@ -33,7 +33,7 @@ class _PathLock:
         self._name = name
         self._offset = 1 + int.from_bytes(os.urandom(_OFFSET_BYTES))
         self._descriptor: int | None = None
-        self._meter_at_fork: bytes | None = None
+        self._known_meter: bytes | None = None
 
     def acquire(self, operation: int) -> None:
         """`operation` is LOCK_EX for a new agent, and LOCK_SH for a forked process of one."""
@@ -54,16 +54,15 @@ class _PathLock:
         if has_other_agent:
             self.release()
             raise InputError(f"another agent is running on {self.directory}")
-        if operation == fcntl.LOCK_SH and self._read_meter() != self._meter_at_fork:
+        if operation == fcntl.LOCK_SH and self._read_meter() != self._known_meter:
             self.release()
             raise InputError(
-                f"another agent has run on {self.directory} since this process was forked; "
-                "call open_agent again"
+                f"another process has run an agent on {self.directory} since this one was loaded; "
+                "call open_agent in the process that calls run_agent"
             )
 
-    def prepare_fork(self) -> None:
-        if self._descriptor is not None:
-            self._meter_at_fork = self._read_meter()
+    def record_meter(self) -> None:
+        self._known_meter = self._read_meter()
 
     def release(self) -> None:
         """Unlock explicitly, because a new forked process may not have closed its copy yet."""
@@ -105,15 +104,17 @@ def reacquire_locks(directory: Path) -> None:
             lock.acquire(fcntl.LOCK_SH)
 
 
+def record_current_state(directory: Path) -> None:
+    """Declare that the agent in this process's memory matches the state in `directory`."""
+    for lock in tuple(_locks):
+        if lock.directory == directory:
+            lock.record_meter()
+
+
 def _control_range(descriptor: int, command: int, lock_type: int, start: int, length: int) -> int:
     """Return the lock type that `command` reports. A `length` of 0 means an unbounded range."""
     result = fcntl.fcntl(descriptor, command, _FLOCK.pack(lock_type, os.SEEK_SET, start, length, 0))
     return int(_FLOCK.unpack(result)[0])
-
-
-def _prepare_fork() -> None:
-    for lock in tuple(_locks):
-        lock.prepare_fork()
 
 
 def _close_inherited_descriptors() -> None:
@@ -121,4 +122,4 @@ def _close_inherited_descriptors() -> None:
         lock.close_descriptor()
 
 
-os.register_at_fork(before=_prepare_fork, after_in_child=_close_inherited_descriptors)
+os.register_at_fork(after_in_child=_close_inherited_descriptors)
