@@ -19,3 +19,6 @@ file whose header is behind `# `, one shared name is now enough if the cells are
 **Test.** `test_later_header_behind_a_comment_marker_applies`, `test_later_header_with_another_order_is_refused`,
 `test_comment_below_the_header_of_a_rotated_file_stays_a_comment` and
 `test_commented_header_that_shares_only_the_timestamp_applies`.
+
+**Regression.** A model that reviewed forecasts found that `# timestamp,float,int` replaced the commented header directly above it. A line there with
+as many cells, which shares only the timestamp, is a comment again, as in 0.3.0 (`test_types_below_a_commented_header_stay_a_comment`).

@@ -41,3 +41,7 @@ Without cached bytecode and model replacements, 60 days took 65.2 to 66.8 MB in 
 alone, and combinations were not measured. Appending to 180 days of 10 columns took 63.5 to 63.9 MB.
 `test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier` is expected to fail. Its mark is not strict, and the test of
 `bench device` (62.1 to 62.4 MB) keeps its limit of 64 MiB, because installations have had from 23 to 32 MB of library pages.
+
+**No margin.** With 10 columns and a replaced file of 30 days, three later runs peaked at 64.4 to 64.5 MB, and three others at 63.5 to 63.7 MB, with 0.4 MB fewer
+library pages (0.3.0: 78.5 MB). The peak is the assembly of the cold-start inputs in training. An `mmap` threshold of 32 or 16 KiB gave 63.2 to
+64.2 MB in nine runs, and was not kept.

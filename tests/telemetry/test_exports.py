@@ -775,3 +775,16 @@ def test_counter_keeps_its_rows_after_a_second_change_of_the_interval(read_lines
     telemetry = read_lines("time,load", lines, counter_columns=("load",))
     assert telemetry.interval_seconds == intervals[-1]
     assert set(telemetry.values[-400:, 0]) == {10 * intervals[-1]}
+
+
+def test_types_below_a_commented_header_stay_a_comment(read_lines):
+    header, types = "# timestamp,load,clients", "# timestamp,float,int"
+    rows = format_rows("{time},{load},4")
+    assert_has_loads(read_lines(header, [types, *rows[:30], header, types, *rows[30:]]))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-undetected-series.md")
+def test_two_series_without_a_key_are_refused(read_lines):
+    lines = [f"{START_TIME + 300 * row + 2},1" for row in range(60)]
+    with pytest.raises(InputError):
+        read_lines("time,load", sorted([*format_rows("{time},{load}"), *lines]))

@@ -115,9 +115,14 @@ class SampleParser:
         return next_header.line_number - first_line_number + 1
 
     def _is_new_header(self, header: Header, has_rows: bool) -> bool:
-        # Right below a plain header, one behind a comment marker is disabled or a description.
-        is_below_plain = self._is_below_header and self.header and not self.header.is_commented
-        if (is_below_plain and header.is_commented) or (has_rows and _is_torn(header)):
+        # Right below a header, one behind a comment marker is disabled or a description.
+        if self._is_below_header and self.header and header.is_commented:
+            columns = self.header.columns
+            shares_only_time = len(set(columns) & set(header.columns)) == 1
+            is_description = shares_only_time and len(columns) == len(header.columns)
+            if is_description or not self.header.is_commented:
+                return False
+        if has_rows and _is_torn(header):
             return False
         return not self._follows_torn_row(header)
 
