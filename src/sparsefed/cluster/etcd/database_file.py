@@ -30,8 +30,14 @@ REVISION_BUCKET = b"key"
 _REVISION_PATTERN = re.compile(rb".{8}_.{8}t?", re.DOTALL)
 # This many can be read between two of etcd's commits under load.
 _SPANS_PER_STEP = 4096
+# As a start key, this skips all but the last page of a bucket.
+_LAST_KEY = b"\xff"
 
 Result = TypeVar("Result")
+# A record's bucket and key.
+_Position = tuple[bytes, bytes]
+# Returns the key at whose page the walk of a bucket starts.
+_StartKeys = Callable[[bytes], bytes]
 
 
 class ByteRange(NamedTuple):
@@ -98,8 +104,7 @@ def search_bucket(data_directory: Path, name: bytes, pattern: bytes) -> bytes:
 
 
 def _read_bucket(data: mmap.mmap, name: bytes) -> bytes:
-    # The start key skips all but the last page of the revisions.
-    spans = _iterate_spans(data, start_key=b"\xff")
+    spans = _iterate_spans(data, lambda bucket: b"" if bucket == name else _LAST_KEY)
     return b"".join(
         data[offsets.start : offsets.stop]
         for offsets, bucket, key in spans
@@ -124,11 +129,11 @@ def _read_snapshot(file: BinaryIO, read: Callable[[mmap.mmap], Result]) -> Resul
 
 def check_database_file(data_directory: Path) -> RecordChecker:
     """Raise CorruptDatabaseError for a damaged tree or record. etcd may write meanwhile."""
-    start_key: bytes | None = b""
+    start: _Position | None = (b"", b"")
     checker = RecordChecker()
     with get_database_path(data_directory).open("rb", buffering=0) as file:
-        while start_key is not None:
-            records, start_key = _read_snapshot(file, partial(_read_records, start_key=start_key))
+        while start is not None:
+            records, start = _read_snapshot(file, partial(_read_records, start=start))
             for revision_key, value in records:
                 checker.add_record(revision_key, value)
     # Read last, because a compaction may have begun meanwhile.
@@ -139,10 +144,20 @@ def check_database_file(data_directory: Path) -> RecordChecker:
 
 
 def _read_records(
-    data: mmap.mmap, start_key: bytes
-) -> tuple[list[tuple[bytes, bytes]], bytes | None]:
-    """Return some records from the page of `start_key` on, and where to continue, if needed."""
-    spans = list(islice(_iterate_spans(data, start_key), _SPANS_PER_STEP))
+    data: mmap.mmap, start: _Position
+) -> tuple[list[tuple[bytes, bytes]], _Position | None]:
+    """Return some revisions from the page of `start` on, and where to continue, if needed.
+
+    Other buckets can exceed a step too: etcd keeps a record of every removed member.
+    """
+    start_bucket, start_key = start
+
+    def get_start_key(bucket: bytes) -> bytes:
+        if bucket == start_bucket:
+            return start_key
+        return _LAST_KEY if bucket < start_bucket else b""
+
+    spans = list(islice(_iterate_spans(data, get_start_key), _SPANS_PER_STEP))
     records = [
         (key, data[offsets.start + len(key) : offsets.stop])
         for offsets, bucket, key in spans
@@ -155,22 +170,23 @@ def _read_records(
     if len(spans) < _SPANS_PER_STEP:
         return records, None
     # The last key has not been compared with its successor, so it could be too high.
-    if len(keys) < 2 or keys[-2] <= start_key:
+    positions = [(bucket, key) for _, bucket, key in spans if bucket and key is not None]
+    if len(positions) < 2 or positions[-2] <= start:
         raise CorruptDatabaseError("the key of a branch page is out of order")
-    return records[:-1], keys[-2]
+    return records[:-1], positions[-2]
 
 
 def list_spans(data: bytes) -> list[ByteRange]:
     """Return all that is in use in the file `data`, with each bucket's records in order."""
-    return list(_iterate_spans(data))
+    return list(_iterate_spans(data, lambda _: b""))
 
 
-def _iterate_spans(data: bytes | mmap.mmap, start_key: bytes = b"") -> Iterator[ByteRange]:
+def _iterate_spans(data: bytes | mmap.mmap, get_start_key: _StartKeys) -> Iterator[ByteRange]:
     try:
         page_size = _META.unpack_from(data)[0]
         metas = [_META.unpack_from(data, offset) for offset in (0, page_size)]
         _, root_page, _ = max(metas, key=lambda meta: meta[2])
-        yield from _walk_tree(data, page_size, root_page, b"", start_key)
+        yield from _walk_tree(data, page_size, root_page, b"", get_start_key)
     except (struct.error, OverflowError, RecursionError) as error:
         raise CorruptDatabaseError("a page number or an element count is invalid") from error
 
@@ -181,7 +197,7 @@ def _read_branch_key(data: bytes | mmap.mmap, element: int) -> bytes:
 
 
 def _walk_tree(
-    data: bytes | mmap.mmap, page_size: int, page: int, bucket: bytes, start_key: bytes
+    data: bytes | mmap.mmap, page_size: int, page: int, bucket: bytes, get_start_key: _StartKeys
 ) -> Iterator[ByteRange]:
     stored_page, flags, element_count = _PAGE_HEADER.unpack_from(data, page * page_size)
     if stored_page != page:
@@ -195,13 +211,14 @@ def _walk_tree(
     if flags == _BRANCH_FLAG and first + _BRANCH_ELEMENT.unpack_from(data, first)[0] != next_start:
         raise CorruptDatabaseError(f"page {page} has a wrong element count")
     yield ByteRange(range(page * page_size, elements.stop), bucket)
-    if flags & _BRANCH_FLAG and bucket == REVISION_BUCKET:
+    if flags & _BRANCH_FLAG and bucket:
+        start_key = get_start_key(bucket)
         index = bisect_right(elements, start_key, 1, key=partial(_read_branch_key, data))
         elements = elements[index - 1 :]
     for element in elements:
         if flags & _BRANCH_FLAG:
             _, _, child_page = _BRANCH_ELEMENT.unpack_from(data, element)
-            yield from _walk_tree(data, page_size, child_page, bucket, start_key)
+            yield from _walk_tree(data, page_size, child_page, bucket, get_start_key)
             continue
         is_bucket, distance, key_size, value_size = _LEAF_ELEMENT.unpack_from(data, element)
         key_start = element + distance
@@ -215,4 +232,4 @@ def _walk_tree(
         yield ByteRange(range(key_start, value_start + value_size), bucket, key)
         # A small bucket has no page, but lies in its value.
         if is_bucket and (root := int.from_bytes(data[value_start : value_start + 8], "little")):
-            yield from _walk_tree(data, page_size, root, key, start_key)
+            yield from _walk_tree(data, page_size, root, key, get_start_key)
