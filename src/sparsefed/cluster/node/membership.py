@@ -114,13 +114,24 @@ class MembershipCache:
         return list(dict.fromkeys([*self.load().voters, *self._configured.voters]))
 
     def save(self, membership: Membership) -> None:
-        """Store `membership` whatever its revision, because the file may be of another history."""
-        write_checksummed_json(self.path, membership)
+        """Store `membership` whatever its revision, because the file may be of another history.
+
+        If the disk cannot be written, only this process has it until a later call succeeds.
+        """
+        try:
+            write_checksummed_json(self.path, membership)
+        except OSError:
+            self._membership, self._stored_revision = membership, 0
+
+    def check_stored(self) -> None:
+        """Raise MetadataUnavailableError if the file lacks the membership of the last `refresh`."""
+        if self.load().revision != self._stored_revision:
+            raise MetadataUnavailableError(f"cannot write {self.path}")
 
     def update(self, membership: Membership) -> None:
         """Store `membership` if it is newer than the file's, or if the file is corrupt."""
-        self.load()
-        if membership.revision > self._stored_revision:
+        is_newest = membership.revision >= self.load().revision
+        if is_newest and membership.revision > self._stored_revision:
             self.save(membership)
 
     async def refresh(self, metadata: MetadataStore) -> Membership:

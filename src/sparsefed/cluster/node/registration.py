@@ -30,6 +30,7 @@ async def _apply_membership(node: Node, metadata: MetadataStore, registered: asy
     elif problem := describe_refused_edit(node.config, membership):
         node.stop_with_error(problem)  # The start could not check this on an empty disk.
     elif any(member.name == node.name for member in membership.nodes):
+        node.membership.check_stored()  # The other processes need the file. An error is retried.
         await _register_incarnation(node, metadata)
         if node.state.incarnation:
             registered.set()
