@@ -4,14 +4,19 @@ import asyncio
 import os
 import resource
 import signal
+from unittest.mock import AsyncMock
 
 import pytest
 
 from sparsefed.cluster.etcd import members as etcd_members
 from sparsefed.cluster.etcd.database_file import get_database_path, read_applied_index
 from sparsefed.cluster.etcd.log import CorruptLogError, summarize_log
+from sparsefed.cluster.etcd.report_exchange import ReportExchange
 from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_version
 from sparsefed.cluster.node.membership import REMOVE_NODE_PATH, RemovalStatus
+from sparsefed.cluster.node.peers import create_peer_session
+from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.services import member_service
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (
@@ -166,6 +171,31 @@ async def test_paused_learner_does_not_block_another_rejoin(cluster, client, del
     kill_nodes(cluster, "node3")
     delay_path.unlink()
 
+    await check_recovery(cluster, client)
+
+
+async def test_learner_that_answers_but_applies_nothing_is_removed(
+    cluster, client, delay_path, monkeypatch
+):
+    delay_path.touch()
+    _, learner_id = start_learner(cluster, "node2")
+    node = Node(cluster.config, "node0", delay_path.parent)
+    status = await retry_until_available(lambda: etcd_members.fetch_member_status(client))
+    learner = cluster.config.get_node("node2")
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while await etcd_members.fetch_applied_index(client, learner) < status.commit_index:
+            await asyncio.sleep(member_service.POLL_SECONDS)
+    # Freezing a file system needs root, so a constant index stands in for a hung disk.
+    monkeypatch.setattr(etcd_members, "fetch_applied_index", AsyncMock(return_value=1))
+    monkeypatch.setattr(member_service, "STALLED_LEARNER_TIMEOUT_SECONDS", 1)
+
+    async with create_peer_session(cluster.config, node.name) as session:
+        exchange = ReportExchange(node, session)
+        service = member_service.MemberService(node, client, session, exchange, None)
+        await retry_until_available(lambda: service._wait_for_other_learner(exchange.membership))
+
+    assert learner_id not in {member.member_id for member in await list_members(client)}
+    delay_path.unlink()
     await check_recovery(cluster, client)
 
 

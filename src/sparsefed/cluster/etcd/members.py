@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import socket
+from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
@@ -14,6 +15,7 @@ from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.etcd.versions import EtcdVersion, parse_version
 from sparsefed.cluster.node.peers import call_peer, get_origin
 from sparsefed.storage.etcd_client import READ_TIMEOUT_SECONDS, EtcdClient
+from sparsefed.storage.metadata import MetadataUnavailableError
 
 
 class EtcdMember(NamedTuple):
@@ -66,6 +68,17 @@ async def fetch_member_status(client: EtcdClient) -> MemberStatus:
         file_bytes=status.dbSize,
         has_errors=bool(status.errors),
     )
+
+
+async def fetch_applied_index(client: EtcdClient, node: NodeConfig) -> int:
+    """Return the last entry that the member of `node` has applied, or 0 without an answer."""
+    for endpoint in client.list_endpoints():
+        if endpoint.address == node.get_peer_address(PeerService.ETCD_CLIENT):
+            with suppress(MetadataUnavailableError):
+                request = rpc_pb2.StatusRequest()
+                status = await endpoint.call("Status", request, READ_TIMEOUT_SECONDS)
+                return int(status.raftAppliedIndex)
+    return 0
 
 
 async def fetch_peer_urls(session: aiohttp.ClientSession, node: NodeConfig) -> dict[int, str]:

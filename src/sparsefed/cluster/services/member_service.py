@@ -82,6 +82,8 @@ RESTART_DELAY_SECONDS = 0.5
 LEARNER_WAIT_SECONDS = 3.0
 # How long the etcd of a running learner may give no answer.
 SILENT_LEARNER_TIMEOUT_SECONDS = 10.0
+# How long a learner may lack a committed entry. That includes the download of the database.
+STALLED_LEARNER_TIMEOUT_SECONDS = 30.0
 DISK_POLL_SECONDS = 0.2
 DISK_RETRY_SECONDS = 1.0
 MAXIMUM_REJOIN_DELAY_SECONDS = 16.0
@@ -137,6 +139,8 @@ class MemberService:
         """Rejoins since the member last voted."""
         self._is_damage_tolerated = False
         """Whether the next start may use a damaged database, because no other start is possible."""
+        self._stall_timeout_seconds = STALLED_LEARNER_TIMEOUT_SECONDS
+        """Doubles at each expiry, so that two slow learners do not remove each other for ever."""
         self._is_leaving = False
         """Whether the last read of the membership had a quorum, and excluded this node."""
 
@@ -490,7 +494,8 @@ class MemberService:
     async def _wait_for_other_learner(self, membership: Membership) -> None:
         """Wait until no other node is a learner. Remove a learner that is stopped or hung."""
         nodes = {etcd_members.get_peer_url(node): node for node in membership.nodes}
-        running_time = answer_time = time.monotonic()
+        running_time = answer_time = progress_time = time.monotonic()
+        expected_index = 0
         while urls := [
             member.peer_url
             for member in await etcd_members.list_members(self._client)
@@ -501,11 +506,19 @@ class MemberService:
                 running_time = time.monotonic()
                 if await etcd_members.fetch_peer_urls(self._session, nodes[urls[0]]):
                     answer_time = time.monotonic()
-            if time.monotonic() > min(
+                # etcd answers from memory while its disk hangs.
+                applied_index = await etcd_members.fetch_applied_index(self._client, nodes[urls[0]])
+                if applied_index >= expected_index:
+                    status = await etcd_members.fetch_member_status(self._client)
+                    expected_index, progress_time = status.commit_index, time.monotonic()
+            is_stalled = time.monotonic() > progress_time + self._stall_timeout_seconds
+            if is_stalled:
+                self._stall_timeout_seconds *= 2
+            if is_stalled or time.monotonic() > min(
                 running_time + LEARNER_WAIT_SECONDS, answer_time + SILENT_LEARNER_TIMEOUT_SECONDS
             ):
                 await etcd_members.remove_member(self._client, urls[0])
-                running_time = answer_time = time.monotonic()
+                running_time = answer_time = progress_time = time.monotonic()
             await asyncio.sleep(POLL_SECONDS)
 
     async def _run_etcd(self, start: EtcdStart) -> None:
