@@ -11,6 +11,9 @@ but could resume only in the bucket of the revisions. It took a full step withou
 **Fix.** A step resumes at a bucket and a key. Counting only revisions would also have ended the error, but a step must fit between
 two of etcd's commits, and would have grown without a limit. The search for a counter now skips the other buckets too.
 
+A model that reviewed the first version found that each later step added the last page of the revisions again. After a commit between
+two steps, that looked like a gap (`test_commit_during_the_steps_after_the_revisions_is_no_gap`).
+
 **Cost.** None. Each failed rejoin still adds about 40 bytes to the database.
 
 **Test.** `test_many_removed_members_are_no_damage_and_are_checked`, on a generated file, because real removals take minutes.

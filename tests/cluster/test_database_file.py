@@ -4,7 +4,9 @@ import mmap
 import struct
 
 import pytest
+from aetcd.rpc import kv_pb2
 
+from sparsefed.cluster.etcd import database_file
 from sparsefed.cluster.etcd.database_file import (
     CorruptDatabaseError,
     check_database_file,
@@ -46,7 +48,7 @@ def write_database(path, buckets):
 
     root = add_leaf([(name, add_bucket(records)) for name, records in buckets.items()], True)
     pages[:2] = [struct.pack("<24xI4xQ24xQ", mmap.PAGESIZE, root, 1)] * 2
-    path.parent.mkdir(parents=True)
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(b"".join(page.ljust(mmap.PAGESIZE, b"\0") for page in pages))
     return len(pages)
 
@@ -66,3 +68,24 @@ def test_many_removed_members_are_no_damage_and_are_checked(tmp_path):
         with pytest.raises(CorruptDatabaseError, match=f"page {page} has the number"):
             check_database_file(tmp_path)
         flip_bits(path, page * mmap.PAGESIZE)
+
+
+def test_commit_during_the_steps_after_the_revisions_is_no_gap(tmp_path, monkeypatch):
+    buckets = {b"key": [], b"members_removed": [(b"%016x" % index, b"") for index in range(9000)]}
+    read_snapshot = database_file._read_snapshot
+
+    def commit_revisions():
+        for _ in range(3 * RECORDS_PER_PAGE):
+            revision = len(buckets[b"key"]) + 2
+            record = kv_pb2.KeyValue(key=b"k", mod_revision=revision).SerializeToString()
+            buckets[b"key"].append((struct.pack(">QcQ", revision, b"_", 0), record))
+        write_database(get_database_path(tmp_path), buckets)
+
+    def commit_and_read(*arguments):
+        commit_revisions()
+        return read_snapshot(*arguments)
+
+    commit_revisions()
+    monkeypatch.setattr(database_file, "_read_snapshot", commit_and_read)
+
+    check_database_file(tmp_path)

@@ -158,10 +158,11 @@ def _read_records(
         return _LAST_KEY if bucket < start_bucket else b""
 
     spans = list(islice(_iterate_spans(data, get_start_key), _SPANS_PER_STEP))
+    # A later bucket's step sees the last page of the revisions, but not those committed before it.
     records = [
         (key, data[offsets.start + len(key) : offsets.stop])
         for offsets, bucket, key in spans
-        if bucket == REVISION_BUCKET and key is not None
+        if start_bucket <= bucket == REVISION_BUCKET and key is not None
     ]
     keys = [key for key, _ in records]
     for previous_key, key in pairwise([b"", *keys]):
@@ -173,7 +174,8 @@ def _read_records(
     positions = [(bucket, key) for _, bucket, key in spans if bucket and key is not None]
     if len(positions) < 2 or positions[-2] <= start:
         raise CorruptDatabaseError("the key of a branch page is out of order")
-    return records[:-1], positions[-2]
+    next_bucket, _ = positions[-2]
+    return records[:-1] if next_bucket == REVISION_BUCKET else records, positions[-2]
 
 
 def list_spans(data: bytes) -> list[ByteRange]:
