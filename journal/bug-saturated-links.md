@@ -29,6 +29,11 @@ Tests: `test_node_whose_probes_wait_on_a_saturated_link_is_not_isolated`, `test_
 isolated in two runs, against two isolations in one run before. But the queues dropped 3 to 7% of the packets, and etcd then gave no
 answer for over 2 s. So 4 and 6% of the requests got 503, and the lease, which expires after 3 s, moved once or twice a run.
 
+**Failed attempt.** Each process sent one blob at a time to each peer, through socket buffers of 16 KiB. In 90 s at 5 Mbit/s with
+300 devices, 186 of 2,808 requests got 503 and the lease moved once. Without the limit, 89 of 2,578 did, and the lease stayed. That is
+one run each, on a busy machine, and the attempt was based on a slightly older commit. The queues still dropped packets, probably
+because of the devices' own transfers, which the limit does not cover.
+
 That has no small fix. etcd's messages share the link's queue with the blobs and the devices, and a priority needs the network's
 configuration. Longer timeouts and a longer lease would delay every real failover.
 `test_upload_is_acknowledged_while_all_links_have_full_queues` is expected to fail. It stands in for the queues with a delay of
