@@ -17,6 +17,7 @@ from tests.cluster.test_database_copies import (
     wait_for_records,
 )
 from tests.cluster.test_etcd_quota import QUOTA_BYTES, VALUE, has_log_line, set_quota
+from tests.storage.test_etcd_integrity import pause_process
 from tests.support.corruption import truncate_etcd_log
 from tests.support.etcd import (
     connect_etcd,
@@ -98,6 +99,14 @@ async def test_voter_that_is_ready_after_a_copy_serves_without_the_third(tmp_pat
         async with connect_etcd(cluster) as client:
             await write_value(client, KEY, b"acknowledged")
             assert await read_value(client, KEY) == b"acknowledged"
+
+
+def test_voter_is_not_ready_without_a_recent_check_of_its_member(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        with pause_process(cluster.nodes["node2"], "member"):
+            wait_for_reason(cluster, "node2", "has not been checked recently")
+
+        cluster.wait_until_ready()
 
 
 async def test_voters_without_hard_links_are_witnesses(tmp_path, monkeypatch):

@@ -352,6 +352,7 @@ class MemberMonitor:
         self._exchange.report.running_history = history
 
     async def _check_member(self) -> None:
+        start_time = time.monotonic()
         status = await etcd_members.fetch_member_status(self._local_client)
         self._node.state.etcd_commit_index = self._exchange.report.commit_index = (
             status.commit_index
@@ -373,6 +374,7 @@ class MemberMonitor:
             for member_id in member_ids:
                 await self._alarm.clear_member_alarm(member_id)
         await self._check_copies(is_stalled)
+        self._node.state.etcd_check_time = start_time
 
     async def _check_copies(self, is_stalled: bool) -> None:
         """Keep the node unready while its member is no witness, or no result can be confirmed."""

@@ -31,6 +31,8 @@ from sparsefed.storage.etcd_copies import Verification
 
 REASON_BYTES = 500
 
+# Exceeds the longest interval between two checks of an etcd member, plus their timeouts.
+MAXIMUM_CHECK_AGE_SECONDS = 10.0
 _DEVICE_ACTIVITY_SECONDS = 5.0
 # A larger blob, such as a checkpoint, can fill the queues of a healthy link or disk.
 _BULK_WRITE_BYTES = 32 * 2**20
@@ -64,6 +66,7 @@ class NodeState(ctypes.Structure):
         # Identify the run of etcd that has no stop record yet. See etcd/run_marker.py.
         ("etcd_marker_time_ns", ctypes.c_int64),
         ("etcd_commit_index", ctypes.c_int64),
+        ("etcd_check_time", ctypes.c_double),  # The start of the member's last successful check.
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
         ("token_reason", ctypes.c_char * REASON_BYTES),
@@ -126,7 +129,16 @@ class Node:
             return fault
         if phase is Phase.SLOW:
             return SLOW_REASON_PREFIX + self.life_cycle.detail
-        return _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)
+        phase_reason = _UNREADY_REASONS.get(Phase.STARTING if self.state.is_isolated else phase)
+        return phase_reason or self._describe_old_check()
+
+    def _describe_old_check(self) -> str | None:
+        """After a pause, the member may be about to get an unverified copy of the database."""
+        check_time = self.state.etcd_check_time
+        is_old = check_time and time.monotonic() > check_time + MAXIMUM_CHECK_AGE_SECONDS
+        if is_old and not self.is_quorum_slow():
+            return "the etcd member has not been checked recently"
+        return None
 
     def _describe_fault(self) -> str | None:
         state = self.state
