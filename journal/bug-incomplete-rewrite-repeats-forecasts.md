@@ -30,10 +30,13 @@ within rows that are older than the history, can have too few copies. A revision
 the next start or rename: noticing it would take a read of the whole file for each appended row.
 
 **Cost.** 16 kB of memory, and a read of that size at each poll. The first forecast comes up to 30 s later after a clock step in such a store,
-and after a power loss that has removed stored rows from the end of the file.
+and at a start within 30 s of the last write to a file that lacks stored rows. A check-in during that wait gets no assignment.
 
 **Tests.** `tests/access_point/test_rewritten_files.py` and `test_incomplete_rewrite_with_a_revised_row_has_no_new_rows`.
 
 **Regression**, found by a model that ran the device's tests. `bench device` failed: it restarted its agent with a file that lacked the
 last stored rows, and an agent that checks in during the wait has no rows and gets no assignment. The benchmark's second run now
 continues the file (`test_real_size_agent_stays_within_half_of_the_smallest_tier`).
+
+The wait at a start also followed each power loss that had cut the file, and reported `stale`. It now needs a modification time within
+30 s of the clock, and reports no fault (`test_start_with_a_truncated_file_is_not_stale`).

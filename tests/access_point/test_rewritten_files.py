@@ -1,5 +1,7 @@
 """A firmware rewrites its file in place with a revised row, and the agent polls meanwhile."""
 
+import os
+
 import pytest
 
 from sparsefed.protocol.faults import DeviceFault
@@ -162,3 +164,14 @@ def test_rewrite_that_stalls_at_the_revised_row_repeats_no_forecast(tmp_path):
     device.poll()
     device.uptime += REWRITE_TIMEOUT_SECONDS
     assert device.poll() == []
+
+
+@pytest.mark.parametrize("is_old_file", [False, True])
+def test_start_with_a_truncated_file_is_not_stale(tmp_path, is_old_file):
+    device = AccessPoint(tmp_path)
+    write_rows(device, list(device.loads.items())[:-2])
+    if is_old_file:
+        os.utime(device.path, (0, device.path.stat().st_mtime - 2 * REWRITE_TIMEOUT_SECONDS))
+    assert device.start_agent() == [device.time - 2 * INTERVAL] * is_old_file
+    assert device.host.has_training_data() == is_old_file
+    assert not device.host.get_faults()

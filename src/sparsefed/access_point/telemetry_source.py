@@ -99,6 +99,8 @@ class TelemetrySource:
         for file_fault, message in self._follower.faults.items():
             kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
             self._fault_log.record_fault(kind, file_fault, message)
+        if self._follower.is_awaiting_rewrite() and not self._file_rows.row_count:
+            return  # The file has rows, which the follower still withholds.
         fault = self.freshness.find_fault()
         if fault is None or fault.kind is not DeviceFault.STALE:
             # Every boot starts without current rows.

@@ -106,6 +106,9 @@ class TelemetryFollower:
         self.faults = {kind: format_fault(self._path, message) for kind, message in faults.items()}
         return self._telemetry
 
+    def is_awaiting_rewrite(self) -> bool:
+        return self._rewrite_deadline < math.inf
+
     def close(self) -> None:
         self._lines.close()
 
@@ -196,6 +199,8 @@ class TelemetryFollower:
             return False
         if self._telemetry.row_count:
             return self._parser.rewritten_file_index == self._parser.file_index
+        if abs(time.time() - self._modification_time) > REWRITE_TIMEOUT_SECONDS:
+            return False  # Nothing is writing the file. A power loss can have removed its end.
         has_newest_row = self._parser.merge_batches()["time"].max() >= minimum_end_time
         return not (has_newest_row or file.faults) and self.repeats_known_rows(rows)
 
