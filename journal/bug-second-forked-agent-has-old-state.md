@@ -5,10 +5,10 @@ process for `run_agent` after the first had died. The second lost the residual a
 
 **Cause.** It inherited the state that the parent had loaded before the first one trained.
 
-**Fix.** A process records the meter at the end of `open_agent`'s loading and of `run_agent`, instead of at a fork. In a forked process,
+**Fix.** A process records the meter at the end of `open_agent`'s loading and of `run_agent`, instead of at a fork. On both sides of a fork,
 `run_agent` raises `InputError` if the meter differs.
 
-**Cost.** Such a program must call `open_agent` in each child. A parent that itself calls `run_agent` after its child is not checked.
+**Cost.** Such a program must call `open_agent` in each child.
 
 **Tests.** `test_process_that_is_forked_after_a_contact_of_another_one_does_not_run`,
-`test_process_that_is_forked_after_a_run_of_its_parent_runs`.
+`test_process_that_is_forked_after_a_run_of_its_parent_runs`, `test_parent_does_not_run_after_a_contact_of_its_child`.

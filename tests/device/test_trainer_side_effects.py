@@ -176,6 +176,21 @@ def test_process_that_is_forked_after_a_run_of_its_parent_runs(tmp_path, monkeyp
             assert start_runner() == "running"
 
 
+@pytest.mark.parametrize("has_child_run", [False, True])
+def test_parent_does_not_run_after_a_contact_of_its_child(tmp_path, monkeypatch, has_child_run):
+    write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)
+    monkeypatch.setattr(service, "create_ssl_context", lambda _: None)
+    with sparsefed.open_agent(directory) as agent:
+        with fork_runner(agent):
+            if has_child_run:
+                WireMeter(agent.storage, CREDENTIAL, lambda: 0.0, agent.observer).reserve(2_000)
+        host = sparsefed.Host()
+        host.poll = sys.exit
+        for _ in range(2):
+            with pytest.raises(InputError if has_child_run else SystemExit):
+                sparsefed.run_agent(agent, None, host)
+
+
 @pytest.mark.parametrize("name", ["", "credential.json"])
 def test_agent_and_the_lock_of_an_earlier_release_exclude_each_other(tmp_path, name):
     write_enrollment_directory(directory := tmp_path / "ap", CREDENTIAL, MANIFEST)

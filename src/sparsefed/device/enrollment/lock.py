@@ -30,6 +30,7 @@ _OFFSET_BYTES = 7
 class _PathLock:
     def __init__(self, directory: Path, name: str) -> None:
         self.directory = directory
+        self.has_forked = False
         self._name = name
         self._offset = 1 + int.from_bytes(os.urandom(_OFFSET_BYTES))
         self._descriptor: int | None = None
@@ -54,7 +55,10 @@ class _PathLock:
         if has_other_agent:
             self.release()
             raise InputError(f"another agent is running on {self.directory}")
-        if operation == fcntl.LOCK_SH and self._read_meter() != self._known_meter:
+
+    def check_meter(self) -> None:
+        # Without a fork, a difference is a storage fault, which the runner handles.
+        if self.has_forked and self._read_meter() != self._known_meter:
             self.release()
             raise InputError(
                 f"another process has run an agent on {self.directory} since this one was loaded; "
@@ -62,7 +66,7 @@ class _PathLock:
             )
 
     def record_meter(self) -> None:
-        self._known_meter = self._read_meter()
+        self._known_meter, self.has_forked = self._read_meter(), False
 
     def release(self) -> None:
         """Unlock explicitly, because a new forked process may not have closed its copy yet."""
@@ -102,6 +106,7 @@ def reacquire_locks(directory: Path) -> None:
     for lock in tuple(_locks):
         if lock.directory == directory:
             lock.acquire(fcntl.LOCK_SH)
+            lock.check_meter()
 
 
 def record_current_state(directory: Path) -> None:
@@ -117,9 +122,14 @@ def _control_range(descriptor: int, command: int, lock_type: int, start: int, le
     return int(_FLOCK.unpack(result)[0])
 
 
+def _record_fork() -> None:
+    for lock in tuple(_locks):
+        lock.has_forked = True
+
+
 def _close_inherited_descriptors() -> None:
     for lock in _locks:
         lock.close_descriptor()
 
 
-os.register_at_fork(after_in_child=_close_inherited_descriptors)
+os.register_at_fork(before=_record_fork, after_in_child=_close_inherited_descriptors)
