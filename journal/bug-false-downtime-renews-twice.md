@@ -5,11 +5,12 @@ their correction, one UTC day had three budgets.
 
 **Cause.** The new day seemed 18 hours old. It counted as regular, so the correction did not extend it, and it ended 6 hours later.
 
-**Fix.** A step back to before the start of a day that began in the downtime extends that day to a midnight of the corrected clocks.
+**Fix.** A step back on a day that began in the downtime extends that day to a midnight of the corrected clocks.
 A false midnight before the correction cannot be told from a true one.
 
 **Failed attempts.** Any step back after an outage failed the property test. Any step back on the day of a boot lost a whole budget
-if it spanned midnight, as a model that tested it showed on real nodes. That model wrote the present condition.
+if it spanned midnight, as a model that tested it showed on real nodes. Its own condition, a step to before the day's start,
+[missed late corrections](bug-late-correction-renews-early.md). The figures below are of that condition.
 
 **Cost.** After a true outage across midnight, a wrong step back into the previous day that outlasts the next midnight can withhold
 one budget: 26 of 200 modelled cases, against none. Two surplus budgets fell from 45 of 200 cases to none.

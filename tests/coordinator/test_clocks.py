@@ -286,6 +286,20 @@ def test_corrected_reboot_with_clocks_ahead_renews_the_budget_early_once(error_h
     assert machines.clock.day == FIRST_DAY + 1
 
 
+@pytest.mark.parametrize(("hour", "error_hours"), [(23, [8, 0]), (2, [40, 27, 14, 0])])
+def test_late_or_stepwise_correction_after_a_reboot_adds_no_early_renewal(hour, error_hours):
+    machines = Machines(hour=hour)
+    machines.reboot_all(10, error_hours[0] * HOUR)
+    day = machines.clock.day
+    for hours in error_hours[1:]:
+        machines.run_for(1.5 * HOUR)
+        machines.set_error("abc", hours * HOUR)
+    machines.run_for(DAY - machines.time % DAY - 600)
+    assert machines.clock.day == day
+    machines.run_for(1_200)
+    assert machines.clock.day == day + 1
+
+
 def test_step_back_across_midnight_after_a_correct_reboot_delays_no_renewal():
     machines = Machines()
     machines.reboot_all(120, 0)

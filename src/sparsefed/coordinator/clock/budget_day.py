@@ -34,8 +34,8 @@ def advance_budget_day(
     # A step may soon be corrected, so it does not extend a day that was regular.
     is_extensible = clock.day_seconds >= SECONDS_PER_DAY + _DAY_TOLERANCE_SECONDS
     if _has_started_in_downtime(clock):
-        # A step back to before the day's start refutes the downtime that has started the day.
-        is_extensible |= now + utc_offset < get_day_start(clock) + clock.utc_offset
+        # A step back can refute that downtime, and with it the hours that the day seems to have.
+        is_extensible |= utc_offset < clock.utc_offset
     if now >= get_day_end(clock):
         clock, is_extensible = _start_day(clock, now, midnight), True
     clock = replace(clock, utc_offset=utc_offset)
