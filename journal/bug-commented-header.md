@@ -20,5 +20,4 @@ file whose header is behind `# `, one shared name is now enough if the cells are
 `test_comment_below_the_header_of_a_rotated_file_stays_a_comment` and
 `test_commented_header_that_shares_only_the_timestamp_applies`.
 
-**Regression.** A model that reviewed forecasts found that `# timestamp,float,int` replaced the commented header directly above it. A line there with
-as many cells, which shares only the timestamp, is a comment again, as in 0.3.0 (`test_types_below_a_commented_header_stay_a_comment`).
+A later bug: [a line of types replaced a commented header](bug-types-replace-commented-header.md).

@@ -22,7 +22,4 @@ reads the meter. A worker that C code forks without Python's fork handlers keeps
 `test_forked_process_that_runs_the_agent_locks_the_directory`, `test_forked_process_does_not_run_beside_another_agent`,
 `test_agent_and_the_lock_of_an_earlier_release_exclude_each_other`.
 
-**Regression**, found by a model that tested the fix. If another agent started and ended in that time, the daemon ran with outdated
-state in memory: it lost the residual and activated version 0 after 9. `run_agent` now refuses if the meter, which every contact saves
-first, has changed since the fork (`test_forked_process_does_not_run_with_outdated_state`). Comparing all state files would also
-refuse a daemon whose own host has saved its rows.
+A later bug: [a daemon ran with outdated state](bug-daemon-has-old-state.md).

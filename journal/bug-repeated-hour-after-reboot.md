@@ -20,6 +20,4 @@ would end each agent that starts with such a file. They are read as the first pa
 (`test_file_within_the_repeated_hour_has_a_note`). The time of writing cannot decide an hourly row either: at the second 02:00, a
 collector writes `02:00` for the hour that has ended, or for the present.
 
-**Late exports.** A model that tested the use of the modification time found that, after a restart, an export that is an hour late moved to
-the second pass although it repeated stored rows. That time now moves only a file whose rows are all new
-(`test_late_export_that_repeats_stored_rows_stays_in_the_first_pass`).
+A later bug: [a late export moved to the second pass of a repeated hour](bug-late-export-in-repeated-hour.md).

@@ -45,3 +45,5 @@ alone, and combinations were not measured. Appending to 180 days of 10 columns t
 **No margin.** With 10 columns and a replaced file of 30 days, three later runs peaked at 64.4 to 64.5 MB, and three others at 63.5 to 63.7 MB, with 0.4 MB fewer
 library pages (0.3.0: 78.5 MB). The peak is the assembly of the cold-start inputs in training. An `mmap` threshold of 32 or 16 KiB gave 63.2 to
 64.2 MB in nine runs, and was not kept.
+
+Three later runs of that test's command peaked at 63.0, 63.7 and 65.1 MB, and at 62.2 to 63.3 MB with appended rows, so a strict mark would fail by chance.

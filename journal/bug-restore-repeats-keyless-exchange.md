@@ -17,5 +17,8 @@ refuses a device whose first key is from after the backup.
 **Cost.** A device without any key that has yet to exchange its secret is refused until the operator acts, also after the move of a
 cluster. Its agent keeps forecasting, and waits at least 15 minutes after each refusal. A gateway of 0.3.0 ignores the field.
 
+**Still open.** A copy that checked in between the backup and the rotation has a valid tag too, and the backup cannot show which key
+was registered last. `test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret` is expected to fail.
+
 **Tests.** In `tests/credentials/test_renewal_keys.py`: `test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key`
-and the three after it.
+and the four after it.

@@ -11,5 +11,8 @@ and the cluster answered 503 until that one returned, in 3 of 3 runs.
 
 **What remains.** 5,000 entries in a shorter pause leave the same window until the next check. A shorter limit would make healthy
 voters unready: an idle one checks every 3 s, and a check can take 4 s.
+`test_voter_is_not_ready_with_a_copy_after_a_short_pause` models that window, and is expected to fail.
 
 **Test.** `test_voter_is_not_ready_without_a_recent_check_of_its_member`.
+
+A second tester's pauses of over 10 s passed in 3 of 3 runs. The original script, which pauses for about 7 s, still failed in 2 of 3.

@@ -33,7 +33,4 @@ ended a working agent. Repeated labels must now cover the file, and be no more t
 **Second regression.** That limit also hid two radios that were polled in turn, if three label cells were empty. It now applies
 only to labels of at most 8 rows (`test_series_that_take_turns_are_named_despite_other_labels`).
 
-**Third regression.** A model that tested clients found that two extra rows with `status=starting` named a series, because their
-single gap was a multiple of the interval by chance. Two labels must now each have a gap of at most 12 intervals. Of 100 such files, 1 is
-refused instead of 49, and none by 0.3.0; with three rows 7, and 65 by 0.3.0 (`test_two_distant_boot_rows_separate_no_series`).
-A true series of two distant rows is now read like two series of one row.
+A later bug: [two rows from boots counted as a series](bug-boot-rows-as-series.md).

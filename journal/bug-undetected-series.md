@@ -16,5 +16,4 @@ column.
 
 **Test.** `test_intermittent_or_numbered_series_is_named` and `test_state_and_periodic_numbers_are_no_series`.
 
-**Open.** A model that reviewed forecasts found that two series 2 s apart without a key, or 40 numbered ones, are read at an interval of
-seconds, as by 0.3.0. No fix has been tried. `test_two_series_without_a_key_are_refused` is expected to fail.
+A later bug: [series without a key are read at an interval of seconds](bug-series-without-a-key.md).

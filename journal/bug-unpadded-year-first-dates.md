@@ -31,6 +31,4 @@ Of 6,720 generated files in 14 forms, 94 are misread instead of 496 (0.3.0: 1,24
 With stored rows 62 do, as in 0.3.0. No file of several whole days is refused. Two cases that 0.3.0 read need the option
 too: a first day of over 32,768 cells without stored rows, and a device that starts with only a distant firmware date in its file.
 
-**Regressions.** A model that tested this found three refusals. A firmware date that was within 90 days in the wrong order made a tie, so a
-much nearer date now wins. Two days of one month, over 14 days apart, were ambiguous. After a failed start, the check of a replacing model
-lacked the stored rows, and refused it (`test_failed_start_checks_a_model_with_the_stored_rows`).
+A later bug: [decidable two-digit years were refused](bug-decidable-years-refused.md).

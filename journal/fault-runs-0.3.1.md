@@ -11,6 +11,9 @@ All ran on one busy machine, with etcd 3.4.23 unless noted.
 | d4198ca | 6501 to 6518 | All 18 passed |
 | b970beb | 6601 to 6611 | All 11 passed |
 | ac5f9df | 6701 to 6748 | All 48 passed |
+| A draft of 1342825 | 7001 to 7004 | All 4 passed |
+| 432d68b | 7101 to 7104 | **All 4 failed**, with timeouts or without a quorum. They shared 3 cores with the test suite, at 27 to 47 runnable threads a core |
+| dce1093 | 7101 to 7112 | All 12 passed, on 17 shared cores |
 
 Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single commit has had 100 seeds.
 

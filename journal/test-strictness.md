@@ -43,3 +43,11 @@ A model logged both sides of each inequality in two runs on busy cores, and repe
 | `test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected` | A partition can make a node slow one sample before it is isolated, and a slow node resets its connections. With that order forced, 3 of 3 runs failed | No node becomes slow in this test. A second test forces the other order |
 | `test_every_device_trains_again_and_no_update_is_applied_twice` | A device returns 0.06 to 0.3 s after the deadline, and waits again if the leader has not sealed the round yet. With a seal 0.6 s late, 3 of 3 runs failed | The same bound. The gateway decides the check-in after a wait early in an open round, and each wait must name the first half of the next round |
 | `test_tie_is_logged_if_the_common_revision_is_compacted` | An election can drop one of the 2,000 writes that prepare the tie. With etcd's leader paused for 5 s, 2 of 6 runs failed | It retries those writes. The assertions are the same |
+
+## Tests that follow a new refusal
+
+| Test | Change |
+|---|---|
+| The intact source and its copy in `test_database_copies.py` | It waits until the copy is verified, because [an unverified one confirms nothing](bug-source-and-copy-confirm-a-read.md). `compare_deleted_key` accepts copies |
+| The dashboard without a quorum | It checks the health section, because [an unverifiable token sees no nodes](bug-cached-revoked-token.md) |
+| The uplink test, and two dates in `test_ambiguous_files.py` | Those files have two readings, and are refused without an option or stored rows |

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 from sparsefed.cluster.etcd.administration import start_without_voters
-from sparsefed.cluster.etcd.data_directory import is_database_verified
+from sparsefed.cluster.etcd.data_directory import _VERIFIED_LINK_NAME, is_database_verified
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.cluster.test_database_copies import (
@@ -31,6 +31,7 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import (
     refuse_hard_links,
     report_full_disk,
+    set_maximum_check_age,
     set_snapshot_interval,
     skip_record_checks_and_compactions,
 )
@@ -107,6 +108,21 @@ def test_voter_is_not_ready_without_a_recent_check_of_its_member(tmp_path):
             wait_for_reason(cluster, "node2", "has not been checked recently")
 
         cluster.wait_until_ready()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the member's next check sees the copy"
+)
+def test_voter_is_not_ready_with_a_copy_after_a_short_pause(tmp_path, monkeypatch):
+    inject_patch(monkeypatch, tmp_path, set_maximum_check_age, 3_600)  # Every pause is short.
+    with create_local_cluster(tmp_path) as cluster:
+        node = cluster.nodes["node2"]
+        with pause_process(node, "member"):
+            # The database is no longer the verified file, as after etcd has installed a copy.
+            (node.data_directory / "etcd" / _VERIFIED_LINK_NAME).unlink()
+            with suppress(TimeoutError):
+                cluster.wait_until_ready()
+                pytest.fail("the voter is ready")
 
 
 async def test_voters_without_hard_links_are_witnesses(tmp_path, monkeypatch):

@@ -97,6 +97,23 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     assert exchange_secret(device) == 401
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup lacks the exchange")
+def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(cluster, agent, tmp_path):
+    (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    agent.train_once()  # This key stands for the copy's. The device then registers another.
+    file = RenewalFile(DirectoryStorage(agent.directory), copy.credential.secret, Observer())
+    copy_key = file.load_renewal_key()
+    (agent.directory / "renewal-key").unlink()
+    agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+    agent.train_once()
+
+    cluster.restore_to_empty_disks(tmp_path / "backup")
+
+    assert exchange_secret(copy, copy_key) == 401
+
+
 def test_restore_says_how_to_admit_a_device_without_a_key(cluster, tmp_path):
     (device,) = cluster.enroll([("ap", "Oslo", 512)])
     restore_after_rotation(cluster, path := tmp_path / "backup", lambda: None)

@@ -788,3 +788,39 @@ def test_two_series_without_a_key_are_refused(read_lines):
     lines = [f"{START_TIME + 300 * row + 2},1" for row in range(60)]
     with pytest.raises(InputError):
         read_lines("time,load", sorted([*format_rows("{time},{load}"), *lines]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle weekend has the same gaps")
+def test_counter_has_values_on_the_day_after_a_return_to_a_longer_interval(read_lines):
+    gaps = np.repeat([300, 60, 300], [576, 1_440, 288])
+    lines = [f"{START_TIME + time},{10 * time}" for time in gaps.cumsum()]
+    telemetry = read_lines("time,load", lines, counter_columns=("load",))
+    assert not np.isnan(telemetry.values[-100:, 0]).all()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a renamed column gives the same file")
+def test_comment_between_rows_may_describe_the_columns(read_lines):
+    rows = format_rows("{time},{load},4")
+    lines = [*rows[:30], "# timestamp, load (Mbit/s), clients", *rows[30:]]
+    assert_has_loads(read_lines("timestamp,load,clients", lines))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-two-nightly-intervals.md"
+)
+def test_logger_that_slows_down_twice_each_night_keeps_its_interval(read_lines):
+    gaps = np.tile(np.repeat([300, 600, 1_800], [144, 24, 16]), 7)
+    lines = [f"{START_TIME + time},{time % 7}" for time in gaps.cumsum()]
+    assert read_lines("time,load", lines).interval_seconds == 300
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-two-first-headers.md")
+@pytest.mark.parametrize(
+    ("first_header", "header", "template"),
+    [
+        ("timestamp,load", "host,timestamp,load", "ap,{time},{load}"),
+        ("# timestamp, load in Mbit/s", "# timestamp,load", "{time},{load}"),
+    ],
+)
+def test_second_of_two_first_headers_applies(read_lines, first_header, header, template):
+    assert_has_loads(read_lines(first_header, [header, *format_rows(template)]))

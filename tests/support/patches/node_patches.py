@@ -20,6 +20,7 @@ from sparsefed.cluster.etcd import (
 )
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.health.comparison import SampleWindow
+from sparsefed.cluster.node import runtime
 from sparsefed.coordinator.gateway import selection
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.network import http_server, tls_stream
@@ -91,6 +92,10 @@ def delay_repeated_check_ins():
 
 def set_snapshot_interval(entry_count):
     FIXED_OPTIONS["snapshot-count"] = entry_count
+
+
+def set_maximum_check_age(seconds):
+    runtime.MAXIMUM_CHECK_AGE_SECONDS = seconds
 
 
 def set_operation_limit(operation_count):

@@ -1,0 +1,11 @@
+# The second of two headers at a file's start can be ignored
+
+**Found by** a model that tested the fixes of [torn rows](bug-torn-row-as-header.md) and [lines of types](bug-types-replace-commented-header.md), which caused it.
+
+**Symptom.** The file is refused if the second header adds a first column, or if both are commented and share only the timestamp. 0.3.0 reads both.
+
+**Cause.** The first line equals a torn row before a repeated header, and the second one a description below a header.
+
+**Open.** Letting the next row or the requested columns decide has not been tried. The fixes stay, because the old bugs gave wrong readings.
+
+**Test.** `test_second_of_two_first_headers_applies` is expected to fail.
