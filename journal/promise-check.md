@@ -2,6 +2,32 @@
 
 ## The check of 0.3.1
 
+Checked commit: 5504a881382c0ca02be1d6c91bb9c1f12120638e. No run found a wrong answer or lost data. One failed through an error of its
+harness. A model that wrote none of the product ran them on 16 cores of one busy machine, with checkers that are not in this
+repository. "History" records real agents and scripted devices under load. "Operator" injects faults during commands.
+
+| Seed | Run | Voters | Faults | Requests | Updates | Versions | Result |
+|---|---|---|---|---|---|---|---|
+| 42000 | History | 1 | 10 | 18,578 | 1,343 | 25 | **Failed** one rule |
+| 42000 | The same, with the corrected harness | 1 | 10 | 16,510 | 1,522 | 26 | Passed |
+| 42001 | History | 3 | 12 | 48,489 | 1,619 | 46 | Passed |
+| 42002 | History, 1,300,000 parameters | 5 | 7 | 14,455 | 1,759 | 39 | Passed |
+| 42003 | Operator, with an upgrade from 0.2.0 | 1 | 23 | 4,855 | 150 | | Passed |
+| 42004 | Operator, with an upgrade from 0.3.0 | 3 | 16 | 3,345 | 214 | | Passed |
+| 42005 | Operator | 5 | 8 | 2,309 | 121 | | Passed |
+
+The harness had set the only node's clock back by 30 s without recording a wrong majority. All 900 flagged replies follow that clock,
+as [documented](../docs/clocks.md#when-clocks-are-wrong). The history checker detected all 16 planted defects in each record; the operator
+checker plants none. Wire bytes reached at most 94.8% of the budget. The restores of the first three history seeds lost 271 updates that were
+acknowledged after their backups.
+
+The history checker now lets a version that a restore merges again differ in its timestamp. On one node, a lost disk becomes a kill.
+
+The records also show token roles, training hours, upgrades and parts of `status`. They could not observe the other promises in the list
+below, corrupt disks, forked agents, or reboots with wrong clocks.
+
+## An earlier check of 0.3.1
+
 Checked commit: ac5f9df00f42e320dbd6c44d50c23fdbbfd5be4c. None of its eight runs found a wrong answer or lost data. Two failed
 one outdated rule of a checker, and pass with its correction. A model that wrote none of the product ran them, up to four at a
 time, on 5 cores of one busy machine. `local` and `lifecycle` are commands of `tools/promise_check`. "Independent" is an
@@ -26,8 +52,6 @@ after their backups, as [documented](../docs/backup.md#updates-and-devices).
 **The outdated rule.** "No agent loses state" exempts a shell whose version a restore has undone, and recognizes it by its
 message. 5e337a6 reworded that message, so the rule reported 4 such shells in each of the two runs. Both records were checked
 again with a copy of the checker that differs only in that string.
-
-`src/` has changed since, so the check must be repeated: that message, the names of identity columns, and one rule of the budget day.
 
 Runs on earlier commits:
 
