@@ -30,7 +30,3 @@ the file has no rows there. A file with misdated rows is searched once more.
 
 **Tests.** `tests/access_point/test_clock_steps.py`, whose examples each failed before, and
 `test_counter_that_leaves_zero_repeats_no_earlier_row`.
-
-**Overlapping exports.** A model that tested the averaging of only the last clock found that an appended export with a revised row counted as
-a step, so that valid samples left each grid row. A run that starts with an exact copy is now no step there
-(`test_export_that_repeats_samples_and_revises_one_is_no_clock_step`). A true step whose first sample equals the earlier one is averaged.
