@@ -60,6 +60,7 @@ async def check_repair_of_copy(cluster, has_power_loss):
         with pause_process(source, "member"):
             await make_leader(cluster, client, source.name)
             yield client, member
+            await make_leader(cluster, client, source.name)  # The caller has paused its etcd.
             resume_and_wait_for_copy(lagging_node)
             # The copy's file gets a record after any revision to which the damage has raised it.
             request = rpc_pb2.PutRequest(key=OTHER_KEY, value=add_checksum(OTHER_KEY, b""))

@@ -67,7 +67,7 @@ async def commit_database(cluster, client, name="node0"):
     """Make the member of `name` write all earlier transactions to its file."""
     member = Member(cluster, client, name)
     await member.read_record(KEY)
-    await retry_until_available(lambda: member.endpoint.call("Hash", rpc_pb2.HashRequest(), 10))
+    await member.commit_database()
 
 
 async def write_and_delete_key(cluster, client):
@@ -176,6 +176,7 @@ async def test_leader_and_its_copy_that_both_find_damage_are_repaired(tmp_path):
             with pause_process(source, "member"):
                 await make_leader(cluster, client, source.name)
                 record = await Member(cluster, client, source.name).corrupt_field(KEY, "key")
+                await make_leader(cluster, client, source.name)  # The flip has paused its etcd.
                 resume_and_wait_for_copy(lagging_node)
                 lagging_node.resume()
 

@@ -66,6 +66,9 @@ class Member:
         response = await retry_until_available(lambda: self.endpoint.call("Range", request, 2))
         return response.kvs[0] if response.kvs else None
 
+    async def commit_database(self):
+        await retry_until_available(lambda: self.endpoint.call("Hash", rpc_pb2.HashRequest(), 10))
+
     def flip_field(self, record, field):
         """Flip the lowest bit of `field`, in every copy of the record that the file has."""
         altered = type(record)()
@@ -85,7 +88,11 @@ class Member:
         record = await self.read_record(key)
         while await self.read_record(key) == record:
             await asyncio.sleep(0.05)
-            self.flip_field(record, field)
+            if record.SerializeToString() in self._path.read_bytes():  # A pause risks an election.
+                self.flip_field(record, field)
+                # etcd 3.4 keeps a batch's first record in memory until the next write or commit.
+                if await self.read_record(key) == record:
+                    await self.commit_database()
         return record
 
 
