@@ -29,6 +29,7 @@ from tests.support.etcd import (
 )
 from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import (
+    ignore_anomalies_and_slow_quorums,
     refuse_hard_links,
     report_full_disk,
     set_maximum_check_age,
@@ -102,7 +103,9 @@ async def test_voter_that_is_ready_after_a_copy_serves_without_the_third(tmp_pat
             assert await read_value(client, KEY) == b"acknowledged"
 
 
-def test_voter_is_not_ready_without_a_recent_check_of_its_member(tmp_path):
+def test_voter_is_not_ready_without_a_recent_check_of_its_member(tmp_path, monkeypatch):
+    # Either state can hide the expected reason until the watchdog kills the paused member.
+    inject_patch(monkeypatch, tmp_path, ignore_anomalies_and_slow_quorums)
     with create_local_cluster(tmp_path) as cluster:
         with pause_process(cluster.nodes["node2"], "member"):
             wait_for_reason(cluster, "node2", "has not been checked recently")
@@ -121,7 +124,7 @@ def test_voter_is_not_ready_with_a_copy_after_a_short_pause(tmp_path, monkeypatc
             # The database is no longer the verified file, as after etcd has installed a copy.
             (node.data_directory / "etcd" / _VERIFIED_LINK_NAME).unlink()
             with suppress(TimeoutError):
-                cluster.wait_until_ready()
+                cluster.wait_until_ready(names=[node.name])
                 pytest.fail("the voter is ready")
 
 

@@ -174,6 +174,11 @@ def ignore_anomalies():
     SampleWindow.find_anomaly = lambda *_: None
 
 
+def ignore_anomalies_and_slow_quorums():
+    ignore_anomalies()
+    runtime.Node.is_quorum_slow = lambda _: False
+
+
 def report_etcd_version(text):
     """Take the installed etcd for a supported one of that version."""
     version = versions.parse_version(text)
