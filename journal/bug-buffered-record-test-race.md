@@ -14,5 +14,5 @@ killed the paused member service, whose successor rightly refused to start etcd 
 instead of every 50 ms, because each pause can cause an election. Tests that need a copy of the damaged leader make it the leader
 again after the flip. No assertion or timeout has changed, and the product is unchanged.
 
-**Test.** With the record rewritten after a commit and after the last renewal, that test failed with CI's traceback in 3 of 3 runs
-before the fix, and passed in 3 of 3 after it.
+**Test.** With the record rewritten after a commit and after the last renewal, that test failed in 3 of 3 runs before the fix, each
+time after the watchdog's kill and once with CI's traceback. It passed in 3 of 3 runs after the fix.
