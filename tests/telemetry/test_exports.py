@@ -783,14 +783,12 @@ def test_types_below_a_commented_header_stay_a_comment(read_lines):
     assert_has_loads(read_lines(header, [types, *rows[:30], header, types, *rows[30:]]))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-undetected-series.md")
 def test_two_series_without_a_key_are_refused(read_lines):
     lines = [f"{START_TIME + 300 * row + 2},1" for row in range(60)]
     with pytest.raises(InputError):
         read_lines("time,load", sorted([*format_rows("{time},{load}"), *lines]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle weekend has the same gaps")
 def test_counter_has_values_on_the_day_after_a_return_to_a_longer_interval(read_lines):
     gaps = np.repeat([300, 60, 300], [576, 1_440, 288])
     lines = [f"{START_TIME + time},{10 * time}" for time in gaps.cumsum()]
@@ -805,9 +803,6 @@ def test_comment_between_rows_may_describe_the_columns(read_lines):
     assert_has_loads(read_lines("timestamp,load,clients", lines))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-two-nightly-intervals.md"
-)
 def test_logger_that_slows_down_twice_each_night_keeps_its_interval(read_lines):
     gaps = np.tile(np.repeat([300, 600, 1_800], [144, 24, 16]), 7)
     lines = [f"{START_TIME + time},{time % 7}" for time in gaps.cumsum()]

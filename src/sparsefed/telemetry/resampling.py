@@ -16,6 +16,7 @@ from sparsefed.telemetry.file_versions import (
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
+from sparsefed.telemetry.series import has_series_in_clusters
 from sparsefed.telemetry.tables import find_column
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -25,6 +26,7 @@ _MAXIMUM_ROWS_PER_SAMPLE = 100
 _ALWAYS_ACCEPTED_ROW_COUNT = 100_000
 _MINIMUM_CONFIRMING_ROW_COUNT = 12
 _MAXIMUM_IDLE_SECONDS = 4 * SECONDS_PER_DAY  # A long weekend.
+_IDLE_GAP_RANK = 6  # The few longer gaps of an idle period can have missing rows.
 _PASS_TOLERANCE_SECONDS = 900
 _MAXIMUM_KEPT_COPY_COUNT = 500  # A few equal rows can be the start of a second series.
 
@@ -71,7 +73,7 @@ class TelemetryFile(Diagnostics):
         self.row_count = len(samples)
         known_interval = known_interval or self._misdated_interval
         if interval or known_interval or len(all_samples) > 1:
-            reference = _select_reference_samples(samples if len(samples) > 1 else all_samples)
+            reference = samples if len(samples) > 1 else all_samples
             interval = interval or self._estimate_interval(reference, known_interval)
             samples = _select_last_seconds(samples, interval * (row_limit - 1))
             is_usable = not _describe_oversized_grid(samples, interval)
@@ -238,10 +240,15 @@ class TelemetryFile(Diagnostics):
             is_copy &= is_same_run | ~np.isin(runs[later], runs[later[~is_copy & ~is_same_run]])
         return np.delete(samples, later[is_copy])
 
-    def _estimate_interval(self, samples: Samples, known_interval: float | None) -> float:
+    def _estimate_interval(self, all_samples: Samples, known_interval: float | None) -> float:
+        samples = _select_reference_samples(all_samples)
         times = samples["time"]
         interval = time_grid.estimate_interval(times) if len(times) > 1 else 0.0
         if known_interval and not time_grid.is_confirmed(times, interval):
+            return known_interval
+        if cluster_interval := self._find_cluster_interval(all_samples, times, interval):
+            return cluster_interval
+        if known_interval and time_grid.are_first_clusters(times, interval, known_interval):
             return known_interval
         if runs := time_grid.find_longer_intervals(times, interval):
             first, last = runs[-1]
@@ -251,7 +258,8 @@ class TelemetryFile(Diagnostics):
                 f"interval is {other_interval:g} s instead of {interval:g} s."
             )
             # If an earlier run has ended, the device only logs less often while it is idle.
-            is_lasting = len(runs) == 1 or times[last] - times[first] > _MAXIMUM_IDLE_SECONDS
+            has_idle_run = len(runs) > 1 or _repeats_idle_run(times, first, interval)
+            is_lasting = not has_idle_run or times[last] - times[first] > _MAXIMUM_IDLE_SECONDS
             if is_lasting and last == len(times) - 1:
                 times, interval = times[first:], other_interval
             self.notes.add(f"{note} All rows are read at {interval:g} s (interval_seconds).")
@@ -276,6 +284,34 @@ class TelemetryFile(Diagnostics):
             )
         return interval
 
+    def _find_cluster_interval(
+        self, samples: Samples, times: NDArray[np.float64], interval: float
+    ) -> float | None:
+        """Return the interval of the clusters in `times`, and report several series in them."""
+        if not (clusters := time_grid.find_regular_clusters(times, interval)):
+            return None
+        interval, starts = clusters
+        rows = samples["time"].searchsorted(times)
+        counter_indices = {
+            find_column(self._columns, name) for name in self._options.counter_columns
+        }
+        for index, column in enumerate(samples["values"].T):
+            if has_series_in_clusters(column[rows], starts, index in counter_indices):
+                self.report_fault(
+                    f"the rows come in clusters every {interval:g} s, in which "
+                    f"{self._columns[index]} has several series; split the file, select one with "
+                    f"row_filter, or set interval_seconds to {interval:g} to average them",
+                    FileFault.AMBIGUOUS,
+                )
+                return interval
+        if not time_grid.are_clusters_compact(times, starts, interval):
+            return None
+        self.notes.add(
+            f"The rows come in clusters every {interval:g} s, and each cluster is averaged "
+            "(interval_seconds). If they belong to several series, set row_filter."
+        )
+        return interval
+
     def _build_telemetry(self, samples: Samples, interval: float) -> Telemetry:
         """Move each of the sorted `samples` to the nearest grid row, and average them there."""
         columns, options = self._columns, self._options
@@ -296,6 +332,7 @@ class TelemetryFile(Diagnostics):
                 increases = counters.compute_increases(times, values, is_restart[is_observed])
                 # A logger that drifts skips a grid row without missing a sample.
                 is_adjacent = (np.diff(rows) <= 1) | (np.diff(times) < 1.5 * interval)
+                is_adjacent |= time_grid.mark_slow_gaps(times, interval)
                 # Across a step of the clock, the increase includes that of the removed rows.
                 is_adjacent &= np.diff(np.cumsum(~samples["has_predecessor"])[is_observed]) == 0
                 doubled = counters.find_doubled_increases(times, increases, self._repeated_times)
@@ -324,6 +361,22 @@ class TelemetryFile(Diagnostics):
             self.report_fault(message, FileFault.COUNTER)
         else:
             self.notes.add(f"The column {cause} but is read unchanged (counter_columns).")
+
+
+def _repeats_idle_run(times: NDArray[np.float64], first: int, interval: float) -> bool:
+    """Return whether `times[first:]` can be part of an idle period like one that has ended.
+
+    A logger may slow down in several steps. Only its last step can outlast the earlier period.
+    """
+    if np.sum(np.diff(times) <= 1.5 * interval) * interval < SECONDS_PER_HOUR:
+        return False  # Only a few events have `interval`, and no active period.
+    final_interval = time_grid.estimate_interval(times[first:])
+    for start, end in time_grid.find_slow_runs(times, interval):
+        if end < first and (seconds := times[end] - times[start]) <= _MAXIMUM_IDLE_SECONDS:
+            idle_interval = np.sort(np.diff(times[start : end + 1]))[-_IDLE_GAP_RANK]
+            if times[-1] - times[first] <= seconds or final_interval >= 0.8 * idle_interval:
+                return True
+    return False
 
 
 def _remove_rows(samples: Samples, is_removed: NDArray[np.bool_]) -> Samples:

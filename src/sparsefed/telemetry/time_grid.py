@@ -10,6 +10,10 @@ _CONFIRMING_GAP_COUNT = 12
 _GAP_TOLERANCE = 0.25  # In intervals.
 _STEADY_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.05, 1.15
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
+_MINIMUM_CLUSTER_COUNT = 6
+_MAXIMUM_CLUSTER_GAP_SECONDS, _MAXIMUM_CLUSTER_INTERVAL_SECONDS = 30, 3600
+_CLUSTER_GAP_RATIO = 4
+_CLUSTER_TOLERANCE = 0.1  # In intervals.
 
 _Times = NDArray[np.float64]
 
@@ -46,11 +50,8 @@ def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int
     """
     gaps = np.diff(times)
     is_short = gaps <= 1.5 * interval
-    triples = np.flatnonzero(is_short[:-2] & is_short[1:-1] & is_short[2:])
-    firsts, lasts = np.append(0, triples + 3), np.append(triples, len(gaps))
-    is_long = lasts - firsts >= _CONFIRMING_GAP_COUNT
     runs = []
-    for first, last in zip(firsts[is_long].tolist(), lasts[is_long].tolist(), strict=True):
+    for first, last in _find_sparse_runs(is_short):
         ratios = gaps[first:last] / estimate_interval(times[first : last + 1])
         is_single = (np.abs(ratios - 1) <= _GAP_TOLERANCE) & ~is_short[first:last]
         if is_single.sum() >= max(_CONFIRMING_GAP_COUNT, 0.75 * len(ratios)):
@@ -64,6 +65,42 @@ def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int
             if scores.max() >= _CONFIRMING_GAP_COUNT:
                 runs.append((last - 1 - int(scores.argmax()), last))
     return runs
+
+
+def find_slow_runs(times: _Times, interval: float) -> list[tuple[int, int]]:
+    """Like `find_longer_intervals`, but return whole runs, with any number of longer intervals."""
+    gaps = np.diff(times)
+    runs = []
+    for first, last in _find_sparse_runs(gaps <= 1.5 * interval):
+        # Randomly missing rows seldom give the same long gap twice in succession.
+        is_repeated = _mark_repeated_gaps(gaps[first:last], interval)
+        scores = np.append(0, np.where(is_repeated, 1, -1).cumsum())
+        if (scores - np.minimum.accumulate(scores)).max() >= _CONFIRMING_GAP_COUNT - 1:
+            runs.append((first, last))
+    return runs
+
+
+def mark_slow_gaps(times: _Times, interval: float) -> NDArray[np.bool_]:
+    """Return which gaps between `times` are a longer interval of the logger, and not an outage."""
+    is_slow = np.zeros_like(times[1:], np.bool_)
+    for first, last in find_slow_runs(times, interval):
+        is_repeated = _mark_repeated_gaps(np.diff(times[first : last + 1]), interval)
+        triples = first + np.flatnonzero(is_repeated[:-1] & is_repeated[1:])
+        is_slow[triples] = is_slow[triples + 1] = is_slow[triples + 2] = True
+    return is_slow
+
+
+def _find_sparse_runs(is_short: NDArray[np.bool_]) -> list[tuple[int, int]]:
+    """Return the bounds of each long run of gaps without three consecutive short ones."""
+    triples = np.flatnonzero(is_short[:-2] & is_short[1:-1] & is_short[2:])
+    firsts, lasts = np.append(0, triples + 3), np.append(triples, len(is_short))
+    is_long = lasts - firsts >= _CONFIRMING_GAP_COUNT
+    return list(zip(firsts[is_long].tolist(), lasts[is_long].tolist(), strict=True))
+
+
+def _mark_repeated_gaps(gaps: _Times, interval: float) -> NDArray[np.bool_]:
+    """Return which of `gaps[1:]` are longer than `interval` and match their predecessor."""
+    return (gaps[1:] > 1.5 * interval) & (np.abs(np.diff(gaps)) <= _GAP_TOLERANCE * gaps[1:])
 
 
 def find_small_interval_change(times: _Times, interval: float) -> tuple[float, int] | None:
@@ -88,6 +125,55 @@ def find_small_interval_change(times: _Times, interval: float) -> tuple[float, i
     return (
         None if estimate_interval(times[start:]) == earlier_interval else (earlier_interval, start)
     )
+
+
+def find_regular_clusters(times: _Times, interval: float) -> tuple[float, NDArray[np.intp]] | None:
+    """Return the interval at which clusters of `times` recur, if any, and their first indices.
+
+    `interval` is the estimate for all `times`, which such a file has only within its clusters.
+    """
+    if interval > _MAXIMUM_CLUSTER_GAP_SECONDS:
+        return None
+    gaps = np.diff(times)
+    is_long = gaps > _CLUSTER_GAP_RATIO * interval
+    if is_long.sum() < _MINIMUM_CLUSTER_COUNT:
+        return None
+    is_long &= gaps > np.quantile(gaps[is_long], 0.9, method="lower") / _CLUSTER_GAP_RATIO
+    starts = np.append(0, np.flatnonzero(is_long) + 1)
+    sizes = np.diff(starts, append=len(times))
+    if np.sum(sizes > 1) < _MINIMUM_CLUSTER_COUNT:
+        return None
+    cluster_interval = estimate_interval(times[starts])
+    steps = np.diff(times[starts]) / cluster_interval
+    is_on_grid = np.abs(steps - steps.round().clip(min=1)) <= _CLUSTER_TOLERANCE
+    # A cluster that outlasts the interval is a period with a shorter one.
+    is_continuous = times[starts + sizes - 1] - times[starts] >= cluster_interval
+    is_single = is_on_grid & (steps < 1.5)
+    if not (
+        cluster_interval <= _MAXIMUM_CLUSTER_INTERVAL_SECONDS
+        and is_on_grid.mean() >= 0.75
+        and is_single.sum() >= max(_MINIMUM_CLUSTER_COUNT, len(steps) / 2)
+        and sizes[is_continuous].sum() < 0.1 * len(times)
+        # A few outages can be regular by chance.
+        and (len(steps) >= _CONFIRMING_GAP_COUNT or np.ptp(sizes[1:-1]) == 0)
+    ):
+        return None
+    # Stray rows bias the first estimate.
+    return estimate_interval(np.diff(times[starts])[is_single].cumsum()), starts
+
+
+def are_first_clusters(times: _Times, interval: float, cluster_interval: float) -> bool:
+    """Return whether `times` can be clusters at `cluster_interval`, but too few to confirm it."""
+    if interval > _MAXIMUM_CLUSTER_GAP_SECONDS:
+        return False
+    rows = (times - times[0]) / cluster_interval
+    return bool(rows[-1] < _CONFIRMING_GAP_COUNT and np.abs(rows - rows.round()).max() <= 0.3)
+
+
+def are_clusters_compact(times: _Times, starts: NDArray[np.intp], interval: float) -> bool:
+    """Return whether the clusters that begin at the indices `starts` fit in one grid row each."""
+    durations = times[np.append(starts[1:], len(times)) - 1] - times[starts]
+    return bool(np.mean(durations[durations > 0] <= interval / 3) >= 0.9)
 
 
 def is_regular(times: _Times, interval: float) -> bool:
