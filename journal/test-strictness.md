@@ -43,6 +43,7 @@ A model logged both sides of each inequality in two runs on busy cores, and repe
 | `test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected` | A partition can make a node slow one sample before it is isolated, and a slow node resets its connections. With that order forced, 3 of 3 runs failed | No node becomes slow in this test. A second test forces the other order |
 | `test_every_device_trains_again_and_no_update_is_applied_twice` | A device returns 0.06 to 0.3 s after the deadline, and waits again if the leader has not sealed the round yet. With a seal 0.6 s late, 3 of 3 runs failed | The same bound. The gateway decides the check-in after a wait early in an open round, and each wait must name the first half of the next round |
 | `test_tie_is_logged_if_the_common_revision_is_compacted` | An election can drop one of the 2,000 writes that prepare the tie. With etcd's leader paused for 5 s, 2 of 6 runs failed | It retries those writes. The assertions are the same |
+| `test_third_voter_returns_and_refutes_a_copy` | The source's sixth snapshot was at entries 6,063 to 6,193, and the third voter is killed at about 6,245. A later one could give that voter [a copy too](bug-source-and-copy-confirm-a-read.md). With forced snapshots of both other voters, 4 of 4 runs failed, but with only the source's, none of 8 | The restarted source takes no snapshot. The assertions are the same |
 
 ## Tests that follow a new refusal
 

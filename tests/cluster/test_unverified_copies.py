@@ -35,6 +35,7 @@ from tests.support.patches.node_patches import (
     set_maximum_check_age,
     set_snapshot_interval,
     skip_record_checks_and_compactions,
+    skip_record_checks_and_snapshots,
 )
 from tests.support.polling import TIMEOUT_SECONDS
 
@@ -49,8 +50,14 @@ def resume_without_third_voter(cluster):
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 async def test_third_voter_returns_and_refutes_a_copy(tmp_path, monkeypatch, fault):
+    def damage_source(source):
+        hide_deletion(source)
+        # If its next snapshot fell into the downtime of node1, that voter could get a copy too.
+        (directory := tmp_path / "restart").mkdir()
+        inject_patch(monkeypatch, directory, skip_record_checks_and_snapshots)
+
     inject_patch(monkeypatch, tmp_path, skip_record_checks_and_compactions)
-    async with copy_database(tmp_path, hide_deletion) as cluster, connect_etcd(cluster) as client:
+    async with copy_database(tmp_path, damage_source) as cluster, connect_etcd(cluster) as client:
         node = cluster.nodes["node1"]
         getattr(node, fault)()
         resume_without_third_voter(cluster)

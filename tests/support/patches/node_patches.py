@@ -151,6 +151,12 @@ def skip_record_checks_and_compactions():
     compaction._RETENTION_SECONDS = 3600.0
 
 
+def skip_record_checks_and_snapshots():
+    """Also keep the log entries that a stopped voter lacks, so that it needs no copy."""
+    skip_record_checks_and_compactions()
+    set_snapshot_interval(100_000)
+
+
 def refuse_hard_links():
     def raise_error(*_):
         raise PermissionError
