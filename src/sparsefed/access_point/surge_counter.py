@@ -98,10 +98,11 @@ class SurgeCounter:
         for line in forecasts:
             time = datetime.fromisoformat(line.origin_timestamp).timestamp()
             outputs[time] = line.surge, (line.forecast, line.regression_forecast)
-        is_repeated = self._is_starting and not has_new_rows
-        if is_repeated and max(outputs) < min(self._pending_outputs, default=-math.inf):
-            outputs = {}  # The file has lost its newest rows, and its last one is counted.
-        self._is_starting = False
+        pending_time = min(self._pending_outputs, default=-math.inf)
+        if self._is_starting and (not has_new_rows or max(outputs) >= pending_time):
+            # The file lacked its newest rows at the start. Those before `pending_time` are counted.
+            outputs = {time: output for time, output in outputs.items() if time >= pending_time}
+        self._is_starting &= not outputs
         self.record_outputs(telemetry, outputs)
 
     def record_outputs(self, telemetry: Telemetry, outputs: dict[float, Outputs]) -> None:

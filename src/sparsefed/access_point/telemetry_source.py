@@ -66,7 +66,7 @@ class TelemetrySource:
         self._follower = TelemetryFollower(
             path, columns, read_options, HISTORY_ROW_COUNT, host.get_uptime, known_time
         )
-        self._host = host
+        self._host, self._start_uptime = host, host.get_uptime()
         self.freshness = FreshnessMonitor(host)
         self.current_row = CurrentRowTracker(storage)
         self._follower.known_interval = self._history.estimate_interval()
@@ -147,7 +147,27 @@ class TelemetrySource:
             changes = rows.values[indices[is_inside]] - earlier.values[earlier_indices[is_inside]]
             is_new[is_inside] |= (np.abs(changes) > 0).any(axis=1)
             is_new |= (indices == rows.row_count - 1) & (earlier_indices != earlier.row_count - 1)
+        is_new &= times >= self._compute_minimum_new_time(rows)
         self._new_times = np.append(self._new_times, times[is_new])
+
+    def _compute_minimum_new_time(self, rows: Telemetry) -> float:
+        """Return the timestamp before which `rows` are an export of the time before the start.
+
+        The history cannot show which of those were forecast: a kill loses its last hour.
+        """
+        earlier, tolerance = self._recent_rows, rows.interval_seconds / 2
+        if earlier.row_count:
+            # Without a backward clock step, only an export grows before its first row.
+            is_step = self._follower.last_written_time < earlier.start_time - tolerance
+            is_step |= rows.end_time < earlier.end_time - tolerance
+            # The second row of a file looks newest first after such a step.
+            is_step |= len(self._follower.new_times) == 1
+            return -np.inf if is_step else earlier.start_time - tolerance
+        if not self._history.is_repeated_by(rows):
+            return -np.inf
+        # The device's clock may still be unset.
+        current_time = max(self._host.get_wall_time(), rows.end_time)
+        return current_time - (self._host.get_uptime() - self._start_uptime)
 
     def _save_departing_rows(self, rows: Telemetry) -> None:
         """After a step back or a long step ahead, the follower may drop the earlier rows."""

@@ -27,6 +27,7 @@ REWRITE_TIMEOUT_SECONDS = 30
 _MINIMUM_KEPT_ROW_COUNT = 10_000
 _DISCARD_INTERVAL_ROW_COUNT = 5_000
 _MINIMUM_EXPORT_GAP_ROW_COUNT = 12
+_MAXIMUM_LOGGED_ROW_COUNT = 12  # More rows in a new file's first poll are likely an export.
 _SHORT_INTERVAL_SECONDS = 600
 _MAXIMUM_WRITE_DELAY_SECONDS = 3 * SECONDS_PER_HOUR  # Above it, the rows can be a recording.
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS)
@@ -192,17 +193,29 @@ class TelemetryFollower:
         return self._modification_time if is_short else math.nan
 
     def _is_incomplete_rewrite(self, file: TelemetryFile) -> bool:
-        """Return whether `file` repeats known rows, and ends before the newest of them."""
+        """Return whether `file` repeats known or expired rows, and ends before the newest one."""
         rows = file.telemetry
         minimum_end_time = self.known_time - rows.interval_seconds / 2
         if not rows.row_count or rows.end_time >= minimum_end_time:
             return False
         if self._telemetry.row_count:
-            return self._parser.rewritten_file_index == self._parser.file_index
+            has_copies = self._parser.rewritten_file_index == self._parser.file_index
+            return has_copies or self._has_only_expired_rows(self._telemetry.interval_seconds)
         if abs(time.time() - self._modification_time) > REWRITE_TIMEOUT_SECONDS:
             return False  # Nothing is writing the file. A power loss can have removed its end.
         has_newest_row = self._parser.merge_batches()["time"].max() >= minimum_end_time
-        return not (has_newest_row or file.faults) and self.repeats_known_rows(rows)
+        if has_newest_row or file.faults:
+            return False
+        return self.repeats_known_rows(rows) or self._has_only_expired_rows(rows.interval_seconds)
+
+    def _has_only_expired_rows(self, interval: float) -> bool:
+        """Return whether the last file is an export that has too few kept rows for a comparison."""
+        samples = self._parser.merge_batches()
+        is_last_file = samples["file_index"] == self._parser.file_index
+        end_time = samples["time"].max(initial=-math.inf, where=is_last_file)
+        kept_seconds = min(FOLLOWED_SECONDS, self._row_limit * interval)
+        maximum_time = self.known_time - kept_seconds + _MAXIMUM_LOGGED_ROW_COUNT * interval
+        return bool(is_last_file.sum() > _MAXIMUM_LOGGED_ROW_COUNT and end_time < maximum_time)
 
     def _continue_rewrite_timer(self) -> bool:
         """Start or continue to wait for the rest of the file. Return False once that has ended.
