@@ -1,0 +1,36 @@
+"""A revocation in a restored cluster, which lacks the replacements of a newer backup."""
+
+import pytest
+
+from tests.credentials.test_revocations import (
+    KEY,
+    SPARE_KEY,
+    list_valid_devices,
+    provision_unit,
+    replace_unit,
+    restore_backup,
+)
+from tests.support.operated_cluster import run_operated_cluster
+
+KNOWN_ISSUE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-revocation-between-restores.md"
+)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_operated_cluster(tmp_path / "cluster") as cluster:
+        provision_unit(cluster, "a", KEY)
+        cluster.read_output("backup", "--output", tmp_path / "older")
+        replace_unit(cluster, "a", SPARE_KEY)
+        cluster.read_output("backup", "--output", tmp_path / "newer")
+        restore_backup(cluster, tmp_path / "older")
+        cluster.read_output("revoke", "--device=a")
+        yield cluster
+
+
+@pytest.mark.parametrize("options", [pytest.param([], marks=KNOWN_ISSUE), ["--revoke=a"]])
+def test_revoked_device_stays_revoked_in_a_newer_backup(cluster, tmp_path, options):
+    restore_backup(cluster, tmp_path / "newer", *options)
+
+    assert list_valid_devices(cluster) == {}
