@@ -3,6 +3,7 @@
 import shutil
 from contextlib import aclosing
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -10,12 +11,15 @@ from msgspec.structs import replace
 
 from sparsefed.cli.operations import rotate
 from sparsefed.cluster.config.cluster_config import PeerService, load_config
+from sparsefed.cluster.etcd.administration import lock_current_config
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.cluster.rotation import shared_secrets
 from sparsefed.cluster.rotation.certificates import rotate_certificates
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.storage.etcd_store import EtcdStore
 from tests.support.etcd import wait_for_reason
+from tests.support.operated_cluster import run_operated_cluster
 from tests.support.peer_requests import is_answered
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 from tests.support.simulations import run_sparsefed
@@ -133,3 +137,38 @@ def test_repeated_rotation_repairs_a_node_that_has_lost_the_new_authority(tmp_pa
         cluster.cluster.wait_until_ready()
 
         assert "node3 trusts only the new" in cluster.read_output("rotate", "certificates")
+
+
+def test_deferred_rotation_of_a_removal_needs_no_file_of_the_node(cluster):
+    removal, old_token = ("cluster", "remove-node", "node3"), cluster.config.load_operator_token()
+    shutil.rmtree(cluster.config.get_identity_path("node3", "peer").parent)
+    cluster.read_output(*removal, "--keep-credentials")
+
+    assert "already removed" not in cluster.read_output(*removal)
+
+    cluster.config = load_config(cluster.config.directory)
+    assert cluster.list_statuses(old_token) == [401] * 3
+    assert "already removed" in cluster.read_output(*removal)
+
+
+def test_removal_continues_after_an_interruption_of_its_token_rotation(cluster, monkeypatch):
+    removal, old_secret = ("cluster", "remove-node", "node3"), cluster.config.load_secret()
+    for path in cluster.config.directory.glob("nodes/node3/*.pem"):
+        path.unlink()
+    with monkeypatch.context() as patch:
+        patch.setattr(shared_secrets, "write_output", Mock(side_effect=TimeoutError("interrupted")))
+        assert "interrupted" in cluster.read_error(*removal)
+
+    cluster.read_output(*removal)
+
+    cluster.config = load_config(cluster.config.directory)
+    assert cluster.config.load_secret() != old_secret
+    assert cluster.list_statuses(cluster.config.load_operator_token()) == [200] * 3
+
+
+def test_token_that_the_cluster_has_not_accepted_is_not_saved(tmp_path):
+    with run_operated_cluster(tmp_path) as cluster:
+        token = cluster.config.load_operator_token()
+        (cluster.config.directory / "operator.token.next").write_text("0" * 64)
+        with lock_current_config(cluster.config.directory, print) as config:
+            assert config.load_operator_token() == token

@@ -4,10 +4,12 @@ import asyncio
 import dataclasses
 import shutil
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from sparsefed.cli.main import main
+from sparsefed.cli.operations import restore
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
@@ -560,3 +562,19 @@ def test_device_that_a_second_restore_has_named_is_revoked_in_a_newer_backup(clu
     restore_backup(cluster, second_path)
 
     assert list_valid_devices(cluster) == {}
+
+
+def test_repeated_restore_saves_the_revocations_of_the_interrupted_one(cluster, tmp_path):
+    cluster.enroll([("a", "Oslo", 128), ("b", "Oslo", 128)])
+    cluster.read_output("backup", "--output", path := tmp_path / "backup")
+    own = shutil.copytree(
+        cluster.config.directory, tmp_path / "own", ignore=shutil.ignore_patterns("data")
+    )
+    lose_all_disks(cluster)
+    command = ["restore", str(path), "--revoke=a", f"--config={own}"]
+    with patch.object(restore, "save_revocations", side_effect=TimeoutError("interrupted")):
+        assert main(command) == 1
+
+    assert main(command) == 0
+
+    assert {item.device_id for item in decode_pages(load_pages(load_config(own)))} == {"a"}

@@ -42,7 +42,7 @@ from sparsefed.cluster.etcd.administration import (
     start_without_voters,
 )
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import create_directory, write_atomically
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 
 _DEFAULT_NODE_COUNT = 3
@@ -51,6 +51,8 @@ _MAXIMUM_GATEWAY_COUNT = 4
 _POLL_SECONDS = 0.2
 # The name and ports that an unfinished `add-node` without an argument has chosen.
 _PENDING_NODE_FILE_NAME = "pending_node.json"
+# Replaces a removed node's certificates once its credentials are rotated.
+_ROTATED_FILE_NAME = "rotated"
 _RECOVERY_RISK = (
     "Without the missing voters' logs, the others cannot prove that their own disks are current. "
     "If one of them has an old or replaced disk, acknowledged updates and published versions may "
@@ -200,6 +202,8 @@ def _add_node(arguments: argparse.Namespace) -> None:
         node = _select_new_node(config, arguments)
         if arguments.node is None:
             write_atomically(pending_path, [msgspec.json.encode(node)])
+        identity_path = config.get_identity_path(node.name, "peer")
+        identity_path.with_name(_ROTATED_FILE_NAME).unlink(missing_ok=True)
         try:
             add_node(config, node)
         except InputError:
@@ -233,14 +237,16 @@ def _remove_node(arguments: argparse.Namespace) -> None:
     """Remove a node once the others hold its data, and rotate its credentials."""
     name = arguments.name
     with lock_current_config(arguments.config, print_progress) as config:
-        # The node's certificates are deleted last, so a repeated command knows what is left to do.
         identity_directory = config.get_identity_path(name, "peer").parent
-        if all(node.name != name for node in config.nodes):
-            if identity_directory not in config.directory.glob("nodes/*"):
-                config.get_node(name)
-            if not any(identity_directory.glob("*.pem")):
-                print(f"{name} is already removed, and its credentials are rotated.")
-                return
+        rotated_path = identity_directory / _ROTATED_FILE_NAME
+        if any(node.name == name for node in config.nodes):
+            create_directory(identity_directory)  # It tells a repeated command that `name` existed.
+            rotated_path.unlink(missing_ok=True)
+        elif identity_directory not in config.directory.glob("nodes/*"):
+            config.get_node(name)
+        elif rotated_path.exists():
+            print(f"{name} is already removed, and its credentials are rotated.")
+            return
         config = remove_node(config, name, arguments.timeout_seconds, print_progress)
         print_progress(f"Removed {name}. If it is running, it stops. Its data is no longer needed.")
         is_rotated = False
@@ -250,6 +256,7 @@ def _remove_node(arguments: argparse.Namespace) -> None:
                 is_rotated = True
                 for path in identity_directory.glob("*.pem"):
                     path.unlink()
+                rotated_path.touch()
         finally:
             if not is_rotated:
                 print(f"The files of {name} stay valid until 'remove-node {name}' rotates them.")

@@ -110,6 +110,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     print(_LOSS_NOTICE)
     # A node before 0.3.1 has neither the route nor the restriction.
     with connect_operator(arguments) as client, suppress(UnknownRouteError):
+        if was_complete:  # The earlier command may have ended before it saved them.
+            save_revocations(arguments, client.list_revocation_pages())
         if client.request("GET", "/v1/restore/restricted-overlap", None, float) > time.time():
             print(_KEYLESS_REFUSAL)
     return 0

@@ -32,6 +32,7 @@ from sparsefed.cluster.node.membership import (
 )
 from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.rotation.certificates import issue_current_certificates, register_authorities
+from sparsefed.cluster.rotation.shared_secrets import recover_operator_token
 from sparsefed.errors import InputError
 from sparsefed.operations.connection import UnknownRouteError
 
@@ -62,6 +63,7 @@ def lock_current_config(
     Raise InputError if the directory's certificates are not the cluster's.
     """
     with lock_config(path, report_progress) as config:
+        recover_operator_token(config)
         register_authorities(config)
         # A single node has no such route.
         with create_operator_client(config) as client, suppress(UnknownRouteError):

@@ -13,6 +13,7 @@ from sparsefed.files import sync_directory, write_with_cleanup
 from sparsefed.operations.access.messages import (
     CLUSTER_SECRET_PATH,
     OPERATOR_TOKEN_PATH,
+    TOKENS_PATH,
     SecretRotation,
 )
 from sparsefed.operations.access.tokens import generate_next_token
@@ -24,7 +25,7 @@ Response = TypeVar("Response")
 
 def rotate_operator_token(config: ClusterConfig) -> str:
     """Return the new token. It is saved first, so that an interrupted call can be repeated."""
-    next_path = config.operator_token_path.with_suffix(".token.next")
+    next_path = _get_next_token_path(config)
     fallback_tokens = []
     # The token of an interrupted call may be in force, and may have leaked since.
     if next_path.exists():
@@ -34,6 +35,17 @@ def rotate_operator_token(config: ClusterConfig) -> str:
     token = generate_next_token(current_token, config.cluster_id)
     write_with_cleanup(next_path, [token.encode()], keeps_owner=True)
     return _install_token(config, next_path, fallback_tokens)
+
+
+def recover_operator_token(config: ClusterConfig) -> None:
+    """Save the token of an interrupted rotation, if the cluster has already accepted it."""
+    if (next_path := _get_next_token_path(config)).exists():
+        try:
+            with create_operator_client(config, token=(token := read_token(next_path))) as client:
+                client.request("GET", TOKENS_PATH, None, object)
+        except InputError:
+            return
+        _save_token(config, token)
 
 
 def rotate_cluster_secret(
@@ -55,10 +67,18 @@ def _install_token(config: ClusterConfig, next_path: Path, fallback_tokens: Sequ
     except InputError:
         next_path.unlink()
         raise
-    write_output(config.operator_token_path, [token.encode()], 0o600, keeps_owner=True)
-    next_path.unlink()
-    sync_directory(config.directory)
+    _save_token(config, token)
     return token
+
+
+def _get_next_token_path(config: ClusterConfig) -> Path:
+    return config.operator_token_path.with_suffix(".token.next")
+
+
+def _save_token(config: ClusterConfig, token: str) -> None:
+    write_output(config.operator_token_path, [token.encode()], 0o600, keeps_owner=True)
+    _get_next_token_path(config).unlink()
+    sync_directory(config.directory)
 
 
 def _send_change(

@@ -47,6 +47,8 @@ STABLE_RUN_SECONDS = 60.0
 # A service that has reached the last delay counts as working only after it has run this long.
 PROBATION_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 10.0
+# A stop record needs a pass over etcd's log, which takes 12 s if it is full of lease renewals.
+MEMBER_STOP_TIMEOUT_SECONDS = 50.0
 # A gateway serves hundreds of contacts a second. More processes only make the batches smaller.
 MAXIMUM_DEFAULT_GATEWAY_COUNT = 2
 # With Python's default of 700, the objects of the requests in progress are traversed many times.
@@ -93,7 +95,7 @@ def supervise_node(node: Node) -> None:
         time.sleep(node.cluster_config.drain_seconds)  # Load balancers see /readyz fail meanwhile.
     finally:
         for stage in reversed(stages):
-            _stop_processes([service.process for service in stage if service.process])
+            _stop_processes(stage)
         device_socket.close()
     logger.info("node_stopped")
     _apply_stop_signal(node)
@@ -157,14 +159,17 @@ def _stop_model_services(stages: list[list[Service]], node: Node) -> None:
     """They then start with the new model. etcd keeps running, because all nodes do this at once."""
     for stage in reversed(stages):
         services = [service for service in stage if service.run is not run_member_service]
-        _stop_processes([service.process for service in services if service.process])
+        _stop_processes(services)
         for service in services:
             service.process, service.crash_count = None, 0
     node.life_cycle.apply_event(Event.MODEL_PROCESSES_STOPPED)
 
 
-def _stop_processes(processes: list[BaseProcess]) -> None:
-    deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+def _stop_processes(services: list[Service]) -> None:
+    processes = [service.process for service in services if service.process]
+    has_member = any(service.run is run_member_service for service in services)
+    timeout_seconds = MEMBER_STOP_TIMEOUT_SECONDS if has_member else STOP_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     for process in processes:
         process.terminate()
     for process in processes:
