@@ -809,7 +809,7 @@ def test_logger_that_slows_down_twice_each_night_keeps_its_interval(read_lines):
     assert read_lines("time,load", lines).interval_seconds == 300
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-two-first-headers.md")
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-two-first-headers.md")
 @pytest.mark.parametrize(
     ("first_header", "header", "template"),
     [

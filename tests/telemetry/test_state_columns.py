@@ -63,6 +63,28 @@ def test_late_clock_after_a_reboot_separates_no_series(path, step_seconds, misda
     assert telemetry.values[-100:].min() >= 43
 
 
+@pytest.mark.parametrize(
+    "state_columns",
+    [
+        ("channel",),
+        pytest.param(
+            (),
+            marks=pytest.mark.xfail(
+                strict=True, raises=InputError, reason="journal/bug-missing-row-in-late-clock.md"
+            ),
+        ),
+    ],
+)
+def test_missing_row_before_a_clock_correction_separates_no_series(path, state_columns):
+    late_lines = format_lines(44, 588 * 300 + 37, 6)
+    del late_lines[2]
+    lines = [*format_lines(36, 0, 600), *late_lines, *format_lines(44, 606 * 300 + 37, 100)]
+    path.write_text(HEADER + "".join(lines))
+    telemetry = read_telemetry(path, ["load"], ReadOptions(state_columns=state_columns))
+    assert telemetry.row_count == 706
+    assert telemetry.values[-100:].min() >= 43
+
+
 @pytest.mark.parametrize(("first_row", "row_count"), [(0, 610), (100, 600), (570, 31), (300, 20)])
 def test_series_that_follow_each_other_in_the_file_are_named(path, first_row, row_count):
     lines = [*format_lines(36, 0, 600), *format_lines(44, first_row * 300 + 2, row_count)]
