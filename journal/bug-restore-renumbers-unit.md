@@ -12,9 +12,6 @@ before the credential. The new enrollment starts at that offset.
 
 **Cost.** One more small state file on such a unit.
 
-**Still open: the residual.** A unit that `replace-device` has revoked and reused under the same ID gets the same response.
-Its old record may have acknowledged the pending update, so keeping the state could apply that update twice. A gateway could tell the
-cases apart by the record of the request's old number, and say so in a new field of `IssuedCredential`. That change of the protocol
-has not been tried. The restore also loses every acknowledged update of such a unit.
+The residual has [its own entry](bug-renumbered-unit-loses-residual.md).
 
-**Tests.** `test_version_increases_if_a_restore_renumbers_a_unit`, and the expected failure after it.
+**Tests.** `test_version_increases_if_a_restore_renumbers_a_unit`, `test_another_id_or_tier_after_a_restore_is_another_enrollment`.

@@ -120,7 +120,7 @@ def test_units_that_enrolled_after_the_backup_continue_after_a_restore(tmp_path)
         cluster.provision_unit(later.directory)
         with pytest.raises(EnrollmentChanged):
             later.train_once()
-        RenewingAgent(later.directory).train_once()
+        later.train_once()
 
         assert send_check_in(load_credential(listed.directory)) == 401
 
@@ -141,16 +141,17 @@ def renumbered_agents(tmp_path_factory):
 
         with pytest.raises(EnrollmentChanged):
             earlier.train_once()
-        later.train_once()
+        later.run_until("saved")
     return earlier, later
 
 
 def test_version_increases_if_a_restore_renumbers_a_unit(renumbered_agents):
     earlier, later = renumbered_agents
-    assert min(later.active_versions) > max(earlier.active_versions) > 0
+    versions = earlier.active_versions + later.active_versions
+    assert versions == sorted(versions)  # It keeps its weights until it joins the new epoch.
+    assert later.active_versions[-1] > max(earlier.active_versions) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as another enrollment")
 def test_update_log_stays_if_a_restore_renumbers_a_unit(renumbered_agents):
     earlier, later = renumbered_agents
     assert min(later.acknowledged_payloads) > max(earlier.acknowledged_payloads)

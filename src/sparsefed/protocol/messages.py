@@ -286,6 +286,9 @@ class IssuedCredential:
     is_first_contact: bool = False
     """For a factory key: the cluster is in epoch 0, and has had no check-in of this device. Any
     state on the device is then of another cluster."""
+    is_renumbered: bool = False
+    """For a factory key: the request had another number, but no other record of `device_id` can
+    hold an update of this unit. Its state is still valid if it already has that ID and `tier`."""
 
 
 def compute_fingerprint(identity: Identity) -> int:

@@ -19,8 +19,11 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.epochs import read_epoch
+from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
+from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
+    EPOCH_KEY,
+    RESTORE_KEY,
     SECRETS_KEY,
     ClusterSecrets,
     DeviceRecord,
@@ -116,14 +119,16 @@ class DeviceCredentials:
             if credential := await self._issue_secret(read, read.record, nonce):
                 return credential
 
-    async def enroll_device(self, request: FactoryEnrollment) -> IssuedCredential:
+    async def enroll_device(self, request: FactoryEnrollment, old_number: int) -> IssuedCredential:
         """Issue a secret that invalidates all earlier ones of the device. Its record continues."""
         digest = compute_factory_key_digest(request.factory_key)
         view = await read_view(self._context)
         if not (holders := await self._context.device_lookup.find_key_holders([digest])):
             _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
         holder = min(holders, key=lambda device: device.record.revoked)
-        epoch = await read_epoch(self._context.metadata)
+        keys = [EPOCH_KEY, RESTORE_KEY, get_device_key(old_number)]
+        epoch_entry, restore_entry, old_entry = await self._context.metadata.read(keys)
+        epoch = decode_epoch(epoch_entry)
         while True:
             read = await self._read_device(holder.number)
             if read.record.nonce_digest == compute_digest(request.nonce):
@@ -136,7 +141,16 @@ class DeviceCredentials:
                 credential = issued
                 break
         is_first_contact = epoch.epoch_id == 0 and read.record.contact is None
-        return dataclasses.replace(credential, is_first_contact=is_first_contact)
+        candidates = [*holders, decode_device(old_entry)] if old_entry else holders
+        is_renumbered = (
+            old_number != read.number
+            # A cluster that was rebuilt without a backup has neither.
+            and (restore_entry is not None or read.record.contact is not None)
+            and not any(_is_earlier_enrollment(device, read) for device in candidates)
+        )
+        return dataclasses.replace(
+            credential, is_first_contact=is_first_contact, is_renumbered=is_renumbered
+        )
 
     async def _read_signer(self, prefix: RequestPrefix) -> _Read:
         read = await self._read_device(prefix.device_number)
@@ -166,6 +180,15 @@ class DeviceCredentials:
         if await self._context.metadata.transact({key: read.revision}, {key: encode_value(record)}):
             return _create_credential(read, record)
         return None
+
+
+def _is_earlier_enrollment(device: StoredDevice, read: _Read) -> bool:
+    """Return whether `device` may have acknowledged an update that the unit of `read` still has."""
+    return (
+        device.number != read.number
+        and device.record.device_id == read.record.device_id
+        and device.record.factory_key_digest in (None, read.record.factory_key_digest)
+    )
 
 
 def _decode_signed_message(

@@ -182,7 +182,7 @@ class Gateway:
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message.nonce)
             else:
-                issued = await self._credentials.enroll_device(message)
+                issued = await self._credentials.enroll_device(message, signed.prefix.device_number)
         if has_retired_authority:
             issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
         return _Response("credential_issued", [encode_record(issued)])

@@ -115,6 +115,8 @@ class IssuedEnrollment(NamedTuple):
     credential: Credential
     is_first_contact: bool
     """`IssuedCredential.is_first_contact`."""
+    is_renumbered: bool
+    """`IssuedCredential.is_renumbered`."""
 
 
 def generate_nonce() -> bytes:
@@ -141,8 +143,8 @@ def request_credential(
     fields["authority_certificate"] = (
         issued.authority_certificate or credential.authority_certificate
     )
-    is_first_contact = fields.pop("is_first_contact")
-    return IssuedEnrollment(dataclasses.replace(credential, **fields), is_first_contact)
+    flags = fields.pop("is_first_contact"), fields.pop("is_renumbered")
+    return IssuedEnrollment(dataclasses.replace(credential, **fields), *flags)
 
 
 def write_credential(directory: Path, credential: Credential) -> None:

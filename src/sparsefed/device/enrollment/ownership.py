@@ -85,11 +85,17 @@ class _UnitRecord:
 class _SuccessorRecord:
     secret_digest: bytes
     version_offset: int
+    predecessor_digest: bytes = b""
 
 
-def save_successor_offset(storage: StateStorage, secret: bytes, version_offset: int) -> None:
-    """Let the enrollment with `secret` start at `version_offset` when it takes over `storage`."""
-    record = _SuccessorRecord(compute_digest(secret), version_offset)
+def save_successor_offset(
+    storage: StateStorage, secret: bytes, version_offset: int, predecessor_digest: bytes
+) -> None:
+    """Let the enrollment with `secret` start at `version_offset` when it takes over `storage`.
+
+    It keeps the state instead if the secret of the state's owner has `predecessor_digest`.
+    """
+    record = _SuccessorRecord(compute_digest(secret), version_offset, predecessor_digest)
     write_state(storage, _SUCCESSOR_FILE_NAME, record)
 
 
@@ -116,6 +122,13 @@ def discard_foreign_state(
             names = []
         if stored_owner.secret_digest in credential.retired_secret_digests:
             names = []  # The device has missed a rotation.
+        successor = load_record(storage, _SUCCESSOR_FILE_NAME, _SuccessorRecord, observer)
+        version_offset = None
+        if successor and successor.secret_digest == owner.secret_digest:
+            if successor.predecessor_digest == stored_owner.secret_digest:
+                names = []  # Only the device number has changed.
+            else:
+                version_offset = successor.version_offset
         for name in names:
             check_format(storage, name)
         for name in names:
@@ -123,11 +136,10 @@ def discard_foreign_state(
             storage.delete(name)
         if is_in_use and names:  # The next agent deletes what this one's host still writes.
             raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
-        successor = load_record(storage, _SUCCESSOR_FILE_NAME, _SuccessorRecord, observer)
-        if successor and successor.secret_digest == owner.secret_digest:
+        if version_offset is not None:
             epochs = EpochStore(storage, observer)
             epochs.load()
-            epochs.set_version_offset(successor.version_offset)
+            epochs.set_version_offset(version_offset)
     if stored_owner != owner:
         write_state(storage, _OWNER_FILE_NAME, owner)
 

@@ -92,7 +92,7 @@ class CredentialRenewal:
             message = FactoryEnrollment(record.nonce, factory_key)
         else:
             message = SecretExchange(record.nonce, self._file.load_renewal_key())
-        renewed, is_first_contact = request_credential(
+        renewed, is_first_contact, is_renumbered = request_credential(
             credential, message, self._transport, meter, host
         )
         # A cluster that was rebuilt from the same inventory issues the same numbers.
@@ -104,7 +104,11 @@ class CredentialRenewal:
             if not is_first_contact and renewed.device_id == credential.device_id:
                 # A restore may have lost the record. The host must see no lower version then.
                 version_offset = self._agent.model.version + 1
-                save_successor_offset(self._agent.storage, renewed.secret, version_offset)
+                keeps_state = is_renumbered and renewed.tier == credential.tier
+                predecessor_digest = record.owner_digest if keeps_state else b""
+                save_successor_offset(
+                    self._agent.storage, renewed.secret, version_offset, predecessor_digest
+                )
             _install_enrollment(self._directory, renewed)
         self._is_key_registered = False  # A copy of the old secret may have registered its own.
         self._file.save_credential(renewed)

@@ -1,0 +1,190 @@
+"""Which state a provisioned unit keeps when its factory key gives it another device number."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+import sparsefed
+from sparsefed.device.enrollment import exchange
+from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.files import write_atomically
+from sparsefed.protocol.credentials import load_credential
+from tests.support.devices.credential_agents import RenewingAgent
+from tests.support.devices.device_processes import enroll_device
+from tests.support.devices.replacing_agent import LARGER, replace_manifest
+from tests.support.separate_nodes import create_config, run_separate_nodes
+
+FACTORY_KEY = "a" * 32
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_separate_nodes(create_config(tmp_path, node_count=1)) as running_cluster:
+        running_cluster.read_output("backup", "--output", tmp_path / "empty")
+        yield running_cluster
+
+
+@pytest.fixture
+def agent(cluster, tmp_path):
+    """Device 0, with a residual."""
+    cluster.read_output("provision", "--image-directory", directory := tmp_path / "ap")
+    (directory / "factory.key").write_text(FACTORY_KEY)
+    cluster.provision_unit(directory)
+    (trained_agent := RenewingAgent(directory)).train_once()
+    return trained_agent
+
+
+def provision_as_device_1(cluster, tmp_path, device_id="ap", tier=512):
+    cluster.enroll([("device 0", "site", 128)])
+    path = tmp_path / "inventory.csv"
+    path.write_text(f"device_id,site,tier,factory_key\n{device_id},site,{tier},{FACTORY_KEY}")
+    cluster.read_output("provision", "--inventory", path)
+
+
+def reuse_unit(cluster, agent):
+    cluster.read_output("revoke", "--device", "ap")
+    key_path = agent.directory / "factory.key"
+    cluster.read_output("replace-device", "--device", "ap", "--factory-key-file", key_path)
+
+
+def enroll_again(agent, expected_number):
+    with pytest.raises(EnrollmentChanged):
+        agent.run_until("saved")
+    assert load_credential(agent.directory).device_number == expected_number
+
+
+def has_updates(agent):
+    with sparsefed.open_agent(agent.directory) as opened:
+        return bool(opened.updates.pending or opened.updates.read_residual().any())
+
+
+def test_mass_is_conserved_if_each_of_two_restores_renumbers_a_unit(cluster, agent, tmp_path):
+    agent.run_until("answered")
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    with sparsefed.open_agent(agent.directory) as opened:
+        sequence, payload = opened.updates.pending.sequence, opened.updates.read_payload()
+
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path)
+    agent.lose_next_credential()
+    enroll_again(agent, 1)
+    agent.train_once()
+    assert sequence not in agent.acknowledged_payloads
+
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    agent.acknowledged_payloads[sequence] = payload
+    enroll_again(agent, 0)
+    agent.train_once()
+
+
+def test_residual_survives_a_power_loss_at_each_write_of_the_credential(cluster, agent, tmp_path):
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path)
+    failing_names = {"location", "credential.json"}
+
+    def write_or_fail(path, chunks):
+        if path.name in failing_names:
+            failing_names.remove(path.name)
+            raise KeyboardInterrupt
+        write_atomically(path, chunks)
+
+    with mock.patch.object(exchange, "write_atomically", write_or_fail):
+        while failing_names:
+            with contextlib.suppress(KeyboardInterrupt):
+                agent.run_until("saved")
+
+    enroll_again(agent, 1)
+    agent.train_once()
+
+
+def test_renumbered_unit_keeps_no_state_of_an_enrollment_in_between(cluster, agent, tmp_path):
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path)
+    enroll_again(agent, 1)
+    credential = load_credential(agent.directory)
+    (other,) = cluster.enroll([("other", "site", 512)])
+    exchange.write_credential(agent.directory, other.credential)
+    RenewingAgent(agent.directory).train_once()
+
+    exchange.write_credential(agent.directory, credential)
+
+    assert not has_updates(agent)
+
+
+@pytest.mark.parametrize(("device_id", "tier"), [("other", 512), ("ap", 128)])
+def test_another_id_or_tier_after_a_restore_is_another_enrollment(
+    cluster, agent, tmp_path, device_id, tier
+):
+    (history_path := agent.directory / "state" / "history").touch()
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path, device_id, tier)
+
+    enroll_again(agent, 1)
+
+    assert not has_updates(agent)
+    assert history_path.exists() == (device_id == "ap")
+    with sparsefed.open_agent(agent.directory) as opened:
+        assert opened.model.version == (max(agent.active_versions) + 1 if device_id == "ap" else 0)
+
+
+def test_rebuilt_cluster_after_epoch_0_is_another_enrollment(cluster, agent, tmp_path):
+    cluster.cluster.stop()
+    for node in cluster.cluster.nodes.values():
+        node.wipe_disk()
+    cluster.cluster.start()
+    cluster.cluster.wait_until_ready()
+    provision_as_device_1(cluster, tmp_path)
+    replace_manifest(cluster, LARGER, "--allow-below-quorum")
+
+    enroll_again(agent, 1)
+
+    assert not has_updates(agent)
+
+
+def test_update_that_a_revoked_record_with_the_key_holds_is_not_kept(cluster, agent, tmp_path):
+    agent.run_until("answered")
+    cluster.enroll([("device 1", "site", 128)])
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path)
+    enroll_again(agent, 1)  # Its requests no longer name the record with the receipt.
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    reuse_unit(cluster, agent)
+
+    enroll_again(agent, 2)
+
+    assert not has_updates(agent)
+
+
+def test_update_that_a_revoked_record_without_a_key_holds_is_not_kept(cluster, tmp_path):
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    agent = RenewingAgent(enroll_device(cluster, tmp_path / "ap", 512))
+    agent.run_until("answered")
+    (agent.directory / "factory.key").write_text(FACTORY_KEY)
+    reuse_unit(cluster, agent)
+    cluster.run_cli("rotate", "cluster-secret", "--overlap-days=0")
+
+    enroll_again(agent, 1)
+
+    assert not has_updates(agent)
+
+
+class LostResidualError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostResidualError, reason="a revoked record has its key")
+def test_unit_that_was_reused_after_the_backup_keeps_its_new_residual(cluster, agent, tmp_path):
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    reuse_unit(cluster, agent)
+    enroll_again(agent, 1)
+    (agent := RenewingAgent(agent.directory)).train_once()
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    cluster.enroll([("device 1", "site", 128)])
+    reuse_unit(cluster, agent)
+
+    enroll_again(agent, 2)
+
+    if not has_updates(agent):
+        raise LostResidualError
