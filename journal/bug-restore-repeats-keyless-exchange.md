@@ -18,7 +18,8 @@ refuses a device whose first key is from after the backup.
 cluster. Its agent keeps forecasting, and waits at least 15 minutes after each refusal. A gateway of 0.3.0 ignores the field.
 
 **Still open.** A copy that checked in between the backup and the rotation has a valid tag too, and the backup cannot show which key
-was registered last. `test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret` is expected to fail.
+was registered last. `test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret` is expected to fail in that case. A tag
+counts neither if the backup has a factory key of the device nor for a secret that `remove-node` has retired, and those cases pass.
 
 **Tests.** In `tests/credentials/test_renewal_keys.py`: `test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key`
 and the four after it.

@@ -97,21 +97,43 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     assert exchange_secret(device) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup lacks the exchange")
-def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(cluster, agent, tmp_path):
+class RepeatedExchangeError(Exception):
+    """Unlike the exception of `pytest.fail`, no timeout raises it."""
+
+
+LOST_EXCHANGE = pytest.mark.xfail(
+    strict=True, raises=RepeatedExchangeError, reason="the backup lacks the exchange"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_factory_key", "is_exposed"),
+    [pytest.param(False, False, marks=LOST_EXCHANGE), (True, False), (False, True)],
+)
+def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(
+    cluster, agent, tmp_path, has_factory_key, is_exposed
+):
     (copy,) = cluster.enroll([("ap", "Oslo", 512)])
+    if has_factory_key:
+        (agent.directory / "factory.key").write_text("a" * 32)
+        cluster.provision_unit(agent.directory)
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     agent.train_once()  # This key stands for the copy's. The device then registers another.
     file = RenewalFile(DirectoryStorage(agent.directory), copy.credential.secret, Observer())
     copy_key = file.load_renewal_key()
     (agent.directory / "renewal-key").unlink()
     agent.train_once()
-    cluster.run_cli("rotate", "cluster-secret")
+    if is_exposed:
+        rotate_cluster_secret(cluster.config, SecretRotation(bytes(32), 3600, is_exposed=True))
+    else:
+        cluster.run_cli("rotate", "cluster-secret")
     agent.train_once()
 
     cluster.restore_to_empty_disks(tmp_path / "backup")
 
-    assert exchange_secret(copy, copy_key) == 401
+    if (status := exchange_secret(copy, copy_key)) == 200:
+        raise RepeatedExchangeError("the copy got a new secret")
+    assert status == 401
 
 
 def test_restore_says_how_to_admit_a_device_without_a_key(cluster, tmp_path):
