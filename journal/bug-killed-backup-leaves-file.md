@@ -14,8 +14,7 @@ covers a kill between the link and the rename. The copy of a pipe has no name.
 Deleting by the output's name was rejected: the documented name has the date, so it never repeats. `write_atomically` still uses a
 named file, so that the durability of blobs and device state depends on nothing new.
 
-**Not covered.** A kill can leave the temporary copy of a node's small state files, a revocation page or a simulation's result, which
-hold no secret, or of a file in the incomplete directory of `init`.
+`init` and a node's small state files have [their own entry](bug-killed-init-leaves-file.md).
 
 **Cost.** One more `fsync` and one listing of the directory per output. Without `O_TMPFILE`, a backup that is suspended for over an
 hour fails if another command writes to its directory.

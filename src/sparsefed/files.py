@@ -41,11 +41,11 @@ def write_with_cleanup(
     try:
         with os.fdopen(descriptor, "wb") as file:
             _write_content(file, path, chunks, mode, keeps_owner)
-            # linkat ignores `src_dir_fd` here, but without one Python calls link, which would not
-            # follow the symbolic link.
-            os.link(get_descriptor_path(descriptor), temporary_path, src_dir_fd=descriptor)
-            os.fsync(descriptor)  # The link count has changed.
-        temporary_path.replace(path)
+            try:
+                _link_descriptor(descriptor, path)
+            except FileExistsError:  # Only a rename can replace a file.
+                _link_descriptor(descriptor, temporary_path)
+                temporary_path.replace(path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
@@ -55,6 +55,13 @@ def write_with_cleanup(
 def get_descriptor_path(descriptor: int) -> Path:
     """Return a path that opens the file anew, even if it has no name. It exists only with /proc."""
     return Path(f"/proc/self/fd/{descriptor}")
+
+
+def _link_descriptor(descriptor: int, path: Path) -> None:
+    # linkat ignores `src_dir_fd` here, but without one Python calls link, which would not follow
+    # the symbolic link.
+    os.link(get_descriptor_path(descriptor), path, src_dir_fd=descriptor)
+    os.fsync(descriptor)  # The link count has changed.
 
 
 def _open_unnamed_file(directory: Path) -> int | None:
@@ -117,7 +124,12 @@ def _copy_owner(source: Path, descriptor: int) -> None:
 
 def delete_temporary_files(path: Path) -> None:
     """Delete what killed processes left in `write_atomically(path)`."""
-    for temporary_path in path.parent.glob(f".{glob.escape(path.name)}.????????.tmp"):
+    delete_matching_temporary_files(path.parent, glob.escape(path.name))
+
+
+def delete_matching_temporary_files(directory: Path, name_pattern: str) -> None:
+    """Like `delete_temporary_files`, for each path in `directory` that matches `name_pattern`."""
+    for temporary_path in directory.glob(f".{name_pattern}.????????.tmp"):
         temporary_path.unlink(missing_ok=True)
 
 

@@ -28,7 +28,7 @@ from sparsefed.audit.history import append_payload, find_files, read_payload
 from sparsefed.audit.result import AuditResult
 from sparsefed.audit.shard import ShardSummary, audit_shard
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import write_with_cleanup
 from sparsefed.process.worker_pool import open_parallel_map
 
 _MAXIMUM_PART_COUNT = 1_000
@@ -144,7 +144,7 @@ def _write_record(path: Path, payloads: BytesIO, record: _ShardPart | _PartResul
     """Payload paths are not stored, because the file is read on another host."""
     location = append_payload(payloads, msgspec.msgpack.encode(record, enc_hook=lambda _: None))
     trailer = _TRAILER.pack(_FORMAT_VERSION, *msgspec.structs.astuple(location))
-    write_atomically(path, [payloads.getvalue(), trailer], mode=0o644)
+    write_with_cleanup(path, [payloads.getvalue(), trailer], mode=0o644)
 
 
 def _read_record(path: Path, record_type: type[ItemT]) -> ItemT:

@@ -42,7 +42,7 @@ from sparsefed.cluster.etcd.administration import (
     start_without_voters,
 )
 from sparsefed.errors import InputError
-from sparsefed.files import create_directory, write_atomically
+from sparsefed.files import create_directory, write_with_cleanup
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
 
 _DEFAULT_NODE_COUNT = 3
@@ -201,7 +201,7 @@ def _add_node(arguments: argparse.Namespace) -> None:
     with lock_current_config(arguments.config, print_progress) as config:
         node = _select_new_node(config, arguments)
         if arguments.node is None:
-            write_atomically(pending_path, [msgspec.json.encode(node)])
+            write_with_cleanup(pending_path, [msgspec.json.encode(node)])
         identity_path = config.get_identity_path(node.name, "peer")
         identity_path.with_name(_ROTATED_FILE_NAME).unlink(missing_ok=True)
         try:

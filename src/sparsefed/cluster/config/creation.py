@@ -26,7 +26,7 @@ from sparsefed.cluster.rotation.staging import StagedRotation
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.documents import MAXIMUM_JSON_BYTES
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import write_with_cleanup
 from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.credentials import INITIAL_WEIGHTS_FILE_NAME, MANIFEST_FILE_NAME
@@ -72,20 +72,20 @@ def create_cluster(
     revocation_pages = load_pages(credential_source) if credential_source else []
     directory.mkdir(parents=True, exist_ok=True)
     save_pages(config, revocation_pages)
-    write_atomically(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
+    write_with_cleanup(directory / MANIFEST_FILE_NAME, [manifest_content], mode=0o644)
     if initial_weights is not None:
         content = io.BytesIO()
         np.save(content, initial_weights.astype("<f4", copy=False))
-        write_atomically(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
+        write_with_cleanup(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
     if credentials:
         paths = _list_credential_paths(config, generations)
         for path, credential in zip(paths, credentials, strict=True):
             path.parent.mkdir(mode=0o700, exist_ok=True)
             is_public = path.suffix == ".pem" and b"PRIVATE KEY" not in credential
-            write_atomically(path, [credential], mode=0o644 if is_public else 0o600)
+            write_with_cleanup(path, [credential], mode=0o644 if is_public else 0o600)
     else:
-        write_atomically(config.operator_token_path, [secrets.token_hex(32).encode()])
-        write_atomically(config.secret_path, [secrets.token_hex(32).encode()])
+        write_with_cleanup(config.operator_token_path, [secrets.token_hex(32).encode()])
+        write_with_cleanup(config.secret_path, [secrets.token_hex(32).encode()])
         create_authorities(config)
     for node in config.nodes:
         issue_node_certificates(config, node)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.errors import InputError
-from sparsefed.files import create_directory, sync_directory, write_atomically
+from sparsefed.files import create_directory, sync_directory, write_with_cleanup
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.revocations import Revocation, compute_page_name, decode_pages
 
@@ -40,7 +40,7 @@ def save_pages(config: ClusterConfig, pages: Iterable[bytes]) -> None:
             if os.geteuid() == 0:  # The node's user must still be able to add files.
                 owner = config.directory.stat()
                 os.chown(directory, owner.st_uid, owner.st_gid)
-            write_atomically(path, [page], mode=0o644, keeps_owner=True)
+            write_with_cleanup(path, [page], mode=0o644, keeps_owner=True)
             sync_directory(config.directory)
 
 

@@ -5,7 +5,7 @@ import shutil
 import ssl
 import stat
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import get_args
 
 from sparsefed.cluster.config.cluster_config import CONFIG_FILE_NAME, Listener, PeerService
@@ -17,7 +17,7 @@ from sparsefed.cluster.node.membership import describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
 from sparsefed.errors import InputError
-from sparsefed.files import sync_parent_directory
+from sparsefed.files import delete_matching_temporary_files, sync_parent_directory
 from sparsefed.network.listening import create_server_socket
 from sparsefed.network.tls_stream import check_openssl_version
 
@@ -43,6 +43,8 @@ def prepare_node(node: Node) -> Iterator[None]:
         if not node.cluster_config.uses_etcd:
             refuse_corrupt_database(node)
         _check_ports(node)
+        with suppress(OSError):
+            delete_matching_temporary_files(node.data_directory, "*")
         # Cached files are not synced, so a power loss may have truncated them.
         shutil.rmtree(node.cache_directory, ignore_errors=True)
         node.cache_directory.mkdir(mode=0o700)

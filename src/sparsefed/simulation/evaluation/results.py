@@ -6,7 +6,7 @@ import msgspec
 
 from sparsefed.budget.plan import Plan
 from sparsefed.errors import InputError
-from sparsefed.files import write_atomically
+from sparsefed.files import write_with_cleanup
 from sparsefed.simulation.evaluation.quality import QualitySums
 
 RESULT_FILE_NAME = "shard.json"
@@ -97,7 +97,7 @@ class ShardResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def write_result(directory: Path, result: ShardResult) -> None:
-    write_atomically(directory / RESULT_FILE_NAME, [msgspec.json.encode(result)], mode=0o644)
+    write_with_cleanup(directory / RESULT_FILE_NAME, [msgspec.json.encode(result)], mode=0o644)
 
 
 def record_faults(directory: Path, faults: list[FaultOutcome]) -> None:
