@@ -14,7 +14,8 @@ that were never measured, and train on values from a later sample. In 8,800 gene
 **What stays.** The grid still changes only after 4 days, because an idle weekend has the same gaps.
 `test_return_to_a_longer_interval_applies_within_a_day` is expected to fail.
 
-**Cost.** The first 11 long gaps get their values late. A 32-bit counter that wraps twice in a long gap has too low a rate instead of none.
+**Cost.** The first 11 long gaps get their values late. A gap in which a 32-bit counter could pass its range stays missing, because a model
+that tested the fix found false low rates there (`test_counter_that_can_wrap_twice_in_a_slow_gap_has_no_rate_there`).
 
 **Tests.** `test_counter_has_values_on_the_day_after_a_return_to_a_longer_interval`,
 `test_counter_is_missing_across_an_outage_in_a_longer_interval` and `test_agent_forecasts_a_counter_after_a_return_to_a_longer_interval`.

@@ -1,6 +1,5 @@
 import asyncio
 import errno
-import select
 import socket
 
 from sparsefed.network.listening import (
@@ -9,6 +8,7 @@ from sparsefed.network.listening import (
     create_server_socket,
     stop_listening,
 )
+from tests.support.polling import select_readable
 
 
 async def test_accepting_pauses_while_no_descriptor_is_free():
@@ -55,4 +55,4 @@ def test_connection_works_after_several_processes_have_stopped_listening():
         server_socket.listen()
         server_socket.setblocking(True)
         with socket.create_connection(address), server_socket.accept()[0] as connection:
-            assert select.select([connection], [], [], 0)[0] == []
+            assert select_readable([connection], 0) == []

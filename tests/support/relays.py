@@ -1,11 +1,12 @@
 """TCP relays on loopback ports: a load balancer's stand-in, and an HTTP CONNECT proxy."""
 
-import select
 import socket
 import socketserver
 import threading
 import time
 from contextlib import suppress
+
+from tests.support.polling import select_readable
 
 
 class Relay(socketserver.ThreadingTCPServer):
@@ -44,7 +45,7 @@ class Relay(socketserver.ThreadingTCPServer):
 
     def _copy_bytes(self, peers):
         while True:
-            for source in select.select(list(peers), [], [])[0]:
+            for source in select_readable(peers):
                 while self.is_paused:
                     time.sleep(0.01)
                 if not (data := source.recv(65_536)):

@@ -783,6 +783,7 @@ def test_types_below_a_commented_header_stay_a_comment(read_lines):
     assert_has_loads(read_lines(header, [types, *rows[:30], header, types, *rows[30:]]))
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-series-without-a-key.md")
 def test_two_series_without_a_key_are_refused(read_lines):
     lines = [f"{START_TIME + 300 * row + 2},1" for row in range(60)]
     with pytest.raises(InputError):

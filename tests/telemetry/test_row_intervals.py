@@ -1,10 +1,8 @@
-"""Loggers whose gaps vary: idle periods, changed intervals, and rows in clusters."""
+"""Loggers whose gaps vary: idle periods and changed intervals."""
 
 import numpy as np
 import pytest
 
-from sparsefed.errors import InputError
-from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import inspect_telemetry
 from tests.access_point.test_reboots import INTERVAL, START_TIME, AccessPoint
@@ -23,12 +21,6 @@ def inspect_samples(tmp_path):
         return inspect_telemetry(path, options=ReadOptions(**options))
 
     return inspect
-
-
-def create_clusters(cluster_count, levels):
-    """Return the times and loads of clusters with a row for each of `levels`, 2 s apart."""
-    times = 300 * np.arange(cluster_count)[:, None] + 2 * np.arange(len(levels))
-    return times, levels * np.random.default_rng(0).lognormal(0, 0.1, times.shape)
 
 
 def add_sample(device, gap_seconds, load):
@@ -116,66 +108,7 @@ def test_agent_forecasts_a_counter_after_a_return_to_a_longer_interval(tmp_path)
         assert 20 * INTERVAL <= device.lines[0]["forecast"] <= 40 * INTERVAL
 
 
-@pytest.mark.parametrize("levels", [[50, 5], [50, 5, 200, 20] * 10], ids=["two", "forty"])
-def test_series_in_clusters_need_an_option(inspect_samples, levels):
-    times, loads = create_clusters(60, levels)
-    with pytest.raises(InputError, match=r"clusters every 300 s.*row_filter.*interval_seconds"):
-        inspect_samples(times, loads)
-    telemetry = inspect_samples(times, loads, interval_seconds=300).telemetry
-    np.testing.assert_allclose(telemetry.values[:, 0], loads.mean(axis=1), rtol=1e-6)
-
-
-def test_counter_that_decreases_in_each_cluster_is_refused(inspect_samples):
-    times, loads = create_clusters(8, [50, 45])
-    with pytest.raises(InputError, match="load has several series"):
-        inspect_samples(times, loads.cumsum(axis=0), **COUNTER)
-
-
-@pytest.mark.parametrize("cluster_count", [8, 20, 600])
-@pytest.mark.parametrize("row_count", [2, 5])
-def test_bursts_of_one_series_are_averaged(inspect_samples, cluster_count, row_count):
-    times, loads = create_clusters(cluster_count, [50] * row_count)
-    file = inspect_samples(times, loads)
-    assert file.telemetry.interval_seconds == 300
-    np.testing.assert_allclose(file.telemetry.values[:, 0], loads.mean(axis=1), rtol=1e-6)
-    assert any("each cluster is averaged" in note for note in file.notes)
-
-
-@pytest.mark.xfail(strict=True, reason="bursts of one series give the same file")
-@pytest.mark.parametrize(("cluster_count", "levels"), [(60, [50, 50]), (5, [50, 5])])
-def test_similar_or_short_series_in_clusters_are_refused(inspect_samples, cluster_count, levels):
-    with pytest.raises(InputError):
-        inspect_samples(*create_clusters(cluster_count, levels))
-
-
-@pytest.mark.parametrize(
-    "gaps",
-    [([10] * 180 + [1_800]) * 20, ([10] * 360 + [82_800]) * 8, [10, 290] * 50 + [10] * 100],
-    ids=["half_of_each_hour", "one_hour_a_day", "change_to_continuous_rows"],
-)
-def test_long_clusters_keep_their_interval(inspect_samples, gaps):
-    times = np.cumsum(gaps)
-    loads = np.random.default_rng(0).random(len(times))
-    assert inspect_samples(times, loads).telemetry.interval_seconds == 10
-
-
-def test_running_agent_reports_a_second_series_and_keeps_its_horizon(tmp_path):
-    device = AccessPoint(tmp_path, row_count=40)
-    for index in range(30):
-        assert add_sample(device, INTERVAL, 30 + index % 7 + index / 100) == [device.time]
-        device.write_sample(device.time + 2, 1 + index / 100)
-        device.poll()
-    assert device.host.get_faults() & DeviceFault.INVALID_FILE
-    assert device.host.source.has_ambiguous_file()
-
-
-def test_first_bursts_after_a_reboot_keep_the_stored_interval(tmp_path):
-    device, generator = AccessPoint(tmp_path), np.random.default_rng(0)
-    device.host.save_state()
-    device.empty_file()
-    device.start_agent()
-    for _ in range(15):
-        device.time += INTERVAL
-        for offset_seconds in range(20):
-            device.write_sample(device.time + offset_seconds, generator.uniform(20, 40))
-        assert device.poll() == [device.time]
+def test_counter_that_can_wrap_twice_in_a_slow_gap_has_no_rate_there(inspect_samples):
+    times, rate = np.tile(np.repeat([60, 900], [720, 48]), 5).cumsum(), 6_250_000
+    loads = inspect_samples(times, rate * times % 2**32, **COUNTER).telemetry.values[:, 0]
+    assert set(loads[np.isfinite(loads)]) == {60 * rate}

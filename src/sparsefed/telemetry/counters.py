@@ -95,6 +95,13 @@ def find_doubled_increases(times: _Floats, increases: _Floats, repeated_times: _
     return rows.compress(rates[rows] > _MAXIMUM_REVISION_FACTOR * rates[rows - 1])
 
 
+def mark_ambiguous_gaps(times: _Floats, counter: _Floats, increases: _Floats) -> NDArray[np.bool_]:
+    """Return the gaps between `times` in which a 32-bit `counter` can pass its whole range."""
+    seconds = np.diff(times)
+    highest_rate = np.fmax.reduce(increases / seconds, initial=0)
+    return np.asarray((highest_rate * seconds >= 2**32) & (counter < 2**32).all())
+
+
 def find_resets(times: _Floats, counter: _Floats) -> NDArray[np.bool_]:
     """Return the samples at which `counter`, which may have NaNs, decreases without a wrap."""
     rows, is_reset = np.flatnonzero(~np.isnan(counter)), np.zeros(len(counter), np.bool_)

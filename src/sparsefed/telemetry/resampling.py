@@ -16,7 +16,6 @@ from sparsefed.telemetry.file_versions import (
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.telemetry.read_options import load_time_zone
 from sparsefed.telemetry.sample_parser import SampleParser, Samples
-from sparsefed.telemetry.series import has_series_in_clusters
 from sparsefed.telemetry.tables import find_column
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
 
@@ -246,10 +245,6 @@ class TelemetryFile(Diagnostics):
         interval = time_grid.estimate_interval(times) if len(times) > 1 else 0.0
         if known_interval and not time_grid.is_confirmed(times, interval):
             return known_interval
-        if cluster_interval := self._find_cluster_interval(all_samples, times, interval):
-            return cluster_interval
-        if known_interval and time_grid.are_first_clusters(times, interval, known_interval):
-            return known_interval
         if runs := time_grid.find_longer_intervals(times, interval):
             first, last = runs[-1]
             other_interval = time_grid.estimate_interval(times[first : last + 1])
@@ -284,34 +279,6 @@ class TelemetryFile(Diagnostics):
             )
         return interval
 
-    def _find_cluster_interval(
-        self, samples: Samples, times: NDArray[np.float64], interval: float
-    ) -> float | None:
-        """Return the interval of the clusters in `times`, and report several series in them."""
-        if not (clusters := time_grid.find_regular_clusters(times, interval)):
-            return None
-        interval, starts = clusters
-        rows = samples["time"].searchsorted(times)
-        counter_indices = {
-            find_column(self._columns, name) for name in self._options.counter_columns
-        }
-        for index, column in enumerate(samples["values"].T):
-            if has_series_in_clusters(column[rows], starts, index in counter_indices):
-                self.report_fault(
-                    f"the rows come in clusters every {interval:g} s, in which "
-                    f"{self._columns[index]} has several series; split the file, select one with "
-                    f"row_filter, or set interval_seconds to {interval:g} to average them",
-                    FileFault.AMBIGUOUS,
-                )
-                return interval
-        if not time_grid.are_clusters_compact(times, starts, interval):
-            return None
-        self.notes.add(
-            f"The rows come in clusters every {interval:g} s, and each cluster is averaged "
-            "(interval_seconds). If they belong to several series, set row_filter."
-        )
-        return interval
-
     def _build_telemetry(self, samples: Samples, interval: float) -> Telemetry:
         """Move each of the sorted `samples` to the nearest grid row, and average them there."""
         columns, options = self._columns, self._options
@@ -332,7 +299,8 @@ class TelemetryFile(Diagnostics):
                 increases = counters.compute_increases(times, values, is_restart[is_observed])
                 # A logger that drifts skips a grid row without missing a sample.
                 is_adjacent = (np.diff(rows) <= 1) | (np.diff(times) < 1.5 * interval)
-                is_adjacent |= time_grid.mark_slow_gaps(times, interval)
+                is_slow = time_grid.mark_slow_gaps(times, interval)
+                is_adjacent |= is_slow & ~counters.mark_ambiguous_gaps(times, values, increases)
                 # Across a step of the clock, the increase includes that of the removed rows.
                 is_adjacent &= np.diff(np.cumsum(~samples["has_predecessor"])[is_observed]) == 0
                 doubled = counters.find_doubled_increases(times, increases, self._repeated_times)

@@ -114,30 +114,6 @@ class LabelEncoder:
         )
 
 
-def has_series_in_clusters(
-    values: NDArray[np.float64], starts: NDArray[np.intp], is_counter: bool
-) -> bool:
-    """Return whether the clusters of `values` that begin at the indices `starts` mix series.
-
-    A value then resembles the one at its index in the next cluster more than the adjacent one.
-    In bursts of a single series, at most about a third of the values do.
-    """
-    sizes = np.diff(starts, append=len(values))
-    if is_counter:
-        is_decrease = np.diff(values, prepend=values[0]) < 0
-        is_decrease[starts] = False
-        if np.logical_or.reduceat(is_decrease, starts)[sizes > 1].mean() >= _MINIMUM_COVERAGE:
-            return True
-    is_compared = np.repeat(np.append(sizes[:-1] == sizes[1:], False), sizes)
-    is_compared[starts] = False
-    rows = np.flatnonzero(is_compared)
-    inner_changes = np.abs(values[rows] - values[rows - 1])
-    outer_changes = np.abs(values[rows] - values[rows + np.repeat(sizes, sizes)[rows]])
-    change_count = np.sum(inner_changes + outer_changes > 0)
-    chance_count = change_count / 2 + 2 * np.sqrt(change_count)
-    return bool(np.sum(inner_changes > 2 * outer_changes) > chance_count)
-
-
 def _compare_frequent_labels(
     times: _Times, labels: NDArray[np.uint8], is_named: bool, interval_limit: float
 ) -> int | None:

@@ -10,10 +10,6 @@ _CONFIRMING_GAP_COUNT = 12
 _GAP_TOLERANCE = 0.25  # In intervals.
 _STEADY_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.05, 1.15
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
-_MINIMUM_CLUSTER_COUNT = 6
-_MAXIMUM_CLUSTER_GAP_SECONDS, _MAXIMUM_CLUSTER_INTERVAL_SECONDS = 30, 3600
-_CLUSTER_GAP_RATIO = 4
-_CLUSTER_TOLERANCE = 0.1  # In intervals.
 
 _Times = NDArray[np.float64]
 
@@ -125,55 +121,6 @@ def find_small_interval_change(times: _Times, interval: float) -> tuple[float, i
     return (
         None if estimate_interval(times[start:]) == earlier_interval else (earlier_interval, start)
     )
-
-
-def find_regular_clusters(times: _Times, interval: float) -> tuple[float, NDArray[np.intp]] | None:
-    """Return the interval at which clusters of `times` recur, if any, and their first indices.
-
-    `interval` is the estimate for all `times`, which such a file has only within its clusters.
-    """
-    if interval > _MAXIMUM_CLUSTER_GAP_SECONDS:
-        return None
-    gaps = np.diff(times)
-    is_long = gaps > _CLUSTER_GAP_RATIO * interval
-    if is_long.sum() < _MINIMUM_CLUSTER_COUNT:
-        return None
-    is_long &= gaps > np.quantile(gaps[is_long], 0.9, method="lower") / _CLUSTER_GAP_RATIO
-    starts = np.append(0, np.flatnonzero(is_long) + 1)
-    sizes = np.diff(starts, append=len(times))
-    if np.sum(sizes > 1) < _MINIMUM_CLUSTER_COUNT:
-        return None
-    cluster_interval = estimate_interval(times[starts])
-    steps = np.diff(times[starts]) / cluster_interval
-    is_on_grid = np.abs(steps - steps.round().clip(min=1)) <= _CLUSTER_TOLERANCE
-    # A cluster that outlasts the interval is a period with a shorter one.
-    is_continuous = times[starts + sizes - 1] - times[starts] >= cluster_interval
-    is_single = is_on_grid & (steps < 1.5)
-    if not (
-        cluster_interval <= _MAXIMUM_CLUSTER_INTERVAL_SECONDS
-        and is_on_grid.mean() >= 0.75
-        and is_single.sum() >= max(_MINIMUM_CLUSTER_COUNT, len(steps) / 2)
-        and sizes[is_continuous].sum() < 0.1 * len(times)
-        # A few outages can be regular by chance.
-        and (len(steps) >= _CONFIRMING_GAP_COUNT or np.ptp(sizes[1:-1]) == 0)
-    ):
-        return None
-    # Stray rows bias the first estimate.
-    return estimate_interval(np.diff(times[starts])[is_single].cumsum()), starts
-
-
-def are_first_clusters(times: _Times, interval: float, cluster_interval: float) -> bool:
-    """Return whether `times` can be clusters at `cluster_interval`, but too few to confirm it."""
-    if interval > _MAXIMUM_CLUSTER_GAP_SECONDS:
-        return False
-    rows = (times - times[0]) / cluster_interval
-    return bool(rows[-1] < _CONFIRMING_GAP_COUNT and np.abs(rows - rows.round()).max() <= 0.3)
-
-
-def are_clusters_compact(times: _Times, starts: NDArray[np.intp], interval: float) -> bool:
-    """Return whether the clusters that begin at the indices `starts` fit in one grid row each."""
-    durations = times[np.append(starts[1:], len(times)) - 1] - times[starts]
-    return bool(np.mean(durations[durations > 0] <= interval / 3) >= 0.9)
 
 
 def is_regular(times: _Times, interval: float) -> bool:

@@ -10,7 +10,6 @@ import heapq
 import math
 import os
 import random
-import select
 import struct
 import subprocess
 import threading
@@ -20,6 +19,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
+
+from tests.support.polling import select_readable
 
 GATEWAY_ADDRESS, DEVICE_ADDRESS = "10.0.0.1", "10.0.0.2"
 IPV6_ADDRESSES = {GATEWAY_ADDRESS: "fd00::1", DEVICE_ADDRESS: "fd00::2"}
@@ -128,7 +129,7 @@ class LossyRelay:
         frames, idle_times = [], dict.fromkeys(self._peers, 0.0)
         while not self._is_stopping:
             timeout = max(frames[0][0] - time.monotonic(), 0) if frames else 0.1
-            for descriptor in select.select(list(self._peers), [], [], timeout)[0]:
+            for descriptor in select_readable(self._peers, timeout):
                 frame = os.read(descriptor, 2_048)
                 release_time = self._choose_release_time(descriptor, frame)
                 if self._generator.random() >= self._loss and release_time is not None:
