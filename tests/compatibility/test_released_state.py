@@ -30,7 +30,7 @@ from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 
 BACKED_UP_CLUSTERS = [
     f"{release}/{name}"
-    for release in ("0.2.0", "0.3.0")
+    for release in ("0.2.0", "0.3.0", "0.3.1")
     for name in ("one_node", "three_nodes", "three_changed_nodes")
 ]
 
@@ -135,7 +135,7 @@ def test_backup_restores_whole_and_training_continues(tmp_path, name):
         check_training(tmp_path, client, expected)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.3.1"])
 def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
     extract_fixture(f"{release}/three_nodes", tmp_path)
     telemetry = read_telemetry(EXAMPLE_TELEMETRY_PATH, ("downlink_mbps", "client_count"))
@@ -147,7 +147,7 @@ def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
     np.testing.assert_array_equal(rows.values, telemetry.values)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.1"])
 def test_history_and_shard_results_give_the_same_audit_and_report(tmp_path, release):
     expected = extract_fixture(f"{release}/simulation", tmp_path)
     output_directory = tmp_path / "output"
