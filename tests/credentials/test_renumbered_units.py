@@ -1,6 +1,7 @@
 """Which state a provisioned unit keeps when its factory key gives it another device number."""
 
 import contextlib
+import shutil
 from unittest import mock
 
 import pytest
@@ -165,6 +166,21 @@ def test_update_that_a_revoked_record_without_a_key_holds_is_not_kept(cluster, t
     reuse_unit(cluster, agent)
     cluster.run_cli("rotate", "cluster-secret", "--overlap-days=0")
 
+    enroll_again(agent, 1)
+
+    assert not has_updates(agent)
+
+
+def test_update_that_a_replaced_record_with_another_key_holds_is_not_kept(cluster, agent, tmp_path):
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    agent.run_until("answered")
+    (key_path := tmp_path / "new.key").write_text("b" * 32)
+    cluster.read_output("replace-device", "--device", "ap", "--factory-key-file", key_path)
+    cluster.run_cli("rotate", "cluster-secret")
+
+    # The key changes while the agent runs. At a start, it would make the directory a clone.
+    agent.record_request = lambda *_: shutil.copy(key_path, agent.directory / "factory.key")
     enroll_again(agent, 1)
 
     assert not has_updates(agent)

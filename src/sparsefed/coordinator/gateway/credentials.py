@@ -19,7 +19,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
+from sparsefed.coordinator.state.device_lookup import decode_device
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
@@ -146,7 +146,11 @@ class DeviceCredentials:
             old_number != read.number
             # A cluster that was rebuilt without a backup has neither.
             and (restore_entry is not None or read.record.contact is not None)
-            and not any(_is_earlier_enrollment(device, read) for device in candidates)
+            # An earlier enrollment may have acknowledged an update that the unit still has.
+            and not any(
+                device.number != read.number and device.record.device_id == read.record.device_id
+                for device in candidates
+            )
         )
         return dataclasses.replace(
             credential, is_first_contact=is_first_contact, is_renumbered=is_renumbered
@@ -180,15 +184,6 @@ class DeviceCredentials:
         if await self._context.metadata.transact({key: read.revision}, {key: encode_value(record)}):
             return _create_credential(read, record)
         return None
-
-
-def _is_earlier_enrollment(device: StoredDevice, read: _Read) -> bool:
-    """Return whether `device` may have acknowledged an update that the unit of `read` still has."""
-    return (
-        device.number != read.number
-        and device.record.device_id == read.record.device_id
-        and device.record.factory_key_digest in (None, read.record.factory_key_digest)
-    )
 
 
 def _decode_signed_message(
