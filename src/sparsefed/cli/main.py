@@ -56,6 +56,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     # Parallelism comes from processes. BLAS reads these variables when NumPy is first imported.
     for variable in _BLAS_THREAD_VARIABLES:
         os.environ.setdefault(variable, "1")
+    _open_closed_streams()
     command_line = list(sys.argv[1:] if argv is None else argv)
     command = _create_parser().parse_args(command_line[:1]).command
     try:
@@ -79,6 +80,15 @@ def main(argv: Sequence[str] | None = None) -> int:
         message = describe_error(error)
     print(f"sparsefed {command}: error: {message}", file=sys.stderr)
     return 1
+
+
+def _open_closed_streams() -> None:
+    """Otherwise a later file gets the stream's descriptor, and `print` falls back to stdout."""
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:
+            descriptor = os.open(os.devnull, os.O_RDWR)  # The lowest free one is the stream's.
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, mode, errors="replace", closefd=False))
 
 
 def _create_parser() -> argparse.ArgumentParser:

@@ -29,6 +29,8 @@ def check_output(path: Path) -> None:
     """Raise the errors of `write_output` for `--output`, before any work is done."""
     if path != STANDARD_STREAM:
         resolve_output_file(path, "--output")
+    elif sys.__stdout__ is None:
+        raise InputError("--output - needs a standard output, which is closed")
     elif sys.stdout.isatty():
         raise InputError("--output - writes binary data; redirect it to a file or a pipe")
 
