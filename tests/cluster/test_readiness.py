@@ -8,6 +8,7 @@ import shutil
 import signal
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,7 +16,9 @@ import pytest
 
 from sparsefed.cluster.health import reachability
 from sparsefed.cluster.health.writable_disk import watch_disk
+from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import refuse_corrupt_database
+from sparsefed.cluster.node.stores import open_stores
 from sparsefed.cluster.services.member_service import run_member_service
 from sparsefed.cluster.services.supervisor import Service, _ensure_running
 from sparsefed.errors import InputError
@@ -24,6 +27,7 @@ from sparsefed.storage.blob_directory import BlobDirectory, LocalBlobStore
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.cluster.test_disk_faults import run_audited_fleet, stage_updates
+from tests.support.etcd import create_local_cluster
 from tests.support.injection import inject_patch
 from tests.support.patches.unreachable_blob_ports import block_blob_requests
 from tests.support.polling import wait_until
@@ -85,6 +89,33 @@ def test_single_node_is_unready_while_it_cannot_write_or_its_gateways_crash(tmp_
         cluster.wait_until_ready()
         stage_updates(fleet)
         fleet.finish_round()
+
+
+def test_idle_voter_is_unready_while_it_cannot_store_a_blob(tmp_path):
+    with create_local_cluster(tmp_path) as cluster:
+        # etcd keeps running on a full disk, in the space that it has allocated before.
+        limit_file_size = partial(
+            resource.prlimit,
+            cluster.nodes["node2"].get_process_id("storage"),
+            resource.RLIMIT_FSIZE,
+        )
+        limit_file_size((0, resource.RLIM_INFINITY))
+        wait_until(lambda: has_reason(cluster, "node2", "node2 cannot write to its disk"), 30)
+
+        limit_file_size((resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+        cluster.wait_until_ready()
+
+
+async def test_voter_records_the_size_of_a_blob_that_it_cannot_write(tmp_path, monkeypatch):
+    node = Node(create_local_cluster(tmp_path).config, "node0", tmp_path)
+    node.state.incarnation = 1
+    monkeypatch.setattr(BlobDirectory, "write", Mock(side_effect=BlobUnavailableError("full")))
+
+    async with open_stores(node) as stores:
+        with pytest.raises(BlobUnavailableError):
+            await stores.local_blobs.write("key", b"update")
+
+    assert node.state.failed_blob_bytes == 6
 
 
 async def test_disk_with_less_space_than_a_failed_blob_is_reported(tmp_path):

@@ -25,7 +25,7 @@ class BlobNode(Protocol):
 class LocalBlobNode:
     """This node's disk. `get_incarnation` returns 0 while the node may not accept writes.
 
-    `on_write` gets the size of each blob before it is written.
+    `on_write` gets each blob's size before it is written, and `on_write_failure` if that fails.
     """
 
     def __init__(
@@ -33,8 +33,10 @@ class LocalBlobNode:
         directory: BlobDirectory,
         get_incarnation: Callable[[], int],
         on_write: Callable[[int], None] = lambda _: None,
+        on_write_failure: Callable[[int], None] = lambda _: None,
     ) -> None:
         self._on_write = on_write
+        self._on_write_failure = on_write_failure
         self.directory = directory
         self._get_incarnation = get_incarnation
 
@@ -42,8 +44,12 @@ class LocalBlobNode:
         incarnation = self._get_incarnation()
         if incarnation == 0:
             raise BlobUnavailableError("the node is starting or leaving")
-        self._on_write(memoryview(data).nbytes)
-        await asyncio.to_thread(self.directory.write, key, data)
+        self._on_write(size := memoryview(data).nbytes)
+        try:
+            await asyncio.to_thread(self.directory.write, key, data)
+        except BlobUnavailableError:
+            self._on_write_failure(size)
+            raise
         return incarnation
 
     async def read(self, key: str, size: int = 0) -> bytes:

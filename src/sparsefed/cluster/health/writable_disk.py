@@ -1,10 +1,14 @@
-"""Keeps a single node unready while it cannot write, because no other node takes its writes."""
+"""Keeps a single node or a voter unready while it cannot write, because updates may need its disk.
+
+An idle etcd does not notice a full disk: it writes into space that it has allocated before.
+"""
 
 import asyncio
+import os
 import shutil
+import tempfile
 
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.files import delete_temporary_files, write_atomically
 
 _PROBE_SECONDS = 3.0
 # About what a transaction appends to SQLite's log.
@@ -18,10 +22,13 @@ async def watch_disk(node: Node) -> None:
 
 
 def _find_write_error(node: Node) -> str:
-    path = node.data_directory / "disk-probe"
     try:
-        delete_temporary_files(path)
-        write_atomically(path, [bytes(_PROBE_BYTES)])
+        with tempfile.TemporaryFile(dir=node.data_directory) as file:
+            file.write(bytes(_PROBE_BYTES))
+            file.flush()
+            # etcd exits if a sync fails, and further syncs would delay it on a slow disk.
+            if not node.runs_etcd:
+                os.fsync(file)
         free_bytes = shutil.disk_usage(node.data_directory).free
     except OSError as error:
         return error.strerror or str(error)

@@ -73,7 +73,10 @@ def _create_single_node_stores(node: Node) -> SingleNodeStores:
 
 def _create_replicated_stores(node: Node, blob_client: BlobClient) -> ReplicatedStores:
     local_blobs = LocalBlobNode(
-        BlobDirectory(node.blob_directory), lambda: node.state.incarnation, node.record_blob_write
+        BlobDirectory(node.blob_directory),
+        lambda: node.state.incarnation,
+        node.record_blob_write,
+        node.record_failed_blob_write,
     )
 
     @lru_cache(maxsize=1)

@@ -71,5 +71,6 @@ async def _run_replica(node: Node, stores: ReplicatedStores) -> None:
         tasks.create_task(health.run())
         if node.runs_etcd:
             tasks.create_task(compare_members_periodically(node, stores))
+            tasks.create_task(watch_disk(node))
         else:
             tasks.create_task(serve_witness_record(node))
