@@ -3,7 +3,6 @@
 import argparse
 import json
 import math
-import os
 import sys
 from collections.abc import Iterable
 from contextlib import AbstractContextManager, nullcontext
@@ -20,6 +19,7 @@ from sparsefed.benchmark.soak import SoakBenchmark, SoakOptions
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.process.cores import count_usable_cores
 
 _MAXIMUM_DEFAULT_PROCESS_COUNT = 12
 _AGENT_TIMEOUT_SECONDS = 30.0
@@ -70,7 +70,7 @@ def _add_number(
 
 
 def _add_common_arguments(parser: argparse.ArgumentParser) -> None:
-    process_count = min(len(os.sched_getaffinity(0)), _MAXIMUM_DEFAULT_PROCESS_COUNT)
+    process_count = min(count_usable_cores(), _MAXIMUM_DEFAULT_PROCESS_COUNT)
     _add_count(parser, "--device-count", 40_000, "enrolled devices")
     _add_count(parser, "--parameter-count", 16_250_000, "the model's size")
     _add_count(parser, "--node-count", 3, "nodes")

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import shutil
 import signal
 import sys
@@ -16,6 +15,7 @@ from sparsefed.campaign.seeds import get_schedule_directory, run_seed
 from sparsefed.campaign.simulations import MAXIMUM_RECOVERY_SECONDS
 from sparsefed.cli.options import format_option
 from sparsefed.errors import InputError
+from sparsefed.process.cores import count_usable_cores
 
 _SUMMARY_FILE_NAME = "campaign.json"
 _CORES_PER_JOB = 2
@@ -28,7 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--job-count",
         type=int,
-        default=max(len(os.sched_getaffinity(0)) // _CORES_PER_JOB, 1),
+        default=max(count_usable_cores() // _CORES_PER_JOB, 1),
         metavar="N",
         help=f"schedules that run at once (default: one per {_CORES_PER_JOB} cores)",
     )

@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import itertools
-import os
 import shlex
 import signal
 import time
@@ -44,6 +43,7 @@ from sparsefed.cluster.etcd.administration import (
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, write_with_cleanup
 from sparsefed.local_cluster.launcher import LocalCluster, create_local_node
+from sparsefed.process.cores import count_usable_cores
 
 _DEFAULT_NODE_COUNT = 3
 _MAXIMUM_NODE_COUNT = 64
@@ -150,7 +150,7 @@ def _load_or_create_config(arguments: argparse.Namespace) -> ClusterConfig:
     node_count = _DEFAULT_NODE_COUNT if arguments.node_count is None else arguments.node_count
     if not 1 <= node_count <= _MAXIMUM_NODE_COUNT:
         raise InputError(f"--node-count must be from 1 to {_MAXIMUM_NODE_COUNT}, not {node_count}")
-    cores_per_node = len(os.sched_getaffinity(0)) // node_count
+    cores_per_node = count_usable_cores() // node_count
     return create_cluster_from_arguments(
         arguments,
         arguments.directory,

@@ -21,12 +21,21 @@ ON_CONNECTION = web.AppKey[Callable[[], None]]("on_connection")
 """An application's function that runs before each TLS handshake, in the connection's context."""
 
 _SHUTDOWN_SECONDS = 2.0
+_MAPPED_IPV4_PREFIX = "::ffff:"
 
 _logger = logging.getLogger(__name__)
 # A malformed request gets status 400. Its traceback would let any client fill the disk.
 _logger.addFilter(
     lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 )
+
+
+@web.middleware
+async def _unmap_ipv4_caller(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A dual-stack socket reports an IPv4 client by an IPv6 address."""
+    if request.remote and request.remote.startswith(_MAPPED_IPV4_PREFIX):
+        request = request.clone(remote=request.remote.removeprefix(_MAPPED_IPV4_PREFIX))
+    return await handler(request)
 
 
 @contextlib.asynccontextmanager
@@ -60,6 +69,7 @@ async def serve_http(
             ssl_shutdown_timeout=_SHUTDOWN_SECONDS,
         )
 
+    application.middlewares.insert(0, _unmap_ipv4_caller)
     application.middlewares.append(mark_connection)
     runner = web.AppRunner(
         application,

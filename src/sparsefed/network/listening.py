@@ -30,8 +30,14 @@ def stop_listening(server_socket: socket.socket) -> None:
 
 
 def create_server_socket(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    server_socket = socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+    """The `host` "::" accepts IPv4 too, as it does in etcd."""
+    is_ipv6 = ":" in host
+    server_socket = socket.create_server(
+        (host, port),
+        family=socket.AF_INET6 if is_ipv6 else socket.AF_INET,
+        backlog=socket.SOMAXCONN,
+        dualstack_ipv6=is_ipv6 and socket.has_dualstack_ipv6(),
+    )
     server_socket.setblocking(False)
     return server_socket
 

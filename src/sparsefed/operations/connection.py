@@ -17,6 +17,8 @@ _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_DELAY_SECONDS = 0.1
 # With megabytes in the kernel's buffer, a slow link would look like a silent node.
 _MAXIMUM_UNSENT_BYTES = 2**16
+# conda's Python lacks the name. The default is from linux/tcp.h.
+_TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 # Longer than a leader failover, so that waiting for one causes no extra requests.
 _DISCOVERY_INTERVAL_SECONDS = 5.0
 # A rotation saves the new token just after it takes effect.
@@ -146,9 +148,7 @@ class FailoverConnection:
     ) -> bytes:
         if connection.sock is None:
             connection.connect()
-        connection.sock.setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAXIMUM_UNSENT_BYTES
-        )
+        connection.sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAXIMUM_UNSENT_BYTES)
         connection.sock.settimeout(timeout_seconds)
         common = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         if body and len(body) > _MAXIMUM_UNSENT_BYTES:  # The timeout applies to each whole write.

@@ -18,6 +18,7 @@ from multiprocessing.process import BaseProcess
 from typing import Any, Self
 
 from sparsefed.errors import InputError
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.parent_death import exit_with_parent
 from sparsefed.process.processes import set_process_name
 
@@ -118,7 +119,7 @@ class WorkerPool:
 @contextmanager
 def open_parallel_map(useful_worker_count: int) -> Iterator[MapFunction]:
     """Yield a `map` that runs on up to `useful_worker_count` cores."""
-    worker_count = min(useful_worker_count, len(os.sched_getaffinity(0)))
+    worker_count = min(useful_worker_count, count_usable_cores())
     if worker_count < 2:
         yield map
         return

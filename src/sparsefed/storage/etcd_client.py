@@ -28,6 +28,8 @@ RECOVERY_PROBE_SECONDS = 0.5
 PROBE_REQUEST = rpc_pb2.RangeRequest(key=b"\0")
 
 CHANNEL_OPTIONS = (
+    # A replaced machine keeps its name, and gRPC would dial its previous address for 30 s.
+    ("grpc.dns_min_time_between_resolutions_ms", 500),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),

@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import socket
 from collections import Counter
 from collections.abc import Sequence
 from enum import IntEnum
@@ -84,7 +85,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
             return self.listen_host
         if parse_ip_address(self.host) is not None:
             return self.host
-        return "127.0.0.1" if self.host == "localhost" else "0.0.0.0"
+        if self.host == "localhost":
+            return "127.0.0.1"
+        return "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
 
     def get_peer_listen_port(self, service: PeerService) -> int:
         return (self.peer_listen_port or self.peer_port) + service

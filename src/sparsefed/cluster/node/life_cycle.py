@@ -71,8 +71,10 @@ class LifeCycle:
 
     def __init__(self) -> None:
         self._shared = _SharedPhase.from_buffer(mmap.mmap(-1, ctypes.sizeof(_SharedPhase)))
-        # Unlike a semaphore, a POSIX lock is released when its process is killed.
-        self._lock_descriptor = os.memfd_create("life-cycle")
+        # Unlike a semaphore, a POSIX lock is released when its process is killed. Unlike a file,
+        # a pipe needs no writable directory, and some builds of Python lack `os.memfd_create`.
+        unused_descriptor, self._lock_descriptor = os.pipe()
+        os.close(unused_descriptor)
         self._change_descriptor = os.eventfd(0)
         for descriptor in (self._lock_descriptor, self._change_descriptor):
             weakref.finalize(self, os.close, descriptor)

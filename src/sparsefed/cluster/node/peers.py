@@ -20,6 +20,9 @@ TIMEOUT_SECONDS = 1.0
 CONNECTION_TIMEOUT_SECONDS = 4.0
 VERIFIED_PATH = "/v1/database/verified"
 
+# A replaced machine keeps its name, but may have another address.
+_DNS_CACHE_SECONDS = 1
+
 Response = TypeVar("Response")
 
 _running_requests: set[asyncio.Task[object]] = set()
@@ -27,7 +30,8 @@ _running_requests: set[asyncio.Task[object]] = set()
 
 def create_peer_session(config: ClusterConfig, node_name: str) -> aiohttp.ClientSession:
     # No connection limit: requests to a paused node must not hold up those to the others.
-    connector = aiohttp.TCPConnector(ssl=create_peer_client_context(config, node_name), limit=0)
+    context = create_peer_client_context(config, node_name)
+    connector = aiohttp.TCPConnector(ssl=context, limit=0, ttl_dns_cache=_DNS_CACHE_SECONDS)
     return aiohttp.ClientSession(connector=connector)
 
 

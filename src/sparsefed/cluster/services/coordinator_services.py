@@ -1,7 +1,6 @@
 """The processes that run the coordinator: the gateways and the controller."""
 
 import asyncio
-import os
 import socket
 from contextlib import AsyncExitStack, suppress
 from functools import cache, partial
@@ -56,6 +55,7 @@ from sparsefed.operations.api import create_operator_application
 from sparsefed.operations.backup.freshness import record_first_configuration
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.simulation_api import list_simulation_routes
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.threads import set_thread_count
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
 
@@ -99,7 +99,7 @@ async def _forward_isolation(node: Node, gateway: Gateway) -> None:
 
 async def run_controller(node: Node) -> None:
     """Serve the operator API and compete for the leadership."""
-    set_thread_count(min(len(os.sched_getaffinity(0)), _OPTIMIZER_THREAD_COUNT))
+    set_thread_count(min(count_usable_cores(), _OPTIMIZER_THREAD_COUNT))
     async with open_stores(node) as stores:
         context = _create_context(node, stores)
         clock, clock_routes = _create_clock_driver(node, stores, context)

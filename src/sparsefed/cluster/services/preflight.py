@@ -1,5 +1,6 @@
 """The checks that a node makes before it starts any process."""
 
+import errno
 import fcntl
 import shutil
 import ssl
@@ -96,4 +97,12 @@ def _check_ports(node: Node) -> None:
     if node.cluster_config.uses_etcd:
         ports.extend(map(node.config.get_peer_listen_port, PeerService))
     for port in ports:
-        create_server_socket(host, port).close()
+        try:
+            create_server_socket(host, port).close()
+        except OSError as error:
+            if error.errno != errno.EADDRNOTAVAIL:
+                raise
+            raise InputError(
+                f"{host} is not an address of this machine. Behind a NAT, set listen_host of "
+                f'{node.name} in {CONFIG_FILE_NAME} to a local address, or to "0.0.0.0" for all'
+            ) from error

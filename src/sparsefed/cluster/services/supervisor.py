@@ -34,6 +34,7 @@ from sparsefed.coordinator.gateway.steering import create_steering
 from sparsefed.errors import InputError
 from sparsefed.network.listening import bind_socket
 from sparsefed.process.allocator import configure_allocator
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.logs import configure_logging
 from sparsefed.process.parent_death import exit_with_parent
 from sparsefed.process.processes import set_process_name
@@ -88,6 +89,7 @@ def supervise_node(node: Node) -> None:
                 _stop_model_services(stages, node)
             for service in itertools.chain(*stages):
                 _ensure_running(service, node)
+            _reap_orphans(stages)
             node.state.crashing_role = _find_crashing_role(stages).encode()
             # Not sigtimedwait: CPython 3.11 reports a signal if the timeout passes during SIGSTOP.
             time.sleep(POLL_SECONDS)
@@ -110,7 +112,7 @@ def _apply_stop_signal(node: Node) -> None:
 
 def _list_stages(node: Node, device_socket: socket.socket) -> list[list[Service]]:
     """Return the services. Each stage depends only on the earlier ones."""
-    default_count = min(max(len(os.sched_getaffinity(0)) // 2, 1), MAXIMUM_DEFAULT_GATEWAY_COUNT)
+    default_count = min(max(count_usable_cores() // 2, 1), MAXIMUM_DEFAULT_GATEWAY_COUNT)
     gateway_count = node.cluster_config.gateway_count or default_count
     gateways = [
         partial(run_gateway, device_socket, item) for item in create_steering(gateway_count)
@@ -147,6 +149,16 @@ def _ensure_running(service: Service, node: Node) -> None:
         )
     elif service.process is not None and service.watchdog is not None:
         service.watchdog.kill_if_hung()
+
+
+def _reap_orphans(stages: list[list[Service]]) -> None:
+    """A container's first process inherits orphans, such as the etcd of a killed member process."""
+    service_ids = {item.process.pid for item in itertools.chain(*stages) if item.process}
+    with suppress(ChildProcessError):  # No child is running.
+        while child := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+            if child.si_pid in service_ids:
+                return  # `_ensure_running` needs its exit status.
+            os.waitpid(child.si_pid, 0)
 
 
 def _find_crashing_role(stages: list[list[Service]]) -> str:

@@ -1,6 +1,5 @@
 """Runs a scenario on a local cluster."""
 
-import os
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ from typing import Any
 
 from sparsefed.audit.history import EVENTS_FILE_NAME
 from sparsefed.local_cluster.launcher import LocalCluster
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.simulation.evaluation.results import record_faults
 from sparsefed.simulation.report.builder import REPORT_FILE_NAMES, write_report
 from sparsefed.simulation.run.clock import ClockClient
@@ -94,7 +94,7 @@ def _choose_shard_count(scenario: Scenario, options: RunOptions) -> int:
         device_count * scenario.model.parameter_count // _MINIMUM_PARAMETERS_PER_PROCESS,
         1,
     )
-    return min(len(os.sched_getaffinity(0)), useful_count, device_count)
+    return min(count_usable_cores(), useful_count, device_count)
 
 
 def _choose_gateway_count(scenario: Scenario, shard_count: int) -> int:

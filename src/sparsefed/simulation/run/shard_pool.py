@@ -2,12 +2,12 @@
 
 import ctypes
 import math
-import os
 from collections.abc import Sequence
 from operator import methodcaller
 from typing import Any
 
 from sparsefed.audit.collector import HistoryRecorder
+from sparsefed.process.cores import count_usable_cores
 from sparsefed.process.threads import set_thread_count
 from sparsefed.process.worker_pool import WorkerPool
 from sparsefed.simulation.run.shard import Shard, ShardAssignment, ShardProgress
@@ -41,7 +41,7 @@ class _ShardServer:
     def _choose_thread_count(self, assignment: ShardAssignment) -> int:
         """Share the cores among the shards that train at once. The widest device finishes last."""
         busy_share = min(assignment.plan.cohort_size / assignment.shard_count, 1)
-        core_count = len(os.sched_getaffinity(0))
+        core_count = count_usable_cores()
         return math.ceil(2 * core_count / max(busy_share * self._shard_count, 2)) - 1
 
 
