@@ -23,7 +23,9 @@ from sparsefed.protocol.binary import (
 )
 
 UPDATE_LOG_FORMAT_VERSION = 3
-"""The newest version. Only `update_log` writes it, and has another layout after the first frame."""
+"""Only `update_log` writes this version, and has another layout after the first frame."""
+ROW_LOG_FORMAT_VERSION = 4
+"""The newest version. Only the row log writes it: each of its later frames is a record too."""
 
 _FORMAT_VERSION = 2
 _FRAME_HEADER = struct.Struct("<II")
@@ -36,12 +38,16 @@ class NewerFormatError(OSError):
 
 
 def write_state(
-    storage: StateStorage, name: str, record: object, frames: Iterable[bytes | memoryview] = ()
+    storage: StateStorage,
+    name: str,
+    record: object,
+    frames: Iterable[bytes | memoryview] = (),
+    format_version: int = _FORMAT_VERSION,
 ) -> None:
     """Atomically replace the file `name` with `record` and the byte strings `frames`."""
 
     def generate_chunks() -> Iterator[bytes | memoryview]:
-        yield encode_first_frame(record, _FORMAT_VERSION)
+        yield encode_first_frame(record, format_version)
         for frame in frames:
             yield _encode_frame_header(frame)
             yield frame
@@ -112,15 +118,15 @@ def _read_frames(storage: StateStorage, name: str, start: int = 0) -> Iterator[b
         file_size = file.seek(0, io.SEEK_END)
         file.seek(start)
         # The checksum identifies a known version even if its byte is corrupt.
-        versions = [*range(1, UPDATE_LOG_FORMAT_VERSION + 1), *file.read(1)]
+        versions = [*range(1, ROW_LOG_FORMAT_VERSION + 1), *file.read(1)]
         frame, checksum = _read_frame(file, file_size)
         version = next((v for v in versions if v and zlib.crc32(frame, v - 1) == checksum), None)
         if version is None:
             raise DecodeError("the first frame fails its checksum")
-        if version > UPDATE_LOG_FORMAT_VERSION:
+        if version > ROW_LOG_FORMAT_VERSION:
             raise NewerFormatError(
                 f"the state file {name!r} has format version {version}, and this agent reads up "
-                f"to {UPDATE_LOG_FORMAT_VERSION}; upgrade the agent, or delete the file and lose "
+                f"to {ROW_LOG_FORMAT_VERSION}; upgrade the agent, or delete the file and lose "
                 "its content"
             )
         yield bytes([version])

@@ -1,0 +1,53 @@
+"""The contract between a source of measurements and the agent."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from sparsefed.telemetry.faults import FileFaults
+
+DEFAULT_INTERVAL_SECONDS = 300.0
+MINIMUM_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class Sample:
+    """One measurement. `boot_id` and `uptime_seconds` identify and order it."""
+
+    boot_id: str
+    uptime_seconds: float
+    timestamp: float
+    """The wall clock in Unix seconds. It may be unset or step, so it only labels rows."""
+    values: Mapping[str, float]
+    """By column name in lower snake case. An absent column or NaN is a missing value."""
+
+
+@dataclass(frozen=True, slots=True)
+class Schema:
+    """How samples make rows: a gauge gives its mean, and a counter its increase per interval."""
+
+    interval_seconds: float
+    columns: tuple[str, ...]
+    """The target comes first."""
+    counter_columns: tuple[str, ...] = ()
+
+
+class SampleSource(ABC):
+    """The agent polls a source twice a second, also during training, so it must never block."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        """What the log calls this source."""
+        self.faults: FileFaults = {}
+        """What the last read has found."""
+
+    @abstractmethod
+    def read_samples(self) -> list[Sample]:
+        """Return the next samples, at most a few hundred. Record an error in `faults`."""
+
+    def get_position(self) -> bytes:
+        """Return what `seek` needs to continue after the last read, in another process."""
+        return b""
+
+    def seek(self, position: bytes) -> None:  # noqa: B027
+        """Continue at `position`, or at the oldest available sample if `position` is empty."""
