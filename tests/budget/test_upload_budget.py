@@ -4,8 +4,10 @@ import pytest
 
 from sparsefed.budget import planner
 from sparsefed.budget.settings import Settings
+from sparsefed.budget.sites import compute_minimum_site_bytes
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.state.control import apply_settings
+from sparsefed.device.observer import LoggingObserver
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.manifest import Manifest, TensorSpec
@@ -41,29 +43,51 @@ def test_smallest_accepted_budget_trains(tmp_path):
             apply_settings(MANIFEST, coordinator.view, too_small)
 
 
-@pytest.mark.parametrize("has_load_balancer", [False, True])
-@pytest.mark.parametrize(
-    ("manifest", "daily_bytes"),
-    [(SMALL_MANIFEST, 4_500), (SMALL_MANIFEST, 7_000), (MANIFEST, 9_074), (MANIFEST, 14_000)],
-)
-def test_small_budget_of_an_earlier_release_trains_every_day(
-    tmp_path, monkeypatch, manifest, daily_bytes, has_load_balancer
-):
-    monkeypatch.setattr(planner, "MINIMUM_DAILY_BYTES", 0)
+def run_four_days(directory, manifest, daily_bytes, has_load_balancer, observer=None):
     with (
         ThreadedCoordinator(
-            tmp_path, manifest, Settings(daily_bytes=daily_bytes), [512]
+            directory, manifest, Settings(daily_bytes=daily_bytes), [512]
         ) as coordinator,
         Relay(coordinator.credentials[0].addresses[0]) as load_balancer,
     ):
         device = VirtualDevice(coordinator, coordinator.credentials[0])
+        if observer:
+            device.observer = observer
+            device.reboot()
         if has_load_balancer:
             replace_credential(device, addresses=(load_balancer.address,))
         run_devices([device], coordinator.time + 4 * SECONDS_PER_DAY)
         device.close()
+    return device
+
+
+@pytest.mark.parametrize(
+    ("manifest", "daily_bytes", "has_load_balancer"),
+    [
+        (SMALL_MANIFEST, 7_000, False),
+        (SMALL_MANIFEST, 9_230, True),
+        (MANIFEST, 9_074, False),
+        (MANIFEST, 14_000, False),
+        (MANIFEST, 14_000, True),
+    ],
+)
+def test_small_budget_trains_every_day(tmp_path, manifest, daily_bytes, has_load_balancer):
+    device = run_four_days(tmp_path, manifest, daily_bytes, has_load_balancer)
     assert count_acknowledgements(device) >= 4
     assert device.observer.failures == []
     device.observer.assert_mass_reconciles(device.agent.updates)
+
+
+def test_stored_budget_below_the_minimum_makes_no_contact(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(planner, "MINIMUM_DAILY_BYTES", 0)
+    device = run_four_days(tmp_path, SMALL_MANIFEST, 6_999, False, LoggingObserver())
+    assert device.sockets == []
+    assert "one can take 7000 bytes, and the daily budget is 6999" in caplog.text
+
+
+def test_site_budget_below_the_minimum_is_refused():
+    plan = planner.create_plan(SMALL_MANIFEST, Settings(daily_bytes=7_000), {512: 1})
+    assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == 7_000
 
 
 def test_new_budget_below_the_minimum_is_refused(tmp_path):

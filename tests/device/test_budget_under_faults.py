@@ -292,13 +292,12 @@ def test_budget_holds_through_all_retransmissions(tmp_path, daily_bytes, start_b
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="16 retransmissions leave no room for a contact"
-)
-def test_smallest_budget_holds_through_all_retransmissions(tmp_path):
-    assert_budget_holds_through_all_retransmissions(tmp_path, (3_600, 4_200), 9_230)
+@pytest.mark.parametrize("has_ipv6", [False, True])
+def test_smallest_budget_holds_through_all_retransmissions(tmp_path, has_ipv6):
+    assert_budget_holds_through_all_retransmissions(
+        tmp_path, (700, 1_500, 3_600, 4_200), 9_230, has_ipv6=has_ipv6
+    )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the slack is below 3 full segments")
 def test_budget_below_7000_bytes_holds_if_the_link_stalls(tmp_path):
     assert_budget_holds(tmp_path, [LinkFault(n, True, False, 3.5) for n in (700, 1_500)], 5_200)

@@ -176,6 +176,27 @@ def test_lost_meter_waits_for_as_many_grants_as_the_exchange_needs():
     assert device.meter.get_wait_seconds(3_200) == 2 * device.meter.get_wait_seconds(2_000)
 
 
+def test_bytes_of_a_day_that_ended_early_are_held_until_its_midnight():
+    device = MeteredDevice(hour=2)
+    device.spend(90_000)
+    device.host.time += SECONDS_PER_HOUR
+    device.meter.save()
+    device.host.time += 1
+    # A restart of the agent without a reboot.
+    device.meter = WireMeter(device.storage, device.credential, device.host.get_uptime, Observer())
+    for _ in range(2):
+        device.receive_reply(day_count_ahead=1)
+    assert device.meter.get_wait_seconds(20_000) == pytest.approx(21 * SECONDS_PER_HOUR, abs=200)
+
+
+def test_later_day_after_a_reboot_renews_the_budget():
+    device = MeteredDevice(hour=2)
+    device.spend(90_000)
+    device.reboot(SECONDS_PER_DAY)
+    device.receive_reply()
+    assert device.meter.get_spent_bytes() == 0
+
+
 steps = st.tuples(
     st.sampled_from([0, 1, 100, 899, SECONDS_PER_HOUR, 5 * SECONDS_PER_HOUR, SECONDS_PER_DAY - 60]),
     st.sampled_from([0.01, 0.1, 0.3, 0.6, 0.9]),

@@ -3,6 +3,7 @@
 import errno
 import socket
 import ssl
+from pathlib import Path
 
 import pytest
 
@@ -61,6 +62,19 @@ def test_only_timer_acknowledgements_can_exceed_the_cost_of_a_contact(start_flee
     device_link.run_in_thread(check_contacts)
 
 
+def test_gateway_is_recognized_with_a_small_default_receive_buffer(start_fleet):
+    def count_sockets_and_updates():
+        device_link.enter_loopback_namespace()
+        Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 87380 16777216")
+        _, [device] = start_fleet(Settings(daily_bytes=9_230, recipe=FAST_RECIPE))
+        run_devices([device], START_TIME + SECONDS_PER_HOUR)
+        return len(device.sockets), count_acknowledgements(device)
+
+    device_link.require_namespaces()
+    # With this budget, a peer of another kind would cost a second connection.
+    assert device_link.run_in_thread(count_sockets_and_updates) == (1, 1)
+
+
 def test_device_trains_on_a_python_that_cannot_select_x25519(start_fleet, monkeypatch):
     def refuse_curve(_context, _name):
         raise ssl.SSLError("[EC: UNKNOWN_GROUP] unknown group")
@@ -79,6 +93,22 @@ def test_smallest_model_trains_every_day_within_9230_bytes(start_fleet):
         assert count_acknowledgements(device) >= 4
         assert device.observer.failures == []
         assert max(device.daily_wire_bytes.values()) <= 9_230
+
+
+def test_day_that_wrong_clocks_end_early_renews_no_budget(start_fleet, monkeypatch):
+    coordinator, [device] = start_fleet(side=700)
+    coordinator.set_daily_bytes(60_000)
+    run_devices([device], START_TIME + 7.5 * SECONDS_PER_HOUR)
+    assert 20_000 < device.daily_wire_bytes.total() < 45_000
+    set_time = coordinator.set_time
+    monkeypatch.setattr(coordinator, "set_time", lambda time: set_time(time + SECONDS_PER_DAY))
+
+    run_devices([device], START_TIME + 1.5 * SECONDS_PER_DAY)
+
+    assert device.observer.failures == []
+    first_bytes, second_bytes = device.daily_wire_bytes.values()
+    assert 45_000 < first_bytes <= 60_000
+    assert second_bytes > 10_000
 
 
 @pytest.mark.parametrize(("daily_bytes", "side"), [(9_230, 124), (30_000, 220)])

@@ -26,9 +26,10 @@ def compute_scheduled_bytes(daily_bytes: int) -> float:
     return daily_bytes * (1 - RESERVE_SHARE)
 
 
-def compute_payload_expansion(daily_bytes: int) -> float:
+def compute_payload_expansion(daily_bytes: int, is_gateway: bool = True) -> float:
     """Return the wire bytes per payload byte, with the segment size for `daily_bytes`."""
-    extra_segments_per_byte = 1 / compute_segment_bytes(daily_bytes) - 1 / FULL_SEGMENT_BYTES
+    segment_bytes = compute_segment_bytes(daily_bytes, is_gateway)
+    extra_segments_per_byte = 1 / segment_bytes - 1 / FULL_SEGMENT_BYTES
     return PAYLOAD_EXPANSION + _SEGMENT_OVERHEAD_BYTES * extra_segments_per_byte
 
 

@@ -125,7 +125,7 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
     contact_bytes = compute_contact_bytes(download_bytes + shell.upload_bytes)
 
     def is_sufficient(size: int) -> bool:
-        expansion = compute_payload_expansion(size)
+        expansion = compute_payload_expansion(size, is_gateway=False)
         response_bytes = compute_contact_bytes(download_bytes, expansion) + compute_reset_bytes(
             size
         )
@@ -133,11 +133,7 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
-    # The first budget with smaller segments carries less than the ones just below it.
-    start = 0 if is_sufficient(MINIMUM_DAILY_BYTES) else MINIMUM_DAILY_BYTES
-    return bisect.bisect_left(
-        range(plan.daily_bytes), True, min(start, plan.daily_bytes), key=is_sufficient
-    )
+    return bisect.bisect_left(range(plan.daily_bytes), True, MINIMUM_DAILY_BYTES, key=is_sufficient)
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:

@@ -4,6 +4,9 @@ The meter never reads the wall clock. It has the coordinator's day index and tim
 reply, and a persisted uptime that is a lower bound on elapsed time across reboots. Bytes that are
 known to belong to the meter's day are *dated*. All others are *undated*: they count toward every
 day that they could belong to, until a reply dates them or a full day of uptime has passed.
+
+Wrong clocks on the nodes can end a day early. The uptime is exact until a reboot, so the meter then
+*holds* the bytes of that day until the end that its first reply named.
 """
 
 import functools
@@ -69,13 +72,21 @@ class MeterState:
     anchor: Anchor | None = None
     idle_since: _BootTime | None = None
     """The time from which `uptime` advances without a process, until the machine reboots."""
+    earliest_end_uptime: float = 0.0
+    """Before this uptime, the day cannot have ended. 0 if no reply in this boot has shown that."""
+    held: tuple[_Usage, ...] = ()
 
-    def count_undated_bytes(self, uptime: float) -> int:
-        return sum(usage.size for usage in self.undated if usage.expiry > uptime)
+    @property
+    def dated_expiry(self) -> float:
+        return max(self.day_end_uptime + _CLOCK_TOLERANCE_SECONDS, self.earliest_end_uptime)
+
+    def count_carried_bytes(self, uptime: float) -> int:
+        """Return the bytes that also count toward a later day."""
+        return sum(usage.size for usage in self.undated + self.held if usage.expiry > uptime)
 
     def count_spent_bytes(self, uptime: float) -> int:
-        has_day_ended = uptime >= self.day_end_uptime + _CLOCK_TOLERANCE_SECONDS
-        return (0 if has_day_ended else self.dated_bytes) + self.count_undated_bytes(uptime)
+        dated_bytes = self.dated_bytes if uptime < self.dated_expiry else 0
+        return dated_bytes + self.count_carried_bytes(uptime)
 
 
 def write_first_meter(storage: StateStorage, credential: Credential) -> None:
@@ -121,6 +132,7 @@ class WireMeter:
         budget_storage: StateStorage | None = None,
     ) -> None:
         self._storage = storage
+        self.observer = observer
         self._budget = BudgetFile(budget_storage or storage, credential.daily_bytes, observer)
         stored_state = load_meter_state(storage, observer)
         self._state = stored_state or _create_lost_state(
@@ -131,8 +143,15 @@ class WireMeter:
         self._saved_state = self._state
         self._get_host_uptime, host_uptime = get_uptime, get_uptime()
         boot_offset = self._state.uptime - host_uptime
-        if (idle_since := self._state.idle_since) and idle_since.boot_id == _read_boot_id():
-            boot_offset += max(host_uptime - idle_since.host_uptime, 0.0)
+        idle_since = self._state.idle_since
+        if (
+            idle_since
+            and idle_since.boot_id == _read_boot_id()
+            and host_uptime > idle_since.host_uptime
+        ):
+            boot_offset += host_uptime - idle_since.host_uptime
+        else:
+            self._state = replace(self._state, earliest_end_uptime=0.0)
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
         self._reserved_bytes = 0
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
@@ -150,6 +169,10 @@ class WireMeter:
     def daily_bytes(self) -> int:
         return self._state.daily_bytes
 
+    def is_day_running(self) -> bool:
+        """Return whether the uptime proves that `day` has not ended, whatever a reply says."""
+        return self._get_uptime() < self._state.earliest_end_uptime
+
     def get_spent_bytes(self) -> int:
         """Return an upper bound on the committed wire bytes of the current day."""
         return self._state.count_spent_bytes(self._get_uptime())
@@ -162,7 +185,7 @@ class WireMeter:
         now = self._get_uptime()
         if self._is_recovery_due(now):
             return self.daily_bytes, self.daily_bytes
-        carried_bytes = self._state.count_undated_bytes(now) + overhead_bytes
+        carried_bytes = self._state.count_carried_bytes(now) + overhead_bytes
         carried_bytes += compute_margin_bytes(self.daily_bytes)
         carried_bytes += compute_recovery_bytes(self.daily_bytes)
         return self._state.dated_bytes + carried_bytes, carried_bytes
@@ -177,11 +200,11 @@ class WireMeter:
         required_bytes = size + (max(margin_bytes, slack_bytes) if margin_bytes else 0)
         if (missing_bytes := required_bytes - self._get_available_bytes(now)) <= 0:
             return 0.0
-        expiries = [usage.expiry for usage in self._state.undated]
+        expiries = [usage.expiry for usage in self._state.undated + self._state.held]
         grant_count = math.ceil(missing_bytes / _RECOVERY_EXCHANGE_BYTES)
         grant_seconds = self._get_grant_seconds()
         expiries.append((now // grant_seconds + grant_count) * grant_seconds)
-        for expiry in sorted([*expiries, self._state.day_end_uptime + _CLOCK_TOLERANCE_SECONDS]):
+        for expiry in sorted([*expiries, self._state.dated_expiry]):
             if expiry > now and required_bytes <= self._get_available_bytes(expiry):
                 return expiry - now
         return float(SECONDS_PER_DAY)
@@ -248,7 +271,23 @@ class WireMeter:
         # is known to be lost covers only the days that had begun when the device booted without it.
         is_spent = earliest_uptime <= 0 if self._state.is_recovering else _proves_state_loss(reply)
         dated_bytes = reply.daily_bytes if is_spent else dated_bytes
-        self._state = MeterState(reply.day, reply.daily_bytes, now, day_end, dated_bytes)
+        earliest_end = self._state.earliest_end_uptime
+        held = [usage for usage in self._state.held if usage.expiry > now]
+        if reply.day > self.day and now < earliest_end:
+            size = self._state.dated_bytes
+            size += sum(u.size for u in self._state.undated if u.uptime < earliest_uptime)
+            held.append(_Usage(earliest_end - _UNDATED_SECONDS, size))
+        if reply.day != self.day or not earliest_end:
+            earliest_end = day_end - _CLOCK_TOLERANCE_SECONDS if self._is_synchronized else 0.0
+        self._state = MeterState(
+            reply.day,
+            reply.daily_bytes,
+            now,
+            day_end,
+            dated_bytes,
+            earliest_end_uptime=earliest_end,
+            held=tuple(held),
+        )
         if is_spent:
             self.save()  # Before the agent acts on the reply, which removes the proof.
 

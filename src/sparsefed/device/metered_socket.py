@@ -37,7 +37,7 @@ _OPENING_WIRE_BYTES = 600
 _CLOSING_PACKET_COUNT = 2
 # A FIN, its loss probe and its retransmissions within _CONNECT_TIMEOUT_SECONDS.
 _MAXIMUM_FIN_COUNT = 7
-_LOSS_SURCHARGE_DIVISOR = 14
+_LOSS_OVERHEAD_DIVISOR = 14
 # A peer's segments have at most half the window, and this one does not split a handshake.
 _MINIMUM_HANDSHAKE_BUFFER_BYTES = 3_072
 _SEND_CHUNK_BYTES = 16 * FULL_SEGMENT_BYTES
@@ -134,9 +134,9 @@ class MeteredSocket:
         self._host = host
         self._request_uptime = host.get_uptime()
         self._header_bytes = _PACKET_HEADER_BYTES[raw_socket.family]
-        self._segment_bytes = self._choose_segment_bytes()
         self.is_gateway = is_gateway
         """Whether the TCP peer limits its retransmissions. A prediction until `connect`."""
+        self._segment_bytes = self._choose_segment_bytes()
         self._buffer_bytes = compute_buffer_bytes(meter.daily_bytes)
         self._written_bytes = self._read_bytes = self._committed_bytes = 0
         # A response is a run of full segments and one shorter one. Any other may be a duplicate.
@@ -150,7 +150,7 @@ class MeteredSocket:
 
     def _choose_segment_bytes(self) -> int:
         extra_header_bytes = self._header_bytes - _IPV4_HEADER_BYTES
-        return compute_segment_bytes(self._meter.daily_bytes) - extra_header_bytes
+        return compute_segment_bytes(self._meter.daily_bytes, self.is_gateway) - extra_header_bytes
 
     def connect(self, address: Any, wire_bytes: int) -> None:
         """Connect, after reserving `wire_bytes` for the exchange that must follow.
@@ -206,13 +206,23 @@ class MeteredSocket:
         size = max(self._slack_bytes - compute_download_slack_bytes(daily_bytes), 0)
         if self._header_bytes > _IPV4_HEADER_BYTES:
             size += compute_ipv6_bytes(daily_bytes)
-        return size
+        return size + self._count_reduced_segment_bytes()
+
+    def _count_reduced_segment_bytes(self) -> int:
+        """Return the headers by which reduced segments exceed those that a gateway plans for."""
+        daily_bytes = self._meter.daily_bytes
+        planned_cost, cost = (
+            1 + 2 * _IPV4_HEADER_BYTES / compute_segment_bytes(daily_bytes, is_gateway)
+            for is_gateway in (True, self.is_gateway)
+        )
+        wire_bytes = self._meter.get_remaining_bytes() - self._slack_bytes - _OPENING_WIRE_BYTES
+        return max(round(wire_bytes * (1 - planned_cost / cost)), 0)
 
     def is_established(self) -> bool:
         return self._read_counters().state == _TCP_ESTABLISHED
 
     def fits_budget(self) -> bool:
-        """Return False if the budget has changed to one with another segment size."""
+        """Return False if the budget or the kind of peer requires another segment size."""
         return self._segment_bytes == self._choose_segment_bytes()
 
     def start_request(self) -> None:
@@ -354,7 +364,7 @@ class MeteredSocket:
         is_interrupted = counters.state == _TCP_CLOSE and response_bytes > 0
         size = self._estimate_stray_bytes(in_flight_bytes) if is_interrupted else 0
         if counters.bytes_retrans or counters.rcv_ooopack:
-            size += min(wire_bytes // _LOSS_SURCHARGE_DIVISOR, self._segment_bytes)
+            size += min(wire_bytes // _LOSS_OVERHEAD_DIVISOR, self._segment_bytes)
         return size
 
     def can_afford_request(self, size: int, overhead_bytes: int) -> bool:

@@ -25,6 +25,14 @@ class Observer:
     def record_budget_wait(self, seconds: float) -> None:
         """A contact is due, but the wire meter allows none for `seconds`."""
 
+    def record_insufficient_budget(
+        self, daily_bytes: int, required_bytes: int, is_gateway: bool
+    ) -> None:
+        """A contact is due, but its worst case of `required_bytes` exceeds a whole day's budget.
+
+        `is_gateway` is False if the TCP peer is a proxy or a load balancer.
+        """
+
     def record_change(self, sequence: int, change: NDArray[np.int32]) -> None:
         """`change` becomes produced mass if the update `sequence` is saved, which happens next."""
 
@@ -81,6 +89,18 @@ class LoggingObserver(Observer):
 
     def record_budget_wait(self, seconds: float) -> None:
         _logger.info("the daily budget is spent; it renews within %.0f s", seconds)
+
+    def record_insufficient_budget(
+        self, daily_bytes: int, required_bytes: int, is_gateway: bool
+    ) -> None:
+        _logger.error(
+            "the device makes no contact: with the retransmissions after a link failure, one%s can "
+            "take %d bytes, and the daily budget is %d; raise daily_bytes, enroll the device "
+            "again, and delete its files 'budget' and 'state/meter'",
+            "" if is_gateway else " through a proxy or a load balancer",
+            required_bytes,
+            daily_bytes,
+        )
 
     def record_dropped_change(self, cause: str) -> None:
         _logger.warning("dropped a local change: %s", cause)

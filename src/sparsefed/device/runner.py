@@ -125,7 +125,6 @@ class Runner:
             wire_bytes = CREDENTIAL_WIRE_BYTES if is_renewal_due else CHECK_IN_WIRE_BYTES
             now = self._host.get_uptime()
             if wait_seconds := self._transport.compute_wait_seconds(self.meter, wire_bytes, now):
-                self._agent.observer.record_budget_wait(wait_seconds)
                 self._schedule.wait_for_budget(wait_seconds)
                 continue
             try:
@@ -202,7 +201,12 @@ class Runner:
         # The coordinator plans for the overhead of a direct connection over IPv4.
         overhead_bytes = tunnel_bytes + self._transport.count_overhead_bytes()
         spent_bytes, carried_bytes = self.meter.get_unavailable_bytes(overhead_bytes)
-        message = dataclasses.replace(message, spent_bytes=spent_bytes, carried_bytes=carried_bytes)
+        message = dataclasses.replace(
+            message,
+            spent_bytes=spent_bytes,
+            carried_bytes=carried_bytes,
+            is_day_running=self.meter.is_day_running(),
+        )
         reply, response = self._exchange_message(message, b"")
         try:
             for part in reply.parts:

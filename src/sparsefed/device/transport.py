@@ -10,13 +10,18 @@ from typing import Any
 from sparsefed.device.host import Host
 from sparsefed.device.http_response import Response
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter
-from sparsefed.device.metered_socket import MeteredSocket, Timeouts
+from sparsefed.device.metered_socket import MeteredSocket, Timeouts, estimate_wire_bytes
 from sparsefed.device.routing.proxy import TUNNEL_WIRE_BYTES, Proxy
 from sparsefed.device.routing.router import Router
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
 from sparsefed.protocol.framing import FIRST_INTERIM_SECONDS, RENEWAL_REQUIRED_STATUS
-from sparsefed.protocol.slack import compute_retransmission_bytes
+from sparsefed.protocol.slack import (
+    MINIMUM_DAILY_BYTES,
+    compute_retransmission_bytes,
+    compute_segment_bytes,
+)
+from sparsefed.units import SECONDS_PER_DAY
 
 CHECK_IN_WIRE_BYTES = 2_000
 """A new connection, a check-in, a reply without parts, and the close."""
@@ -28,6 +33,8 @@ _VERIFY_NO_CHECK_TIME = 0x200000
 _TLS_RECORD_BYTES = 16_384
 _TLS_RECORD_OVERHEAD_BYTES = 22
 _HANDSHAKE_RESPONSE_BYTES = 700
+# The TCP payload of a handshake, a check-in and its reply.
+_CHECK_IN_PAYLOAD_BYTES = 1_400
 # Deferring a payload costs about 250 wire bytes, which a small model's budget cannot spare.
 _MINIMUM_DEFERRED_BYTES = 8_192
 _SHORTEST_TIMEOUT_SECONDS = FIRST_INTERIM_SECONDS + 0.5
@@ -171,9 +178,32 @@ class Transport:
         return self.tunnel_bytes + self.router.count_lookup_bytes(endpoint)
 
     def compute_wait_seconds(self, meter: WireMeter, wire_bytes: int, uptime: float) -> float:
-        """Return the time until `meter` allows a new connection for an exchange of `wire_bytes`."""
-        wire_bytes += self.count_routing_bytes(uptime)
-        return meter.get_wait_seconds(wire_bytes, self.count_slack_bytes(meter))
+        """Return the time until `meter` allows a new connection for an exchange of `wire_bytes`.
+
+        The meter's observer gets the cause of a wait.
+        """
+        wire_bytes += self.count_routing_bytes(uptime) + self._count_segmentation_bytes(meter)
+        slack_bytes = self.count_slack_bytes(meter)
+        required_bytes = max(wire_bytes + slack_bytes, MINIMUM_DAILY_BYTES)
+        if required_bytes <= meter.daily_bytes:
+            if wait_seconds := meter.get_wait_seconds(wire_bytes, slack_bytes):
+                meter.observer.record_budget_wait(wait_seconds)
+            return wait_seconds
+        meter.observer.record_insufficient_budget(
+            meter.daily_bytes, required_bytes, self._is_gateway
+        )
+        self._is_gateway = self._proxy is None  # The next day's peer may be a gateway again.
+        return SECONDS_PER_DAY
+
+    def _count_segmentation_bytes(self, meter: WireMeter) -> int:
+        """Return what a check-in costs more in the reduced segments for a peer of another kind."""
+        planned_bytes, size = (
+            estimate_wire_bytes(
+                _CHECK_IN_PAYLOAD_BYTES, compute_segment_bytes(meter.daily_bytes, is_gateway)
+            )
+            for is_gateway in (True, self._is_gateway)
+        )
+        return size - planned_bytes
 
     def count_slack_bytes(self, meter: WireMeter) -> int:
         """Return the bytes that the retransmissions of the current or last peer can take."""
@@ -196,19 +226,27 @@ class Transport:
         gateway = self.router.select_endpoint(host.get_uptime())
         endpoint = self._proxy.endpoint if self._proxy else gateway
         family, address = self.router.resolve_endpoint(endpoint, meter, host.get_uptime())
-        raw_socket = self._create_socket(family)
         timeouts = self._timeouts
         if self._spare_address_count >= _SPARE_ADDRESS_COUNT and self._proxy is None:
             timeouts = timeouts._replace(minimum_seconds=_SPARE_HANDSHAKE_SECONDS)
         self._spare_address_count = 0
-        try:
-            self._socket = MeteredSocket(raw_socket, meter, timeouts, host, self._is_gateway)
-        except OSError:
-            raw_socket.close()
-            raise
-        self._socket.connect(address, wire_bytes)
-        self._is_gateway = self._socket.is_gateway
-        meter.require_bytes(wire_bytes, self.count_slack_bytes(meter))
+        # The segment size is fixed before the SYN-ACK shows the kind of peer.
+        for _ in range(2):
+            self.close()
+            raw_socket = self._create_socket(family)
+            try:
+                self._socket = MeteredSocket(raw_socket, meter, timeouts, host, self._is_gateway)
+            except OSError:
+                raw_socket.close()
+                raise
+            self._socket.connect(address, wire_bytes)
+            self._is_gateway = self._socket.is_gateway
+            if self._socket.fits_budget():
+                break
+        else:
+            raise ConnectionAbortedError("the address alternates between a gateway and a proxy")
+        segmentation_bytes = self._count_segmentation_bytes(meter)
+        meter.require_bytes(wire_bytes + segmentation_bytes, self.count_slack_bytes(meter))
         if self._proxy:
             self._proxy.open_tunnel(self._socket, gateway)
         self._stream = _TlsStream(self.context, self._socket)

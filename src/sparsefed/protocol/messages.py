@@ -153,6 +153,8 @@ class CheckIn:
     """Of `SecretExchange.renewal_key`. Sent until a reply has `has_renewal_key`."""
     segment_bytes: int = FULL_SEGMENT_BYTES
     """`slack.compute_segment_bytes` of the budget with which the device has connected."""
+    is_day_running: bool = False
+    """The device's uptime proves that `day` has not ended, so `spent_bytes` holds on any day."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,8 @@
 A peer whose packets are not acknowledged retransmits one segment at doubling intervals. A gateway
 stops after a count that depends on the budget. Any other peer, such as a load balancer or a proxy,
 stops when its kernel does. The device limits their size with the maximum segment size that it
-announces, and never spends the bytes that they can take.
+announces, and never spends the bytes that they can take. If a budget cannot pay for them and a
+contact, the device makes no contact.
 """
 
 RETRANSMISSION_WIRE_BYTES = 1_600
@@ -11,7 +12,7 @@ RETRANSMISSION_WIRE_BYTES = 1_600
 FULL_SEGMENT_BYTES = 1_448
 """The TCP payload of an IPv4 packet of 1,500 bytes with timestamps."""
 MINIMUM_DAILY_BYTES = 7_000
-"""Below this, the retransmissions of a handshake and a request alone can exceed the slack."""
+"""Below this, a link failure in a handshake can exceed the budget, so a device sends nothing."""
 GATEWAY_WINDOW_BYTES = 56_000
 """The TCP_WINDOW_CLAMP of a gateway that limits its retransmissions. Linux's default is larger."""
 
@@ -34,11 +35,11 @@ MAXIMUM_BUFFER_BYTES = 65_536
 # whose headers would cost more than they save.
 _SLACK_DIVISOR = 3
 _MINIMUM_SEGMENT_BYTES = 240
-# A budget keeps 4,400 bytes for a contact. Each further 600 pay for a minimal retransmission and
-# for their share of a day's versions.
+# Below this budget, 16 such segments would leave nothing for a day's versions. A peer that is no
+# gateway then gets the smallest size that Linux also allows over IPv6.
+_REDUCED_SEGMENT_DAILY_BYTES = 14_000
+_REDUCED_SEGMENT_BYTES = 96
 _CONTACT_BYTES = 4_400
-_DAILY_BYTES_PER_MINIMAL_RETRANSMISSION = 600
-_SLACK_DIVISOR_BELOW_MINIMUM = 5
 _IPV6_BUDGET_DIVISOR = 10
 _MAXIMUM_IPV6_BYTES = 2_000
 
@@ -51,8 +52,6 @@ def compute_margin_bytes(daily_bytes: int) -> int:
 
 def compute_ipv6_bytes(daily_bytes: int) -> int:
     """Return the bytes that a device leaves for the larger headers of IPv6."""
-    if daily_bytes < MINIMUM_DAILY_BYTES:  # It would leave no room for a contact.
-        return 0
     return min(daily_bytes // _IPV6_BUDGET_DIVISOR, _MAXIMUM_IPV6_BYTES)
 
 
@@ -63,10 +62,9 @@ def is_gateway_window(window_bytes: int) -> bool:
 
 def count_retransmissions(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return how many retransmissions of its peer a device with `daily_bytes` leaves room for."""
-    if is_gateway:
-        count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
-    else:
-        count = (daily_bytes - _CONTACT_BYTES) // _DAILY_BYTES_PER_MINIMAL_RETRANSMISSION
+    if not is_gateway:
+        return _MAXIMUM_RETRANSMISSION_COUNT
+    count = daily_bytes // _DAILY_BYTES_PER_RETRANSMISSION
     return min(max(count, _MINIMUM_RETRANSMISSION_COUNT), _MAXIMUM_RETRANSMISSION_COUNT)
 
 
@@ -79,10 +77,10 @@ def compute_user_timeout_seconds(daily_bytes: int) -> float:
     return _MINIMUM_RETRANSMISSION_TIMEOUT_SECONDS * ((1 << count_retransmissions(daily_bytes)) - 3)
 
 
-def compute_segment_bytes(daily_bytes: int) -> int:
+def compute_segment_bytes(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return the largest TCP payload of an IPv4 packet for a device that has `daily_bytes`."""
-    if daily_bytes < MINIMUM_DAILY_BYTES:  # An earlier release's budget cannot pay for the headers.
-        return FULL_SEGMENT_BYTES
+    if not is_gateway and daily_bytes < _REDUCED_SEGMENT_DAILY_BYTES:
+        return _REDUCED_SEGMENT_BYTES
     wire_bytes = daily_bytes // _SLACK_DIVISOR // _MAXIMUM_RETRANSMISSION_COUNT
     size = wire_bytes - _RETRANSMISSION_HEADER_BYTES
     return min(max(size, _MINIMUM_SEGMENT_BYTES), FULL_SEGMENT_BYTES)
@@ -90,9 +88,7 @@ def compute_segment_bytes(daily_bytes: int) -> int:
 
 def compute_retransmission_bytes(daily_bytes: int, is_gateway: bool = True) -> int:
     """Return the bytes that must be left after every step of a connection."""
-    if daily_bytes < MINIMUM_DAILY_BYTES:
-        return daily_bytes // _SLACK_DIVISOR_BELOW_MINIMUM
-    wire_bytes = compute_segment_bytes(daily_bytes) + _RETRANSMISSION_HEADER_BYTES
+    wire_bytes = compute_segment_bytes(daily_bytes, is_gateway) + _RETRANSMISSION_HEADER_BYTES
     gateway_bytes = count_retransmissions(daily_bytes) * wire_bytes + _ABORT_BYTES
     return max(count_retransmissions(daily_bytes, is_gateway) * wire_bytes, gateway_bytes)
 

@@ -21,7 +21,7 @@ from sparsefed.coordinator.gateway.http_connection import HttpConnection
 from sparsefed.coordinator.gateway.steering import Steering, create_steering
 from sparsefed.network.listening import accept_connections
 from sparsefed.network.tls_stream import TlsStream
-from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES
+from sparsefed.protocol.slack import GATEWAY_WINDOW_BYTES, MAXIMUM_BUFFER_BYTES
 
 MAXIMUM_CONNECTION_COUNT = 16_384
 # An agent has one request at a time. The older ones are those of connections that it has lost.
@@ -57,8 +57,7 @@ async def serve_devices(
 
     `on_activity` is called for each new connection and each authenticated request.
     """
-    # The window of the SYN-ACK tells a device that no load balancer or proxy is its TCP peer.
-    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, GATEWAY_WINDOW_BYTES)
+    _set_gateway_window(server_socket)
     listener = Listener(gateway, tls_context, on_activity, steering or create_steering(1)[0])
     try:
         with accept_connections(
@@ -70,6 +69,15 @@ async def serve_devices(
             yield listener
     finally:
         await listener.stop()
+
+
+def _set_gateway_window(server_socket: socket.socket) -> None:
+    """Tell devices by the SYN-ACK's window that no load balancer or proxy is their TCP peer."""
+    # The window has at most half of the buffer, whose default `tcp_rmem` sets. Linux doubles the
+    # size, and no longer tunes it.
+    if server_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < 2 * GATEWAY_WINDOW_BYTES:
+        server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MAXIMUM_BUFFER_BYTES)
+    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, GATEWAY_WINDOW_BYTES)
 
 
 class Listener:

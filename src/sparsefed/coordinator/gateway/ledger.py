@@ -46,7 +46,8 @@ def is_expired(ledger: Ledger, transfer_number: int) -> bool:
 
 def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
     """Return the wire meter's count for the ledger's day."""
-    return check_in.carried_bytes if check_in.day < ledger.day else check_in.spent_bytes
+    has_day_ended = check_in.day < ledger.day and not check_in.is_day_running
+    return check_in.carried_bytes if has_day_ended else check_in.spent_bytes
 
 
 def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger:
