@@ -144,3 +144,45 @@ def test_projected_lstm_has_four_gates():
 def test_random_projection_with_normal_in_its_name_is_accepted():
     manifest = Manifest([replace(SCALE, name="normal_head.weight", initial_scale=0.02)])
     check_new_manifest(manifest, has_initial_weights=False)
+
+
+@pytest.mark.parametrize(
+    "shapes",
+    [
+        {"lora_A.weight": (8, 24), "lora_B.weight": (1, 8)},
+        {"0.weight": (8, 24), "0.bias": (8,), "2.weight": (1, 8)},
+        {"first.kernel": (24, 8), "second.kernel": (8, 1)},
+    ],
+)
+def test_product_of_two_zero_matrices_is_refused(shapes):
+    first, *others = (TensorSpec(name, shape) for name, shape in shapes.items())
+    manifest = Manifest([first, *others], widths=(1.0,))
+    with pytest.raises(InputError, match="would both start at 0"):
+        check_new_manifest(manifest, has_initial_weights=False)
+    check_new_manifest(manifest, has_initial_weights=True)
+    for accepted in replace(first, initial_scale=0.1), replace(first, initial_value=0):
+        check_new_manifest(Manifest([accepted, *others], widths=(1.0,)), has_initial_weights=False)
+
+
+@pytest.mark.filterwarnings("ignore:.*weight_norm.*deprecated")
+@pytest.mark.parametrize(
+    "weight_norm", [torch.nn.utils.weight_norm, torch.nn.utils.parametrizations.weight_norm]
+)
+@pytest.mark.parametrize("zero_index", [1, 2])
+def test_zero_factor_of_weight_norm_is_refused(weight_norm, zero_index):
+    parameters = list(weight_norm(torch.nn.Conv1d(2, 4, 3)).named_parameters("conv"))
+    tensors = [
+        TensorSpec(name, tuple(tensor.shape), initial_scale=0.1 * (index != zero_index))
+        for index, (name, tensor) in enumerate(parameters)
+    ]
+    with pytest.raises(InputError, match=f"'{parameters[zero_index][0]}' is a factor of weight"):
+        check_new_manifest(Manifest(tensors, widths=(1.0,)), has_initial_weights=False)
+
+
+def test_complex_weights_are_refused(tmp_path):
+    manifest, weights = Manifest([BIAS]), np.full(8, 1 + 2j)
+    with pytest.raises(InputError, match=r"'1\.bias' is complex"):
+        flatten_slice(manifest, {"1.bias": weights}, manifest.shell_count)
+    np.save(path := tmp_path / "weights.npy", weights)
+    with pytest.raises(InputError, match="has the type complex128"):
+        read_initial_weights(path, manifest)

@@ -89,7 +89,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, help="the seed of version 0 (default: 0)")
     add = parser.add_argument_group("your own model").add_argument
     add("--manifest", type=Path, help="the model's manifest (JSON)")
-    add("--initial-weights", type=Path, help="version 0: .safetensors, or a flat vector as .npy")
+    add("--initial-weights", type=Path, help="version 0: .safetensors, or flatten_slice's .npy")
 
 
 def list_model_options(arguments: argparse.Namespace) -> list[str]:

@@ -4,6 +4,7 @@ Loading a manifest never applies these checks: a running cluster's model must ke
 """
 
 import re
+from itertools import pairwise
 
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest, TensorSpec
@@ -15,6 +16,8 @@ _ATTENTION_TENSOR = re.compile(
 _NORMALIZATION_LAYER = re.compile(
     r"(?:norm(?!al(?!i[sz]))|(?<![a-z])[bgl]n(?![a-z]))[^.]*$", re.IGNORECASE
 )
+# The magnitude and the direction of PyTorch's two implementations of `weight_norm`.
+_WEIGHT_NORM_FACTOR = re.compile(r"(?:parametrizations\.[^.]+\.original[01]|weight\w*_[gv])$")
 _INTEGER_BUFFERS = ("num_batches_tracked", "position_ids")
 
 
@@ -37,11 +40,34 @@ def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None
             )
         elif is_zero and _is_normalization_scale(tensor, shapes):
             cause = "is a scale that would start at 0; set initial_value to 1, or explicitly to 0"
+        elif is_zero and not tensor.initial_scale and _WEIGHT_NORM_FACTOR.search(tensor.name):
+            cause = (
+                "is a factor of weight_norm that would start at 0, so that the layer cannot learn; "
+                "set initial_value or initial_scale"
+            )
         elif tensor.name.endswith(_INTEGER_BUFFERS):
             cause = "is an integer buffer, which cannot be trained; set local to true"
         else:
             continue
         raise InputError(f"manifest: tensor {tensor.name!r} {cause}")
+    if not has_initial_weights:
+        _check_consecutive_matrices(manifest)
+
+
+def _check_consecutive_matrices(manifest: Manifest) -> None:
+    """In a product of two matrices, as in LoRA or an MLP, each one scales the other's gradient."""
+    matrices = [tensor for tensor in manifest.tensors if len(tensor.shape) > 1 and not tensor.local]
+    for first, second in pairwise(matrices):
+        is_product = first.shape[0] == second.shape[1] or first.shape[1] == second.shape[0]
+        is_product &= not _RECURRENT_TENSOR.search(second.name)  # Its two products are added.
+        if is_product and all(
+            not tensor.initial_scale and tensor.initial_value is None for tensor in (first, second)
+        ):
+            raise InputError(
+                f"manifest: tensors {first.name!r} and {second.name!r} would both start at 0, so "
+                "their product has no gradient; set initial_scale for the first, or "
+                "initial_value explicitly to 0 if they are not multiplied"
+            )
 
 
 def _count_blocks(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> int:

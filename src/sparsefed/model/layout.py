@@ -47,6 +47,10 @@ def flatten_slice(
             raise InputError(f"tensor {name!r} is in the manifest but not in the weights")
         if tensors[name].shape != shape:
             raise InputError(f"tensor {name!r} has shape {tensors[name].shape}, expected {shape}")
+        if np.iscomplexobj(tensors[name]):
+            raise InputError(
+                f"tensor {name!r} is complex; store its real and imaginary parts as real tensors"
+            )
         for box, values in _iterate_boxes(manifest, span, flat):
             values[...] = _split_blocks(span.tensor, tensors[name])[box]
     return flat

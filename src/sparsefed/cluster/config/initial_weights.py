@@ -41,7 +41,10 @@ def read_initial_weights(path: Path, manifest: Manifest) -> NDArray[np.float32]:
 
 def _read_vector(path: Path) -> NDArray[np.float32]:
     # A mapping checks the header's shape against the file's size, without allocating it.
-    return np.array(np.lib.format.open_memmap(path, mode="r"), np.float32)
+    vector = np.lib.format.open_memmap(path, mode="r")
+    if not np.can_cast(vector.dtype, np.float32, "same_kind"):
+        raise ValueError(f"the vector has the type {vector.dtype}, but weights are real numbers")
+    return np.array(vector, np.float32)
 
 
 def _read_tensors(path: Path, manifest: Manifest) -> NDArray[np.float32]:
