@@ -10,15 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.errors import InputError
-from sparsefed.operations.backup import transfer
 from sparsefed.operations.backup.archive import read_archive, write_archive
 from sparsefed.operations.backup.messages import BlobBatch, EntryBatch
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from sparsefed.operations.changes.requests import replace_model, update_site
 from sparsefed.protocol.messages import compute_digest
-from sparsefed.version import VERSION_CODE
 from tests.support.backups import call_after_request, lose_all_disks, restart_nodes
 from tests.support.injection import inject_patch
 from tests.support.operated_cluster import MANIFEST, run_operated_cluster
@@ -169,41 +166,14 @@ def test_backup_does_not_continue_in_a_restored_cluster(cluster, path, monkeypat
         create_backup(cluster.client, path)
 
 
-@pytest.mark.parametrize("cluster", [3], indirect=True)
-def test_backup_that_needs_a_later_release_is_refused(cluster, path):
-    header, blobs, values = read_backup(path)
-    assert path.read_bytes().startswith(b"sparsefed backup\x04")  # 0.3.0 refuses this format.
-    assert header.required_release == RELEASE_0_3_1
-    write_backup(path, replace(header, required_release=10**6), blobs, values)
-
-    assert "on every node" in cluster.read_error("restore", path)
-
-
-def test_single_node_refuses_a_backup_of_a_later_release(cluster, path, monkeypatch):
-    header, blobs, values = read_backup(path)
+def test_backup_of_a_later_format_is_refused(cluster, path):
+    content = path.read_bytes()
+    assert content.startswith(b"sparsefed backup\x07")  # 0.3.1 refuses this format.
+    path.write_bytes(content.replace(b"\x07", b"\x08", 1))
     lose_all_disks(cluster)
-    later_header = replace(header, required_release=VERSION_CODE + 1)
-    later_path = write_backup(path.with_name("later"), later_header, blobs, values)
-    assert "on every node" in cluster.read_error("restore", later_path)
 
-    # A single node of 0.3.0 confirms any release, and answers 404 for the change log.
-    monkeypatch.setattr(transfer, "LAST_CHANGE_PATH", "/v1/unknown-route", raising=False)
-    with pytest.raises(InputError, match="on every node"):
-        restore_backup(cluster.client, path)
+    assert "written by a later release" in cluster.read_error("restore", path)
     assert cluster.client.get_status().device_count == 0
-
-
-def test_factory_key_of_a_device_from_after_the_head_is_not_restored(cluster, path):
-    header, blobs, values = read_backup(path)
-    keys = {number: records.get_factory_index_key(bytes([number])) for number in (1, 2)}
-    values |= {key: records.encode_value(records.DeviceNumber(n)) for n, key in keys.items()}
-    lose_all_disks(cluster)
-
-    restore_backup(cluster.client, write_backup(path, header, blobs, values))
-
-    create_backup(cluster.client, path)
-    _, _, restored = read_backup(path)
-    assert restored.keys() & keys.values() == {keys[1]}
 
 
 def test_settings_are_checked_against_a_replaced_model_before_any_write(cluster, path):

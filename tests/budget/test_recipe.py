@@ -3,7 +3,6 @@ import numpy as np
 import pytest
 
 from sparsefed.budget.planner import create_plan
-from sparsefed.budget.recipe import downgrade_recipe, upgrade_recipe
 from sparsefed.budget.settings import Settings, apply_changes
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.network import Batch
@@ -31,21 +30,6 @@ def test_planner_keeps_a_set_value_that_equals_the_default(name, value):
 def test_writing_back_a_whole_recipe_sets_no_other_value():
     settings = apply_changes(Settings(), {"recipe": {"dead_zone": 0.6}})
     assert apply_changes(settings, msgspec.to_builtins(settings)) == settings
-
-
-def test_mixed_releases_keep_a_set_value_that_equals_a_new_default():
-    rate = Settings().get_recipe().server_rate
-    recipe = downgrade_recipe(apply_changes(Settings(), {"recipe": {"server_rate": rate}}).recipe)
-    assert (recipe.server_optimizer, recipe.server_rate, recipe.damping) == ("rms", rate, 0.9)
-    assert "fixed_names" not in msgspec.to_builtins(recipe)
-    assert upgrade_recipe(recipe) == Settings().get_recipe()
-
-
-def test_stored_recipes_gain_no_field_that_release_0_2_refuses():
-    settings = Settings(recipe=downgrade_recipe(Settings().get_recipe()))
-    for record in (settings, plan_fleet(settings)):
-        stored = msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))
-        assert b"fixed_names" not in msgspec.json.encode(stored)
 
 
 def test_pilot_gets_more_weight_decay_per_device_and_more_input_noise():

@@ -20,7 +20,6 @@ from sparsefed.cluster.etcd.log import LogSummary
 from sparsefed.cluster.etcd.reports import HistoryConflictError, Report, select_logs
 from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
 from sparsefed.cluster.node.membership import Membership
-from sparsefed.coordinator.state.releases import RELEASE_0_3
 from tests.support.etcd import serve_exchanges
 
 
@@ -248,23 +247,21 @@ async def test_majority_that_may_be_the_earlier_of_two_restores_does_not_start(
 
 
 @pytest.mark.parametrize(
-    ("release", "vote_times", "expected"),
+    ("format_version", "vote_times", "expected"),
     [
-        pytest.param(RELEASE_0_3, [0, 1, 2], "bc", id="upgraded cluster"),
-        pytest.param(0, [0, 1, 2], "abc", id="upgrade in progress"),
-        pytest.param(RELEASE_0_3, [1, 0, 0], "abc", id="upgraded minority"),
+        pytest.param(4, [0, 1, 2], "bc", id="upgraded cluster"),
+        pytest.param(1, [0, 1, 2], "abc", id="upgrade in progress"),
+        pytest.param(4, [1, 0, 0], "abc", id="upgraded minority"),
     ],
 )
 def test_disk_that_only_0_2_0_has_run_does_not_start_after_the_upgrade(
-    release, vote_times, expected
+    format_version, vote_times, expected
 ):
-    membership = Membership(nodes=tuple(NodeConfig(name=name, host=name) for name in "abc"))
+    nodes = tuple(NodeConfig(name=name, host=name) for name in "abc")
     logs = [create_log(1, 103, term=6), create_log(2, 768), create_log(3, 768)]
     reports = {
         name: Report(
-            membership=membership.activate_release(release)
-            if release and vote_time
-            else membership,
+            membership=Membership(format_version=format_version if vote_time else 1, nodes=nodes),
             log=log,
             history=History(is_restored=True, vote_time=vote_time, identifiers={"id": "reused"}),
         )

@@ -75,9 +75,9 @@ async def test_cold_start_with_every_file_of_one_node_corrupt(cluster, client, c
 
 async def test_json_files_are_restored_on_all_nodes_and_the_data_is_kept(cluster, client):
     nodes = cluster.nodes.values()
-    # The leader adds the release to the membership shortly after the first start.
+    # The migration sets the format of the membership shortly after the first start.
     paths = [node.data_directory / "membership.json" for node in nodes]
-    wait_until(lambda: all(json.loads(path.read_bytes()).get("release") for path in paths))
+    wait_until(lambda: all(json.loads(path.read_bytes())["format_version"] > 1 for path in paths))
     cluster.stop()
     expected = {
         path: path.read_bytes() for node in nodes for path in node.data_directory.glob("*.json")

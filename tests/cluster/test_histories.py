@@ -79,15 +79,12 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
     with run_separate_nodes(create_config(tmp_path)) as cluster:
         cluster.read_output("backup", "--output", tmp_path / "backup")
         restart_gracefully(cluster, "node1")
-        for is_mixed in (False, True):  # The second old disk is from a restore of the same backup.
+        for is_repeat in (False, True):  # The second old disk is from a restore of the same backup.
             snapshot_disks(cluster)
-            if is_mixed:
+            if is_repeat:
                 inject_patch(monkeypatch, tmp_path / "node0", report_no_history, "node0")
             cluster.restore_to_empty_disks(tmp_path / "backup")
             version = publish_version(cluster)
-            if is_mixed:
-                restart_nodes(cluster, ["node0"])
-                wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
 
             monkeypatch.undo()
             restart_nodes(cluster, ["node0"])
@@ -101,20 +98,6 @@ def test_histories_with_one_token_are_told_apart(tmp_path, monkeypatch):
         expected = read_history(directory).identifiers["epoch@02"]
         (directory / "member/snap/db").unlink()
         assert read_history(directory).identifiers["epoch@02"] == expected
-
-
-def test_earlier_release_never_starts_from_an_old_log_that_resembles_the_current_ones(
-    tmp_path, monkeypatch
-):
-    inject_patch(monkeypatch, tmp_path, report_no_history, "node0")
-    with run_separate_nodes(create_config(tmp_path)) as cluster:
-        cluster.read_output("backup", "--output", tmp_path / "backup")
-        cluster.cluster.nodes["node0"].snapshot_disk()
-        cluster.restore_to_empty_disks(tmp_path / "backup")
-
-        restart_nodes(cluster, ["node0"])
-
-        wait_for_reason(cluster.cluster, "node1", "An operator must upgrade node0")
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

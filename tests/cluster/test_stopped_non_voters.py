@@ -43,7 +43,7 @@ def test_version_is_published_without_two_non_voters_and_one_voter(tmp_path):
 def test_dead_non_voter_is_removed_while_two_others_are_stopped(tmp_path):
     with create_local_cluster(tmp_path, 6, voter_count=3) as cluster:
         path = cluster.nodes["node0"].data_directory / "membership.json"
-        wait_until(lambda: json.loads(path.read_bytes()).get("release"))
+        wait_until(lambda: json.loads(path.read_bytes())["format_version"] > 1)
         kill_nodes(cluster, "node3", "node4", "node5")
 
         config = remove_node(cluster.config, "node3", TIMEOUT_SECONDS, print)

@@ -1,16 +1,14 @@
-"""Devices are found by ID and by factory key, whichever layout their enrollment has written."""
+"""Devices are found by ID and by factory key."""
 
-import asyncio
 import dataclasses
 
 import numpy as np
 import pytest
 
-from sparsefed.coordinator.leader import index_conversion
 from sparsefed.coordinator.state import device_lookup, records
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
-from sparsefed.storage.metadata import get_key_range, get_prefix_end, scan_prefix
+from sparsefed.storage.metadata import get_prefix_end, scan_prefix
 from tests.support.coordinator_harness import CoordinatorHarness
 
 
@@ -52,24 +50,18 @@ async def test_a_device_takes_one_key(context):
     numbers = await enroll_devices(context, {f"ap{i}": f"key{i}" for i in range(500)})
 
     assert await find_numbers(context, *numbers, "unknown") == numbers
-    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0
-    assert await count_keys(context, records.FACTORY_INDEX_PREFIX) == 0
     assert await count_keys(context, records.LOOKUP_PREFIX) == 1
 
 
 @pytest.mark.parametrize("has_equal_hashes", [False, True])
-async def test_devices_from_before_and_after_an_upgrade_are_found(
+async def test_devices_are_found_after_each_kind_of_enrollment(
     context, monkeypatch, has_equal_hashes
 ):
     if has_equal_hashes:
-        monkeypatch.setattr(device_lookup, "_hash_keys", lambda keys: np.zeros(len(keys), "u8"))
-    await context.metadata.transact({}, {records.MEMBERSHIP_KEY: b"{}"})
+        monkeypatch.setattr(device_lookup, "_hash_names", lambda keys: np.zeros(len(keys), "u8"))
     await enroll_devices(context, {"old": "a", "keyless": None, "replaced": "b"})
-    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 3
-    assert await count_keys(context, records.LOOKUP_PREFIX) == 0
     assert await find_numbers(context, "old", "new") == {"old": 0}
 
-    await context.metadata.transact({}, {}, [get_key_range(records.MEMBERSHIP_KEY)])
     assert await enroll_devices(context, {"keyless": "c"}) == {"keyless": 1}
     assert await enroll_devices(context, {"old": "a", "new": "d"}) == {"old": 0, "new": 3}
     assert await find_holders(context, "c") == [1]
@@ -96,52 +88,3 @@ async def test_cached_pages_of_replaced_metadata_are_dropped(context):
     await enroll_devices(context, {"later": None})
 
     assert await find_numbers(context, "first", "lost", "later") == {"first": 0, "later": 1}
-
-
-@pytest.fixture
-async def old_numbers(context, monkeypatch):
-    """Of devices that were enrolled before the last node was upgraded."""
-    monkeypatch.setattr(index_conversion, "_PAGE_SIZE", 3)
-    monkeypatch.setattr(index_conversion, "_PAUSE_SECONDS", 0)
-    await context.metadata.transact({}, {records.MEMBERSHIP_KEY: b"{}"})
-    numbers = await enroll_devices(context, {f"old{i}": f"key{i}" for i in range(40)})
-    assert not await index_conversion.convert_index_keys(context)
-    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 40
-    await context.metadata.transact({}, {}, [get_key_range(records.MEMBERSHIP_KEY)])
-    return numbers
-
-
-async def test_two_leaders_convert_the_index_keys_during_enrollments(context, old_numbers):
-    async def convert_keys():
-        while not await index_conversion.convert_index_keys(context):
-            pass
-
-    numbers, conversions = dict(old_numbers), asyncio.gather(convert_keys(), convert_keys())
-    while not conversions.done():
-        numbers |= await enroll_devices(context, {f"new{len(numbers)}": None})
-        assert await find_numbers(context, *numbers) == numbers
-
-    await conversions
-    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0
-    assert await count_keys(context, records.FACTORY_INDEX_PREFIX) == 0
-    for reader in (context, dataclasses.replace(context)):
-        assert await find_numbers(reader, *numbers) == numbers
-        assert [await find_holders(reader, f"key{i}") for i in (0, 39)] == [[0], [39]]
-
-
-@pytest.mark.parametrize("method", ["read", "read_range"])
-async def test_key_that_is_converted_during_a_search_is_found(
-    context, old_numbers, monkeypatch, method
-):
-    read_entries = getattr(context.metadata, method)
-
-    async def read_and_convert(*arguments):
-        monkeypatch.setattr(context.metadata, method, read_entries)
-        entries = await read_entries(*arguments)
-        assert await index_conversion.convert_index_keys(context)
-        return entries
-
-    monkeypatch.setattr(context.metadata, method, read_and_convert)
-
-    assert await find_numbers(context, *old_numbers) == old_numbers
-    assert await count_keys(context, records.DEVICE_ID_PREFIX) == 0

@@ -1,20 +1,15 @@
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
-from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
-from sparsefed.coordinator.leader.publisher import Publisher
-from sparsefed.coordinator.state.control import change_settings, initialize_cluster
-from sparsefed.coordinator.state.records import CONTROL_KEY, HEAD_KEY, MEMBERSHIP_KEY, encode_value
+from sparsefed.coordinator.state.control import change_settings
+from sparsefed.coordinator.state.records import HEAD_KEY, encode_value
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action
-from sparsefed.storage.metadata import get_key_range
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.coordinator_harness import CoordinatorHarness
 
@@ -81,43 +76,6 @@ async def test_new_cluster_is_fast_then_slows_down_and_speeds_up_after_a_change(
     ]
     assert plans[:4] + plans[6:] == [normal_plan] * 5
     assert plans[5].round_seconds == 4 * normal_plan.round_seconds
-
-
-@pytest.mark.parametrize("recipe", [None, Recipe(step_count=5)])
-async def test_released_cluster_changes_its_optimizer_after_the_last_upgrade(tmp_path, recipe):
-    settings = Settings(daily_bytes=10_000_000, round_seconds=600)
-    harness = await CoordinatorHarness.create(tmp_path, (128,) * 20, settings)
-    metadata, control = harness.context.metadata, (await harness.read_view()).control
-    await metadata.transact(
-        {}, {CONTROL_KEY: encode_value(replace(control, release=0)), MEMBERSHIP_KEY: b"{}"}
-    )
-    await change_settings(harness.context, lambda settings: replace(settings, recipe=recipe))
-    for _ in range(12):
-        _, plan = await run_round(harness, 80, 0)
-    assert (plan.recipe.server_optimizer, plan.recipe.server_rate) == (ServerOptimizer.RMS, 0.9)
-    assert not any(b"kronecker" in entry.value for entry in await metadata.read_range("a", "z"))
-    earlier = await DifferenceStore(harness.context).read_lattice(
-        (await harness.read_view()).head.version
-    )
-
-    await metadata.transact({}, {MEMBERSHIP_KEY: b'{"release": 300}'})
-    for _ in range(4):
-        _, plan = await run_round(harness, 80, 0)
-        harness.publisher = Publisher(harness.context)  # A new leader replays both optimizers.
-    assert replace(plan.recipe, step_count=12) == control.plan.recipe
-    assert (await harness.read_view()).control.settings.recipe == recipe
-    later = await DifferenceStore(harness.context).read_lattice(
-        (await harness.read_view()).head.version
-    )
-    assert np.count_nonzero(earlier * later > 0) > 0.95 * np.count_nonzero(earlier) > 0
-    await metadata.close()
-
-
-async def test_mixed_cluster_on_empty_disks_starts_with_the_released_optimizer(harness):
-    context, settings = harness.context, (await harness.read_view()).control.settings
-    await context.metadata.transact({}, {MEMBERSHIP_KEY: b"{}"}, [get_key_range(HEAD_KEY)])
-    await initialize_cluster(context, settings, None)
-    assert (await harness.read_view()).control.plan.recipe.server_optimizer is ServerOptimizer.RMS
 
 
 async def test_fast_pace_ends_on_time_although_rounds_abort(harness):

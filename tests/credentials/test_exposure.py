@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
-from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, OPERATOR_TOKEN_KEY
+from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import FactoryEnrollment
 from sparsefed.storage.sqlite_store import SqliteStore
@@ -40,30 +40,21 @@ def test_no_file_of_three_nodes_holds_a_token_or_a_secret_after_rotations(tmp_pa
         assert [item for item in credentials if item in content] == [], path
 
 
-async def test_token_is_plain_until_every_member_can_decrypt_it(tmp_path):
+async def test_plain_token_of_an_earlier_release_is_encrypted(tmp_path):
     async def read_token(store):
         return (await store.read([OPERATOR_TOKEN_KEY]))[0].value
 
     metadata = SqliteStore(tmp_path / "metadata.sqlite")
-    credentials = EncryptedCredentials(metadata, b"secret", uses_etcd=True)
-    task = asyncio.create_task(credentials.encrypt_after_upgrade())
-    try:
-        for puts in ({}, {MEMBERSHIP_KEY: b'{"release": 300}'}):
-            await metadata.transact({}, puts)
-            await credentials.transact({}, {OPERATOR_TOKEN_KEY: b"token"})
-            assert await read_token(metadata) == b"token"
+    credentials = EncryptedCredentials(metadata, b"secret")
+    await metadata.transact({}, {OPERATOR_TOKEN_KEY: b"token"})
 
-        await metadata.transact({}, {MEMBERSHIP_KEY: b'{"release": 301}'})
-        async with asyncio.timeout(60):
-            while b"token" in await read_token(metadata):
-                await asyncio.sleep(0.01)
+    await credentials.encrypt_plain_values()
 
-        assert await read_token(credentials) == b"token"
-        with pytest.raises(ForeignSecretError):
-            await read_token(EncryptedCredentials(metadata, b"other", uses_etcd=True))
-    finally:
-        task.cancel()
-        await metadata.close()
+    assert b"token" not in await read_token(metadata)
+    assert await read_token(credentials) == b"token"
+    with pytest.raises(ForeignSecretError):
+        await read_token(EncryptedCredentials(metadata, b"other"))
+    await metadata.close()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd's log keeps the plain value")

@@ -19,7 +19,7 @@ from sparsefed.cluster.etcd.database_file import (
     list_spans,
 )
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.state.split_keys import sample_split_keys
+from sparsefed.coordinator.state.split_keys import list_split_keys
 from sparsefed.storage.checksummed_store import FORMAT_KEY
 from sparsefed.storage.etcd_store import EtcdBackend, EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError, scrub_member
@@ -269,7 +269,7 @@ async def test_one_peer_refutes_a_crashed_member_with_an_old_value(cluster, memb
             scrub = scrub_member(
                 client,
                 member.endpoint.address,
-                sample_split_keys,
+                list_split_keys,
                 SilentWitnesses(),
                 has_crashed=True,
             )

@@ -13,7 +13,7 @@ from aetcd.rpc import rpc_pb2
 from sparsefed.cluster.config.cluster_config import create_operator_client
 from sparsefed.cluster.etcd import database_file, monitor
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.state.split_keys import sample_split_keys
+from sparsefed.coordinator.state.split_keys import list_split_keys
 from sparsefed.storage.etcd_history import is_history_outvoted
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import (
@@ -152,7 +152,7 @@ async def test_split_ranges_are_small_and_a_flip_at_their_boundary_is_found(clus
         operator.enroll_devices((f"ap-{index**2}", "site", 128) for index in range(21_000))
     async with connect_etcd(cluster) as client:
         store, member = EtcdStore(client), Member(cluster, client, "node0")
-        split_keys = await retry_until_available(lambda: sample_split_keys(store))
+        split_keys = await retry_until_available(lambda: list_split_keys(store))
         entries = await retry_until_available(lambda: store.read_range(*ALL_KEYS))
         keys = [entry.key for entry in entries]
         indices = [0, *(bisect_left(keys, key) for key in split_keys), len(keys)]

@@ -22,7 +22,7 @@ from sparsefed.benchmark.client import ContactResult, ReplayDevice
 from sparsefed.benchmark.load import LoadGenerator, Workload
 from sparsefed.benchmark.sites import get_site_index
 from sparsefed.benchmark.updates import UpdateSpec
-from sparsefed.budget.recipe import Recipe, downgrade_recipe
+from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings, get_default_daily_bytes
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.compression.codec import add_payload
@@ -104,11 +104,7 @@ class ReplayFleet:
         return slots
 
     def read_default_recipe(self) -> Recipe:
-        """Nodes of release 0.2.0 have another one."""
-        status = self.client.get_status()
-        recipe = status.settings.get_recipe()
-        is_in_force = recipe.server_optimizer == status.plan.recipe.server_optimizer
-        return recipe if is_in_force else downgrade_recipe(recipe)
+        return self.client.get_status().settings.get_recipe()
 
     def read_schedule(self) -> Schedule:
         control = self.client.update_settings()

@@ -75,10 +75,7 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """Rounds get longer until the cohort has this size, or is a quarter of the fleet."""
 
     fixed_names: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    """The fields that were set to their default value, which the planner would else replace.
-
-    Without any, it is unset and so not encoded, because the commands of release 0.2.0 refuse it.
-    """
+    """The fields that were set to their default value, which the planner would else replace."""
 
     def is_set(self, name: str) -> bool:
         """Return whether a user or a preset has chosen the field `name`."""
@@ -116,14 +113,6 @@ def upgrade_recipe(recipe: Recipe) -> Recipe:
     names = [n for n, value in asdict(recipe).items() if value == getattr(_DEFAULTS_0_2, n)]
     values = {name: getattr(Recipe(), name) for name in names if is_rms}
     return replace(recipe, **values | {"fixed_names": msgspec.UNSET})
-
-
-def downgrade_recipe(recipe: Recipe) -> Recipe:
-    """Return `recipe` for release 0.2.0, with that release's value for each field not set."""
-    if recipe.server_optimizer == ServerOptimizer.KRONECKER:
-        values = {name: value for name, value in asdict(recipe).items() if recipe.is_set(name)}
-        recipe = replace(_DEFAULTS_0_2, **values | {"server_optimizer": ServerOptimizer.RMS})
-    return replace(recipe, fixed_names=msgspec.UNSET)
 
 
 # Presets with an exact downlink have the default server rate, in steps of their finer lattice.

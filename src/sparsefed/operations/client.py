@@ -3,7 +3,7 @@
 import io
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any, Self, TypeVar
 from urllib.parse import urlencode
 
@@ -31,7 +31,6 @@ from sparsefed.operations.connection import (
     FailoverConnection,
     OutdatedRequestError,
     TokenSource,
-    UnknownRouteError,
 )
 from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.enrollment import (
@@ -103,10 +102,7 @@ class OperatorClient:
             yield self._change_headers
             return
         if headers is None:
-            headers = {}
-            with suppress(UnknownRouteError):  # The node has a release before 0.3.1.
-                content = self._connection.send("GET", LAST_CHANGE_PATH, None, _TIMEOUT_SECONDS)
-                headers[LAST_CHANGE_HEADER] = msgspec.json.decode(content, type=str)
+            headers = {LAST_CHANGE_HEADER: self.request("GET", LAST_CHANGE_PATH, None, str)}
         self._change_headers = headers
         try:
             yield headers
@@ -158,13 +154,7 @@ class OperatorClient:
 
     def update_settings(self, **changes: object) -> Control:
         """Change fields of `Settings`, and return the settings and the plan now in force."""
-        with self.order_changes():
-            while True:
-                # A node of a release before 0.3.1 checks only the revision.
-                revision = self.request("GET", "/v1/settings/revision", None, int)
-                path = f"/v1/settings?revision={revision}"
-                if fields := self.request("PATCH", path, changes, object):
-                    return msgspec.convert(fields, Control, str_keys=True)
+        return self.request("PATCH", "/v1/settings", changes, Control)
 
     def rollback(self, version: int, force: bool = False) -> int:
         """Publish the weights of `version` again, and return the new version.
@@ -217,10 +207,8 @@ class OperatorClient:
         self._change_devices("/v1/devices/revoke", device_ids)
 
     def list_revocation_pages(self) -> list[bytes]:
-        """Return the pages of `operations.revocations`. A node before 0.3.1 has none."""
-        with suppress(UnknownRouteError):
-            return self.request("GET", REVOCATIONS_PATH, None, list[bytes], _LONG_TIMEOUT_SECONDS)
-        return []
+        """Return the pages of `operations.revocations`."""
+        return self.request("GET", REVOCATIONS_PATH, None, list[bytes], _LONG_TIMEOUT_SECONDS)
 
     def quarantine_devices(self, device_ids: Iterable[str]) -> None:
         """Stop selecting `device_ids` until they are released."""

@@ -20,9 +20,7 @@ from sparsefed.coordinator.state.records import (
     ClusterSecrets,
     DeviceRecord,
     encode_value,
-    get_device_id_key,
     get_device_key,
-    get_factory_index_key,
 )
 from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
@@ -52,7 +50,7 @@ BATCH_SIZE = 1000
 FACTORY_BATCH_SIZE = BATCH_SIZE // 2
 """The same for devices with a factory key, which take up to four writes."""
 LARGE_BATCH_SIZE = 2 * BATCH_SIZE
-"""The same with lookup pages, if no unit is replaced."""
+"""The same if no unit is replaced."""
 MAXIMUM_NAME_BYTES = 80
 
 _BATCH_LIMIT = msgspec.Meta(max_length=LARGE_BATCH_SIZE)
@@ -77,7 +75,7 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     revoked_key_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
     """The devices that were revoked with their key of this request, maybe before a restore."""
     is_dry_run: bool = False
-    """Whether the rows are only checked. A node of a release before 0.3.1 applies them."""
+    """Whether the rows are only checked."""
     revoked_key_digests: Annotated[frozenset[bytes], _BATCH_LIMIT] = frozenset()
     """The keys of this request that were revoked with any device, maybe before a restore."""
     revoked_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
@@ -133,7 +131,7 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     daily_bytes: int
     site_daily_bytes: dict[str, int] = {}
     """Of the sites that have their own budget."""
-    accepts_large_batches: bool = False
+    accepts_large_batches: bool = True
     reused_key_ids: list[str] = []
     """The devices that the request gives the factory key of a revoked one."""
     retired_secret_digests: dict[str, tuple[bytes, ...]] = {}
@@ -265,9 +263,8 @@ class Registrar:
         if request.is_dry_run:
             return _EnrollmentResult({}, batch.reused_key_ids)
         batch.puts |= create_revocation_puts(batch.replaced_records | batch.skipped_records)
-        if batch.indexed_numbers:
-            device_count = sum(view.control.device_counts.values())
-            comparisons, puts = await lookup.create_writes(batch.indexed_numbers, device_count)
+        if batch.indexed_records:
+            comparisons, puts = lookup.create_writes(batch.indexed_records)
             batch.comparisons |= comparisons
             batch.puts |= puts | {CONTROL_KEY: encode_value(view.control)}
         if batch.device_counts != view.control.device_counts:
@@ -323,7 +320,7 @@ class _EnrollmentBatch:
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
         self.puts: dict[str, bytes] = {}
-        self.indexed_numbers: dict[str, int] = {}
+        self.indexed_records: dict[int, DeviceRecord] = {}
         self.secrets: dict[str, IssuedSecret] = {}
 
     def add_row(
@@ -379,8 +376,7 @@ class _EnrollmentBatch:
         )
         self.device_counts[row.tier] += 1
         self.puts[get_device_key(number)] = encode_value(record)
-        self.indexed_numbers[get_device_id_key(row.device_id)] = number
-        self._index_factory_key(number, key_digest)
+        self.indexed_records[number] = record
         if not is_revoked:
             self._issue_secret(number, record)
         return number, record
@@ -393,20 +389,16 @@ class _EnrollmentBatch:
                 f"device {row.device_id!r} is enrolled in tier {device.record.tier}, not "
                 f"{row.tier}. To change its tier, revoke it and enroll it with --replace-revoked"
             )
-        if device.record.factory_key_digest is None:
-            self._index_factory_key(device.number, key_digest)
-        elif device.record.factory_key_digest != key_digest:
+        if device.record.factory_key_digest not in (None, key_digest):
             raise InputError(
                 f"device {row.device_id!r} has another factory key. Correct the inventory, or use "
                 "'sparsefed replace-device' for a new unit"
             )
         record = replace(device.record, site=row.site, factory_key_digest=key_digest)
+        if key_digest != device.record.factory_key_digest:
+            self.indexed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
-
-    def _index_factory_key(self, number: int, key_digest: bytes | None) -> None:
-        if key_digest is not None:
-            self.indexed_numbers[get_factory_index_key(key_digest)] = number
 
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:

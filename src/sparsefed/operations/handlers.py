@@ -165,7 +165,6 @@ class OperatorHandlers:
             site_daily_bytes={
                 name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes
             },
-            accepts_large_batches=await self._context.device_lookup.can_write_pages(),
             reused_key_ids=reused_key_ids,
             retired_secret_digests=compute_retired_secret_digests(secrets, cluster_secrets),
         )

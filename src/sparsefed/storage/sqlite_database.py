@@ -39,6 +39,7 @@ _MIGRATIONS = (
     ALTER TABLE counter ADD COLUMN checksum INTEGER;
     UPDATE counter SET checksum = ifnull(checksum, ({CHECKSUM_QUERY}));
     """,
+    "",  # The tables are unchanged, but 0.3.1 must refuse metadata format 4.
 )
 SCHEMA_VERSION = len(_MIGRATIONS)
 # A flipped bit can change a column's storage class.

@@ -18,7 +18,6 @@ from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
-from sparsefed.operations.connection import UnknownRouteError
 from sparsefed.operations.inventory import read_device_ids, read_key_digests
 from sparsefed.operations.revocations import encode_pages
 
@@ -108,8 +107,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             f"Devices that were revoked after the backup, and stay so: {len(later_revoked_ids):,}."
         )
     print(_LOSS_NOTICE)
-    # A node before 0.3.1 has neither the route nor the restriction.
-    with connect_operator(arguments) as client, suppress(UnknownRouteError):
+    with connect_operator(arguments) as client:
         if was_complete:  # The earlier command may have ended before it saved them.
             save_revocations(arguments, client.list_revocation_pages())
         if client.request("GET", "/v1/restore/restricted-overlap", None, float) > time.time():

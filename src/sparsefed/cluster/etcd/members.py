@@ -1,7 +1,6 @@
 """etcd's own list of members. A node's member is identified by its peer URL."""
 
 import asyncio
-import hashlib
 import socket
 from contextlib import suppress
 from typing import NamedTuple
@@ -44,12 +43,6 @@ class _PeerVersion(msgspec.Struct):
 
 def get_peer_url(node: NodeConfig) -> str:
     return get_origin(node, PeerService.ETCD_PEER)
-
-
-def compute_founding_id(node: NodeConfig, token: str) -> int:
-    """Return the ID of a member that forms a cluster. A later member's ID includes the time."""
-    digest = hashlib.sha1((get_peer_url(node) + token).encode(), usedforsecurity=False).digest()
-    return int.from_bytes(digest[:8], "big")
 
 
 async def list_members(client: EtcdClient) -> list[EtcdMember]:

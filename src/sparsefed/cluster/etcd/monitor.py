@@ -36,8 +36,7 @@ from sparsefed.cluster.etcd.versions import has_peer_timeouts
 from sparsefed.cluster.node.checksummed_json import CorruptFileError
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
-from sparsefed.coordinator.state.releases import RELEASE_0_3
-from sparsefed.coordinator.state.split_keys import sample_split_keys
+from sparsefed.coordinator.state.split_keys import list_split_keys
 from sparsefed.storage.etcd_client import EtcdClient
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import (
@@ -154,7 +153,7 @@ class MemberMonitor:
                 scrub_member(
                     self._client,
                     self._address,
-                    sample_split_keys,
+                    list_split_keys,
                     self._witnesses,
                     self._has_crashed,
                     partial(self._record_scrub, self._database_inode),
@@ -219,7 +218,7 @@ class MemberMonitor:
             await verify_learner(
                 self._client,
                 self._address,
-                sample_split_keys,
+                list_split_keys,
                 progress,
                 self._witnesses,
                 has_vote,
@@ -343,10 +342,7 @@ class MemberMonitor:
             save_vote_time(node.etcd_directory)
         history = await asyncio.to_thread(read_history, node.etcd_directory)
         if entry is None:
-            membership = self._exchange.membership
-            if history.start_time:  # No voter has an earlier release.
-                membership = membership.activate_release(RELEASE_0_3)
-            puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership)}
+            puts = {MEMBERSHIP_KEY: msgspec.json.encode(self._exchange.membership)}
             await metadata.transact({MEMBERSHIP_KEY: 0}, puts)
         self._exchange.membership = await node.membership.refresh(metadata)
         self._exchange.report.running_history = history

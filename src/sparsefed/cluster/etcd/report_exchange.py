@@ -23,7 +23,6 @@ from sparsefed.cluster.etcd.reports import (
     Report,
     Reports,
     WitnessRecord,
-    list_unidentified_names,
     select_logs,
     select_membership,
 )
@@ -51,7 +50,7 @@ EXCLUSION_SECONDS = 120.0
 
 class ReportExchange:
     def __init__(self, node: Node, session: aiohttp.ClientSession) -> None:
-        membership, self.cluster_id = node.membership, node.cluster_config.cluster_id
+        membership = node.membership
         self.report = Report(membership=membership.load(), wall_time=time.time())
         self.membership = membership.load()
         """The best of the last poll. Unlike the node's cache, it may be of another history."""
@@ -112,8 +111,6 @@ class ReportExchange:
         await self._claim_stop_record(reports)
         report_ids = frozenset(report.report_id for report in reports.values() if report.report_id)
         if self.is_disk_current or self.missing_names or len(report_ids) < len(reports):
-            return None
-        if list_unidentified_names(reports, self.cluster_id) and not self.excluded_names:
             return None
         if self.report.seen_report_ids != report_ids and not self.excluded_names:
             await asyncio.gather(*map(self._check_witness, self._list_non_voters()))

@@ -9,7 +9,6 @@ from sparsefed.cluster.config.cluster_config import VOTER_COUNTS
 from sparsefed.cluster.etcd.cold_start import Logs
 from sparsefed.cluster.etcd.history import History, select_history_holders
 from sparsefed.cluster.etcd.log import LogSummary
-from sparsefed.cluster.etcd.members import compute_founding_id
 from sparsefed.cluster.node.membership import Membership
 
 
@@ -109,24 +108,6 @@ def select_logs(reports: Reports) -> Logs:
     return logs
 
 
-def list_unique_ids(log: LogSummary, reports: Reports, cluster_id: str) -> frozenset[int]:
-    """Return the voters of `log` whose IDs no other history of release 0.2.0 can have."""
-    nodes = {node for report in reports.values() for node in report.membership.nodes}
-    founding_ids = {compute_founding_id(node, cluster_id) for node in nodes}
-    return (log.committed_voter_ids | log.latest_voter_ids) - founding_ids
-
-
-def list_unidentified_names(reports: Reports, cluster_id: str) -> list[str]:
-    """Return the nodes of an earlier release, unless a voter's ID proves one history for all logs.
-
-    Such a node reports no history, and starts with the highest log as soon as the voters agree.
-    """
-    names = sorted(name for name, report in reports.items() if report.log and not report.wall_time)
-    logs = [log for log in _get_logs(reports).values() if log.has_had_leader]
-    unique_ids = [list_unique_ids(log, reports, cluster_id) for log in logs]
-    return names if unique_ids and not frozenset.intersection(*unique_ids) else []
-
-
 def _get_logs(reports: Reports) -> Logs:
     return {name: report.log for name, report in reports.items() if report.log}
 
@@ -134,14 +115,14 @@ def _get_logs(reports: Reports) -> Logs:
 def _list_foreign_names(reports: Reports, histories: Mapping[str, History | None]) -> list[str]:
     """Return the nodes that have another history than the most common one.
 
-    Two histories of release 0.2.0 can look alike. But once all nodes have been upgraded, a disk
+    Two histories of release 0.2.0 can look alike. But once the cluster has been upgraded, a disk
     with which no later release has voted is either an old copy or of the other history.
     """
     known_histories = {name: history for name, history in histories.items() if history}
     holder_names = select_history_holders(known_histories)
     upgraded_names = {name for name in holder_names if known_histories[name].vote_time}
     if any(
-        (membership := reports[name].membership).release
+        (membership := reports[name].membership).format_version > 1
         and 2 * len(upgraded_names) > len(membership.voters)
         for name in upgraded_names
     ):

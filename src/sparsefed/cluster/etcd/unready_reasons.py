@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from sparsefed.cluster.etcd.cold_start import Logs, plan_cold_start
 from sparsefed.cluster.etcd.report_exchange import ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError, Reports, list_unidentified_names
+from sparsefed.cluster.etcd.reports import HistoryConflictError, Reports
 
 _LOST_DISKS_REMEDY = (
     "An operator must bring back the other disks. If that is impossible, keep the current data "
@@ -29,11 +29,6 @@ def describe_missing_quorum(exchange: ReportExchange) -> str:
     """Name the unreachable voters, and say whether only an operator can replace their logs."""
     reports = exchange.voter_reports
     if not exchange.missing_names:
-        if unidentified_names := ", ".join(list_unidentified_names(reports, exchange.cluster_id)):
-            return (
-                f"etcd has no quorum: a disk may be from before a restore, which the release of "
-                f"{unidentified_names} cannot tell. An operator must upgrade {unidentified_names}"
-            )
         disk_errors = describe_disk_errors(reports)
         return f"etcd has no quorum: {disk_errors}" if disk_errors else "etcd has no quorum"
     names = ", ".join(exchange.missing_names)

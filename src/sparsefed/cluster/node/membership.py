@@ -13,7 +13,6 @@ from sparsefed.cluster.node.checksummed_json import (
     write_checksummed_json,
 )
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.storage.metadata import Entry, MetadataStore, MetadataUnavailableError
 
 MEMBERSHIP_PATH = "/v1/membership"
@@ -26,24 +25,18 @@ logger = structlog.get_logger()
 
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2, 3] = 1
+    format_version: Literal[1, 2, 3, 4] = 1
+    """The migration sets it to `METADATA_FORMAT`, so that no earlier release can read the list."""
     nodes: tuple[NodeConfig, ...]
     leaving_names: frozenset[str] = frozenset()
     """Nodes that are being removed. They serve their blobs but receive no new ones."""
     revision: int = 0
     """That of the record in etcd, or 0 for the list in cluster.toml."""
-    release: int = 0
-    """The highest `VERSION_CODE` that all members have had at once, or 0 before 0.3.0."""
 
     @classmethod
     def from_entry(cls, entry: Entry) -> Self:
         membership = msgspec.json.decode(entry.value, type=cls)
         return msgspec.structs.replace(membership, revision=entry.revision)
-
-    def activate_release(self, release: int) -> Self:
-        """Earlier releases refuse the new format, so none starts once gated data may exist."""
-        format_version = 3 if release >= RELEASE_0_3_1 else 2
-        return msgspec.structs.replace(self, format_version=format_version, release=release)
 
     @property
     def voters(self) -> list[NodeConfig]:

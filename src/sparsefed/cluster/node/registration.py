@@ -1,19 +1,18 @@
-"""Keeps a node's membership cache current and its incarnation and release registered."""
+"""Keeps a node's membership cache current and its incarnation registered."""
 
 import asyncio
 from functools import partial
 
-import msgspec
 import structlog
 
 from sparsefed.cluster.node.life_cycle import Event
-from sparsefed.cluster.node.membership import Membership, describe_refused_edit
+from sparsefed.cluster.node.membership import describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.migration.metadata import INCARNATION_VALUE
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import MetadataStore
 from sparsefed.storage.watches import repeat_on_change
-from sparsefed.version import VERSION_CODE
 
 _logger = structlog.get_logger()
 
@@ -34,7 +33,6 @@ async def _apply_membership(node: Node, metadata: MetadataStore, registered: asy
         await _register_incarnation(node, metadata)
         if node.state.incarnation:
             registered.set()
-        await _activate_common_release(membership, metadata)
     else:
         stop_removed_node(node)
 
@@ -51,16 +49,5 @@ async def _register_incarnation(node: Node, metadata: MetadataStore) -> None:
     if entry is None or entry.revision != node.state.incarnation:
         # The comparison keeps an attempt that timed out from replacing a later one.
         comparisons = {key: entry.revision if entry else 0}
-        revision = await metadata.transact(comparisons, {key: b"%d" % VERSION_CODE})
+        revision = await metadata.transact(comparisons, {key: INCARNATION_VALUE})
         node.state.incarnation = revision or 0
-
-
-async def _activate_common_release(membership: Membership, metadata: MetadataStore) -> None:
-    """If a comparison fails, the change that caused it makes a node call this again."""
-    keys = [get_incarnation_key(member.name) for member in membership.nodes]
-    entries = await metadata.read(keys)
-    release = min(int(entry.value or 0) if entry else 0 for entry in entries)
-    if release > membership.release:
-        comparisons = {entry.key: entry.revision for entry in entries if entry}
-        puts = {MEMBERSHIP_KEY: msgspec.json.encode(membership.activate_release(release))}
-        await metadata.transact(comparisons | {MEMBERSHIP_KEY: membership.revision}, puts)

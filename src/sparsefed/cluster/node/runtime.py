@@ -69,6 +69,7 @@ class NodeState(ctypes.Structure):
         ("etcd_check_time", ctypes.c_double),  # The start of the member's last successful check.
         ("etcd_unready_reason", ctypes.c_char * REASON_BYTES),
         ("certificate_reason", ctypes.c_char * REASON_BYTES),
+        ("migration_reason", ctypes.c_char * REASON_BYTES),
         ("token_reason", ctypes.c_char * REASON_BYTES),
         ("disk_error", ctypes.c_char * REASON_BYTES),
         ("failed_blob_bytes", ctypes.c_int64),  # Any process may write this one.
@@ -122,7 +123,7 @@ class Node:
         if phase in (Phase.RESTARTING, Phase.STOPPING):
             return "the node is draining"
         reason = self.state.certificate_reason or self.state.etcd_unready_reason
-        reason = reason or self.state.token_reason
+        reason = reason or self.state.migration_reason or self.state.token_reason
         if reason and self.is_waiting_for_quorum():
             return str(reason, "ascii")
         if fault := self._describe_fault():
@@ -211,6 +212,9 @@ class Node:
         if encoded != self.state.etcd_unready_reason:
             self.state.etcd_unready_reason = encoded
             logger.info("etcd_state", state=reason or "voting")
+
+    def set_migration_reason(self, reason: str) -> None:
+        self.state.migration_reason = reason.encode("ascii", "replace")[:REASON_BYTES]
 
     def create_etcd_client(
         self, addresses: Sequence[str] | None = None, list_voters: VoterSource | None = None

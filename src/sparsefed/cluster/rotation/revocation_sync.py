@@ -6,7 +6,6 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1, is_release_active
 from sparsefed.errors import InputError
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
 from sparsefed.operations.revocations import (
@@ -51,7 +50,7 @@ async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataSto
             except OSError as error:
                 remedy = f"let the node read and write {config.directory}"
                 _logger.error("configuration_not_saved", error=str(error), remedy=remedy)
-        if scan_entry is None and await is_release_active(metadata, RELEASE_0_3_1):
+        if scan_entry is None:
             await _record_revoked_devices(metadata)
 
     await repeat_on_change(metadata, [LAST_PAGE_KEY], save_revocations)

@@ -43,6 +43,7 @@ from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.steering import Steering
 from sparsefed.coordinator.leader.loop import Leader
+from sparsefed.coordinator.migration.metadata import MigrationPendingError, migrate_metadata
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.epochs import register_model
@@ -119,7 +120,6 @@ async def run_controller(node: Node) -> None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
                 tasks.create_task(maintain_revocation_files(node.cluster_config, context.metadata))
-                tasks.create_task(credentials.encrypt_after_upgrade())
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
@@ -142,8 +142,10 @@ async def _initialize_cluster(
 
     while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
+            await _migrate_metadata(node, context.metadata)
             await certificates.drop_revoked_authorities()
             await check_secret(node, credentials)
+            await credentials.encrypt_plain_values()
             await store_saved_revocations(config, context.metadata)
             await record_first_configuration(context.metadata, interface)
             if not any(await context.metadata.read([HEAD_KEY])):
@@ -158,6 +160,15 @@ async def _initialize_cluster(
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error
+
+
+async def _migrate_metadata(node: Node, metadata: MetadataStore) -> None:
+    try:
+        await migrate_metadata(metadata, node.cluster_config.uses_etcd)
+    except MigrationPendingError as error:
+        node.set_migration_reason(str(error))
+        raise
+    node.set_migration_reason("")
 
 
 def _create_startup_middleware(node: Node, initialized: asyncio.Event) -> Middleware:
@@ -183,7 +194,7 @@ def _create_clock_driver(
 
 
 def _encrypt_credentials(node: Node, metadata: MetadataStore) -> EncryptedCredentials:
-    return EncryptedCredentials(metadata, node.first_secret, node.cluster_config.uses_etcd)
+    return EncryptedCredentials(metadata, node.first_secret)
 
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:

@@ -44,7 +44,7 @@ from sparsefed.cluster.etcd.log_scrub import find_damage
 from sparsefed.cluster.etcd.monitor import MemberMonitor, StopCause
 from sparsefed.cluster.etcd.process import EtcdStart, run_etcd
 from sparsefed.cluster.etcd.report_exchange import HOLDER_TIMEOUT_SECONDS, ReportExchange
-from sparsefed.cluster.etcd.reports import HistoryConflictError, list_unique_ids
+from sparsefed.cluster.etcd.reports import HistoryConflictError
 from sparsefed.cluster.etcd.run_marker import (
     clear_run_marker,
     create_run_marker,
@@ -91,7 +91,6 @@ MAXIMUM_REJOIN_DELAY_SECONDS = 16.0
 MAXIMUM_FAILED_START_COUNT = 2
 FAILED_START_RETRY_SECONDS = 20.0
 REJOIN_PREFERENCE_SECONDS = 2.0
-UNIQUE_ID_WAIT_SECONDS = 5.0
 MAXIMUM_FAILED_REJOIN_COUNT = 2
 REMOVED_MEMBER_EXIT_STATUS = 0
 
@@ -245,10 +244,6 @@ class MemberService:
                     logs, reason = None, describe_history_conflict(error)
                     reason = describe_disk_errors(self._exchange.voter_reports) or reason
                 if self._exchange.is_disk_current:
-                    if self._needs_unique_id():
-                        await asyncio.wait([quorum], timeout=UNIQUE_ID_WAIT_SECONDS)
-                        if quorum.done():
-                            return await self._prepare_rejoin(quorum.result())
                     logger.info("etcd_restart")
                     return await self._prepare_restart()
                 if logs is not None:
@@ -342,13 +337,6 @@ class MemberService:
         members = await etcd_members.list_members(self._client)
         voter_ids = {member.member_id for member in members if not member.is_learner}
         return log is not None and log.member_id in voter_ids & log.committed_voter_ids
-
-    def _needs_unique_id(self) -> bool:
-        """After one rejoin, the log that a voter of 0.2.0 reports shows its history."""
-        log, reports = self._exchange.report.log, self._exchange.voter_reports
-        if log is None or all(report.wall_time for report in reports.values()):
-            return False
-        return not list_unique_ids(log, reports, self._exchange.cluster_id)
 
     def _describe_wait(self, logs: Logs | None) -> str:
         if self._is_leaving:

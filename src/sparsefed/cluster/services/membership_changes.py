@@ -21,7 +21,6 @@ from sparsefed.cluster.node.status import fetch_status
 from sparsefed.cluster.node.stores import ReplicatedStores, read_membership
 from sparsefed.cluster.services.etcd_voters import list_voting_names
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.errors import InputError
 from sparsefed.operations.authentication import MEMBER_CHECK_PATH
 from sparsefed.operations.change_guard import ChangeGuard, guard_change
@@ -47,7 +46,7 @@ class MembershipChanges:
         ]
 
     async def _handle_query(self, _request: web.Request) -> web.Response:
-        return create_json_response(_limit_format(await self._read_membership()))
+        return create_json_response(await self._read_membership())
 
     async def _handle_member_check(self, request: web.Request) -> web.Response:
         """Needs no token, because `remove-node` rotates every credential of the node that asks."""
@@ -59,7 +58,7 @@ class MembershipChanges:
         new_node = await read_json_body(request, NodeConfig)
         assignments = {f"node/{new_node.name}": new_node}
         async with guard_change(request, self._stores.metadata, assignments) as guard:
-            return create_json_response(_limit_format(await self._add_node(guard, new_node)))
+            return create_json_response(await self._add_node(guard, new_node))
 
     async def _add_node(self, metadata: MetadataStore, new_node: NodeConfig) -> Membership:
         while new_node not in (membership := await self._read_membership()).nodes:
@@ -78,7 +77,7 @@ class MembershipChanges:
         async with guard_change(request, self._stores.metadata, {f"node/{name}": None}) as guard:
             status = await self._remove_node(guard, name)
             guard.needs_entry &= not status.unrepaired_names
-        return create_json_response(replace(status, membership=_limit_format(status.membership)))
+        return create_json_response(status)
 
     async def _remove_node(self, metadata: ChangeGuard, name: str) -> RemovalStatus:
         while True:
@@ -161,8 +160,7 @@ class MembershipChanges:
         """Return the nodes to wait for. Those that are down are skipped, if they are tolerated."""
         revisions = await self._fetch_repaired_revisions(membership)
         down_names = {name for name, item in revisions.items() if item is None}
-        if membership.release >= RELEASE_0_3_1:  # The voters alone then keep enough copies.
-            down_names &= {voter.name for voter in membership.voters}
+        down_names &= {voter.name for voter in membership.voters}  # They keep enough copies.
         if len(down_names) <= membership.tolerated_loss_count:
             revisions = {name: item for name, item in revisions.items() if item is not None}
         return [name for name, item in revisions.items() if (item or 0) < membership.revision]
@@ -185,11 +183,6 @@ def _list_missing_votes(membership: Membership, voting_names: set[str]) -> list[
     """Return the remaining voters outside `voting_names`, unless enough others have a vote."""
     names = {node.name for node in membership.remaining_nodes if node.voter}
     return sorted(names - voting_names) if len(names & voting_names) < min(VOTER_COUNTS) else []
-
-
-def _limit_format(membership: Membership) -> Membership:
-    """Format 3 only keeps earlier nodes from starting. Their commands must read a response."""
-    return replace(membership, format_version=min(membership.format_version, 2))
 
 
 async def _write_membership(

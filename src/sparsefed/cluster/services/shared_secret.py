@@ -9,9 +9,8 @@ import hmac
 from typing import NamedTuple, NoReturn
 
 from aiohttp import web
-from msgspec.structs import replace
 
-from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService, create_operator_client
+from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
 from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
@@ -24,7 +23,6 @@ from sparsefed.coordinator.state.records import (
     decode_value,
     encode_value,
 )
-from sparsefed.errors import InputError
 from sparsefed.operations.access.tokens import compute_cluster_tag, get_cluster_tag, get_issue_time
 from sparsefed.operations.json_bodies import create_json_response
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -77,8 +75,6 @@ async def check_secret(node: Node, metadata: EncryptedCredentials) -> None:
         node.state.token_reason = b""
         if token and secrets and newest == stored:
             return
-        if not secrets:
-            await metadata.wait_for_members()
         await metadata.transact(
             {
                 OPERATOR_TOKEN_KEY: token.revision if token else 0,
@@ -107,7 +103,7 @@ async def _fetch_newest_credentials(node: Node, own: _Credentials) -> _Credentia
     majority_count, unknown_count = len(answers) // 2 + 1, answers.count(None)
     if len(votes) + unknown_count < majority_count:
         _refuse_secret(node)
-    tokens = [vote.token for vote in votes if vote.token]
+    tokens = [vote.token for vote in votes]
     own_tag = compute_cluster_tag(node.cluster_config.cluster_id)
     tokens = [
         item
@@ -145,25 +141,11 @@ async def _fetch_voter_credentials(node: Node, own: _Credentials) -> list[_Crede
             if voter.name == node.name:
                 return own
             service, seconds = PeerService.COLD_START, CONNECTION_TIMEOUT_SECONDS
-            answer = await call_peer(
+            return await call_peer(
                 session, voter, service, _CREDENTIALS_PATH, _Credentials, None, seconds
             )
-            return answer or await asyncio.to_thread(_probe_token, node, voter, own)
 
         return await asyncio.gather(*map(fetch_credentials, node.membership.load().voters))
-
-
-def _probe_token(node: Node, voter: NodeConfig, own: _Credentials) -> _Credentials | None:
-    """A voter of 0.2.0 lacks the peer route. If it refuses this node's token, its own is empty."""
-    config = replace(node.cluster_config, nodes=(voter,))
-    with create_operator_client(config, 0, own.token) as client:
-        try:
-            client.request("GET", "/v1/epoch", None, object)
-        except InputError:
-            return own._replace(token="")
-        except OSError:
-            return None
-    return own
 
 
 def _load_credentials(node: Node) -> _Credentials:

@@ -27,7 +27,6 @@ from sparsefed.coordinator.state.surges import (
     AlarmSums,
     SurgeTotals,
     get_regression_percent,
-    has_fallback_level_counts,
 )
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import list_fault_names
@@ -252,8 +251,7 @@ class FleetScan:
         if record.faults:
             self._fault_counts.update(list_fault_names(record.faults))
         group.surges.add_report(record.surge_report, view.clock.day)
-        if not has_fallback_level_counts(record.surge_report, record.agent_version):
-            self.alarm_sums.add_report(record.surge_report, view.clock.day)
+        self.alarm_sums.add_report(record.surge_report, view.clock.day)
         if (percent := get_regression_percent(record.surge_report, view.clock.day)) is not None:
             group.forecast_errors.add(percent)
         if state is DeviceState.ACTIVE:

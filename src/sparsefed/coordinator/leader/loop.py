@@ -3,7 +3,6 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from time import monotonic
 
 import structlog
@@ -11,7 +10,6 @@ import structlog
 from sparsefed.coordinator.clock.driver import ClockDriver
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
-from sparsefed.coordinator.leader.index_conversion import convert_index_keys
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError
 from sparsefed.coordinator.leader.merge import compile_merge
@@ -34,7 +32,6 @@ _RETRY_SECONDS = 0.2
 # A step may fail for this many renewals of the lease. Unlike seconds, they do not pass without a
 # metadata quorum, when no other node could lead either.
 _TOLERATED_RENEWAL_COUNT = 10
-_CONVERSION_POLL_SECONDS = 15.0
 # About the longest replay by a new leader.
 _HANDOVER_SECONDS = 12.0
 
@@ -76,18 +73,10 @@ class Leader:
             tasks = [
                 group.create_task(self._repeat_step(lambda: self._drive_round(publisher, watch))),
                 group.create_task(self._repeat_step(self._clock.synchronize_clock)),
-                group.create_task(self._convert_index_keys()),
             ]
             await self._lease.renew_until_lost(lambda: monotonic() > self._last_handover_time)
             for task in tasks:
                 task.cancel()
-
-    async def _convert_index_keys(self) -> None:
-        while True:
-            await asyncio.sleep(_CONVERSION_POLL_SECONDS)
-            with suppress(MetadataUnavailableError):
-                if await convert_index_keys(self._context):
-                    return
 
     async def _drive_round(self, publisher: Publisher, watch: Watch) -> None:
         view = await read_view(self._context)

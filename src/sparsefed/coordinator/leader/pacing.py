@@ -17,7 +17,6 @@ from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     encode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -33,10 +32,10 @@ async def update_pace(
     """Return True if the control record in `view` is out of date, and must be read again."""
     progress = await _measure_progress(fleet, view, now)
     control = view.control
-    if control.release < RELEASE_0_3 and await is_release_active(context.metadata, RELEASE_0_3):
+    if not control.release:
         recipe = control.settings.recipe and upgrade_recipe(control.settings.recipe)
         settings = replace(control.settings, recipe=recipe)
-        control = replace(control, settings=settings, release=RELEASE_0_3)
+        control = replace(control, settings=settings, release=300)
     elif progress is not None:
         control = replace(control, progress=progress)
     else:
@@ -80,8 +79,7 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
             return await _start_fast_pace(fleet, view, now) if view.head.model_age else None
         is_over = view.head.model_age * plan.round_seconds >= plan.fast_seconds
         is_over |= abs(now - progress.sample_time) >= plan.fast_seconds
-        next_pace = Pace.REDUCED if control.release >= RELEASE_0_3 else Pace.NORMAL
-        return replace(sampled, pace=next_pace) if is_over else None
+        return replace(sampled, pace=Pace.REDUCED) if is_over else None
     contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     if progress.pace == Pace.REDUCED:
         is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds

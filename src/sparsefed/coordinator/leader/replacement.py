@@ -23,7 +23,6 @@ from sparsefed.coordinator.state import head_transitions, records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.site_budgets import check_sites
 from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
@@ -75,12 +74,9 @@ async def publish_replacement(
         _logger.warning("model_replacement_cancelled", error=str(error))
         await write_head(context, view, head_transitions.cancel_rollback(view.head))
         return
-    previous, comparisons = None, dict[str, int]()
-    # A node of 0.2.0 would neither repair nor back up the blobs of a kept model.
-    if await is_release_active(context.metadata, RELEASE_0_3):
-        previous, comparisons = await _retain_model(
-            context, view, replaced, replaced_master, control.settings, resumed is not None
-        )
+    previous, comparisons = await _retain_model(
+        context, view, replaced, replaced_master, control.settings, resumed is not None
+    )
     master, merge = await asyncio.to_thread(MasterModel, manifest), Merge(manifest)
     payloads = [b""] * manifest.shell_count
     if resumed:

@@ -12,7 +12,6 @@ from sparsefed.coordinator.state.records import (
     RetiredSecret,
     decode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.transactions import update_record
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
@@ -88,8 +87,6 @@ async def rotate_secret(
     view = await read_view(context)
     unix_time = view.convert_to_utc(view.time)
     expiry_time = unix_time + overlap_seconds
-    # A node of 0.3.0 cannot read a cluster.secret with flags.
-    has_flags = await is_release_active(context.metadata, RELEASE_0_3_1)
 
     def apply_rotation(stored: ClusterSecrets) -> ClusterSecrets:
         if any(item.secret == secret for item in stored.retired):
@@ -114,7 +111,7 @@ async def rotate_secret(
         else:
             is_chained = any(item.expiry_time > unix_time for item in stored.retired[-1:])
             requires_key = is_exposed and not admits_keyless_devices
-            flags = (is_exposed, is_chained, requires_key) if has_flags else ()
+            flags = (is_exposed, is_chained, requires_key)
             retired.append(RetiredSecret(stored.current, expiry_time, *flags))
         return replace(stored, current=secret, retired=tuple(retired))
 

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, check_upload_budget, create_plan
 from sparsefed.budget.progress import Progress
-from sparsefed.budget.recipe import downgrade_recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.head_transitions import request_rollback
@@ -26,7 +25,6 @@ from sparsefed.coordinator.state.records import (
     Window,
     encode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3, is_release_active
 from sparsefed.coordinator.state.site_budgets import check_sites_after_change
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
@@ -51,26 +49,14 @@ async def initialize_cluster(
     start = time.time() if simulated_start_time is None else simulated_start_time
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
-    release = RELEASE_0_3 if await is_release_active(context.metadata, RELEASE_0_3) else 0
-    settings, planned_settings = _limit_to_release(settings, release)
-    plan = create_plan(context.manifest, planned_settings, device_counts, pace=Pace.FAST)
-    control = Control(
-        settings, device_counts, plan, start, progress=Progress(Pace.FAST), release=release
-    )
+    plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
+    control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST))
     puts = {
         HEAD_KEY: encode_value(Head()),
         CONTROL_KEY: encode_value(control),
         CLOCK_KEY: encode_value(Clock(int(start // SECONDS_PER_DAY), window=window)),
     }
     await context.metadata.transact({HEAD_KEY: 0}, puts)
-
-
-def _limit_to_release(settings: Settings, release: int) -> tuple[Settings, Settings]:
-    """Return the settings to store and those to plan with, so that `release` can read both."""
-    if release >= RELEASE_0_3:
-        return settings, settings
-    planned_settings = replace(settings, recipe=downgrade_recipe(settings.get_recipe()))
-    return planned_settings if settings.recipe else settings, planned_settings
 
 
 def replan_control(
@@ -81,9 +67,8 @@ def replan_control(
     Check-in times that devices already have stay valid: a device is selected once it is due.
     """
     control = view.control
-    settings, planned_settings = _limit_to_release(settings, control.release)
     plan = create_plan(
-        manifest, planned_settings, device_counts, control.participant_counts, control.progress.pace
+        manifest, settings, device_counts, control.participant_counts, control.progress.pace
     )
     if settings.quorum is None:
         plan = replace(plan, quorum=max(plan.quorum, control.participation_peak.required_count))

@@ -1,11 +1,11 @@
 """The keys and records of the metadata store. `schema.py` needs a row for each key.
 
-A value is the format version (one byte) and a MessagePack array of the record's fields. New fields
-go last and have defaults, so stored records stay readable. An earlier release keeps them as long as
-it changes a record with `replace`, and does not build another from the fields that it knows.
+A value is its record's `FORMAT_VERSION` (one byte) and a MessagePack array of the fields. New
+fields go last and have defaults, so stored records stay readable. Any other change needs the next
+`FORMAT_VERSION`, and a conversion in `coordinator.migration`.
 """
 
-from typing import Any, Literal, TypeVar
+from typing import Any, ClassVar, Literal, TypeVar
 
 import msgspec
 
@@ -15,7 +15,6 @@ from sparsefed.budget.progress import Progress
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
-from sparsefed.coordinator.state.unknown_fields import decode_struct
 from sparsefed.protocol.messages import Part, Reason, Verdict
 from sparsefed.storage.blobs import BlobPointer, get_incarnation_key
 
@@ -32,8 +31,6 @@ MODEL_KEY = "model"
 SITES_KEY = "sites"
 TOKENS_KEY = "tokens"
 DEVICE_PREFIX = "device/"
-DEVICE_ID_PREFIX = "device_id/"
-FACTORY_INDEX_PREFIX = "factory/"
 LOOKUP_PREFIX = "lookup/"
 SEGMENT_PREFIX = "segment/"
 VERSION_PREFIX = "version/"
@@ -41,6 +38,8 @@ ARCHIVE_PREFIX = "archive/"
 SNAPSHOT_PREFIX = "snapshot/"
 QUALITY_PREFIX = "quality/"
 # These describe the nodes, not the training.
+FORMAT_KEY = "cluster/format"
+"""Holds `migration.metadata.MetadataFormat`."""
 MEMBERSHIP_KEY = "cluster/membership"
 """Holds the JSON of `cluster.node.membership.Membership`."""
 SECRET_DIGEST_KEY = "cluster/secret-digest"
@@ -55,13 +54,13 @@ LAST_CHANGE_KEY = "cluster/last-change"
 """Holds the ID of the operator's last change as text: its number, a hyphen and random digits."""
 CHANGE_PREFIX = "cluster/change/"
 INCARNATION_PREFIX = get_incarnation_key("")
-"""A node's incarnation is the revision of its key. The value is its `VERSION_CODE`, since 0.3.0."""
-
-_FORMAT_VERSION = b"\x01"
+"""A node's incarnation is the revision of its key. The value names its metadata format."""
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True):
     """The base of all stored values."""
+
+    FORMAT_VERSION: ClassVar[bytes] = b"\x01"
 
 
 RecordT = TypeVar("RecordT", bound=Record)
@@ -265,8 +264,8 @@ class Control(Record, frozen=True):
     """The `surges.AlarmSums.device_limit` with which `alarm_curve` was computed."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
-    release: int = 0
-    """`RELEASE_0_3` once `settings` and `plan` may hold values that 0.2.0 cannot read."""
+    release: int = 300
+    """0 while `settings` and `plan` have the default recipe of release 0.2.0."""
 
 
 class Window(Record, frozen=True):
@@ -465,19 +464,13 @@ class DeviceRecord(Record, frozen=True):
     """Increases with each new digest. It is at least the cluster time, to do so across restores."""
 
 
-class DeviceNumber(Record, frozen=True):
-    """The current number of a device ID. A replacement for a revoked device gets a new one."""
-
-    number: int
-
-
 class LookupPage(Record, frozen=True):
-    """Replaces the `DeviceNumber`s of one enrollment or conversion step, since 0.3.0."""
+    """The devices of one enrollment, or of one batch of a migration or restore. It is immutable."""
 
-    earlier_device_count: int
-    """In the first page, this becomes 0 once no `DeviceNumber` is left. Nothing else changes."""
+    FORMAT_VERSION: ClassVar[bytes] = b"\x02"
+
     items: bytes
-    """Little-endian uint64: the XXH32 of an index key in the high half, and a device number."""
+    """Little-endian uint64: the XXH32 of an ID or a factory key, and below it a device number."""
 
 
 class StagedUpdate(Record, frozen=True):
@@ -617,15 +610,6 @@ def get_lookup_key(page_index: int) -> str:
     return f"{LOOKUP_PREFIX}{page_index:010}"
 
 
-def get_device_id_key(device_id: str) -> str:
-    return DEVICE_ID_PREFIX + device_id
-
-
-def get_factory_index_key(factory_key_digest: bytes) -> str:
-    """Return the key of the `DeviceNumber` that a factory key was last assigned to."""
-    return FACTORY_INDEX_PREFIX + factory_key_digest.hex()
-
-
 def get_segment_prefix(base_version: int) -> str:
     return f"{SEGMENT_PREFIX}{base_version:010}/"
 
@@ -647,10 +631,10 @@ def get_quality_key(version: int) -> str:
 
 
 def encode_value(record: Record) -> bytes:
-    return _FORMAT_VERSION + msgspec.msgpack.encode(record)
+    return record.FORMAT_VERSION + msgspec.msgpack.encode(record)
 
 
 def decode_value(record_type: type[RecordT], value: bytes) -> RecordT:
-    if value[:1] != _FORMAT_VERSION:
+    if value[:1] != record_type.FORMAT_VERSION:
         raise ValueError(f"{record_type.__name__} has the unsupported format {value[:1].hex()}")
-    return decode_struct(record_type, value[1:])
+    return msgspec.msgpack.decode(value[1:], type=record_type)

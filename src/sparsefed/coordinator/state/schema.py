@@ -22,8 +22,6 @@ class SnapshotGroup(Enum):
     """Single keys, which are read together."""
     VERSIONS = auto()
     """The prefix is followed by a version, and those after the head's are left out."""
-    DEVICES = auto()
-    """Too many for one read. A backup reconciles them with the head and the segments."""
 
 
 class BackupPolicy(Enum):
@@ -31,7 +29,9 @@ class BackupPolicy(Enum):
     """A restore writes these at its start or its end."""
     COPIED = auto()
     PAGED = auto()
-    """The client downloads the device records in pages, and derives their ID index."""
+    """The client downloads the device records in pages, and reconciles them with the segments."""
+    DERIVED = auto()
+    """A restore computes these from the device records."""
     EXCLUDED = auto()
     """Of one cluster's nodes, or a credential that may have been revoked since the backup."""
 
@@ -60,15 +60,8 @@ SCHEMA = {
     records.ARCHIVE_PREFIX: KeySchema(records.VersionArchive, group=SnapshotGroup.VERSIONS),
     records.SNAPSHOT_PREFIX: KeySchema(records.Snapshot, group=SnapshotGroup.VERSIONS),
     records.QUALITY_PREFIX: KeySchema(records.StoredQuality, group=SnapshotGroup.VERSIONS),
-    records.FACTORY_INDEX_PREFIX: KeySchema(records.DeviceNumber, group=SnapshotGroup.DEVICES),
-    # Read after the factory keys, which may move here meanwhile.
-    records.LOOKUP_PREFIX: KeySchema(records.LookupPage, group=SnapshotGroup.DEVICES),
-    records.DEVICE_PREFIX: KeySchema(
-        records.DeviceRecord, BackupPolicy.PAGED, SnapshotGroup.DEVICES
-    ),
-    records.DEVICE_ID_PREFIX: KeySchema(
-        records.DeviceNumber, BackupPolicy.PAGED, SnapshotGroup.DEVICES
-    ),
+    records.DEVICE_PREFIX: KeySchema(records.DeviceRecord, BackupPolicy.PAGED, None),
+    records.LOOKUP_PREFIX: KeySchema(records.LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
     records.LEASE_KEY: _exclude_key(records.Lease),
     records.RESTORE_KEY: _exclude_key(records.Restore),

@@ -10,7 +10,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.state.records import SurgeReport
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import LEVEL_LOGITS, REPORT_DAY_COUNT, SurgeCounts, encode_threshold
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
@@ -129,17 +128,6 @@ def update_surge_report(
     if report is not None and report.last_day == counts.last_day:
         day = report.arrival_day  # The report expires if the device's telemetry has stopped.
     return SurgeReport(day, *astuple(counts))
-
-
-def has_fallback_level_counts(report: SurgeReport | None, agent_version: int) -> bool:
-    """Return whether `report.level_counts` may be zeros from a failed prediction.
-
-    An agent before 0.3.1 reports those after a restore. The zeros of a device without surges are
-    valid, and its counted outputs then have neither an onset nor a false alarm.
-    """
-    if report is None or agent_version >= RELEASE_0_3_1 or any(report.level_counts):
-        return False
-    return report.minute_count == 0 or report.onset_count + report.false_alarm_count > 0
 
 
 def get_regression_percent(report: SurgeReport | None, day: int) -> int | None:

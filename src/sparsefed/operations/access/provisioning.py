@@ -46,10 +46,7 @@ def provision_devices(
     index = RevocationIndex(revocations)
     # A row that is already registered is sent too, because it supersedes a delayed request.
     rows = interleave_sites(rows)
-    is_large = (
-        not replace_units and client.send_enrollment(EnrollmentRequest([])).accepts_large_batches
-    )
-    size = LARGE_BATCH_SIZE if is_large else FACTORY_BATCH_SIZE
+    size = FACTORY_BATCH_SIZE if replace_units else LARGE_BATCH_SIZE
 
     def create_request(batch: list[InventoryRow]) -> EnrollmentRequest:
         digests = {row.device_id: key_digests[row.device_id] for row in batch}

@@ -17,7 +17,6 @@ from typing import IO
 import msgspec
 import xxhash
 
-from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1
 from sparsefed.errors import InputError
 from sparsefed.files import get_descriptor_path
 from sparsefed.operations.backup.messages import BackupPart
@@ -26,19 +25,18 @@ from sparsefed.process.output_files import STANDARD_STREAM, write_output
 _SIGNATURE = b"sparsefed backup"
 # gzip, bzip2, xz, Zstandard, LZ4 and ZIP.
 _COMPRESSION_SIGNATURES = (b"\x1f\x8b", b"BZh", b"\xfd7zXZ", b"(\xb5/\xfd", b"\x04\x22M\x18", b"PK")
-# By `BackupHeader.required_release`. The frames are the same, but an earlier release could misread
-# the blobs and records, and its `restore` would ignore the recorded revocations.
 # No checksum covers the version, so any two differ in two bits.
-_FORMAT_VERSIONS = {0: b"\x01", RELEASE_0_3: b"\x02", RELEASE_0_3_1: b"\x04"}
+_FORMAT_VERSION = b"\x07"
+_EARLIER_FORMAT_VERSIONS = (b"\x01", b"\x02", b"\x04")
+"""They have the same frames. `coordinator.migration` converts their records."""
 _FRAME_SIZE = struct.Struct("<Q")
 
 
-def write_archive(path: Path, parts: Iterable[BackupPart], required_release: int = 0) -> None:
+def write_archive(path: Path, parts: Iterable[BackupPart]) -> None:
     """Replace `path` once all `parts` are durable."""
-    newest_release = max(release for release in _FORMAT_VERSIONS if release <= required_release)
 
     def generate_chunks() -> Iterator[bytes]:
-        yield _SIGNATURE + _FORMAT_VERSIONS[newest_release]
+        yield _SIGNATURE + _FORMAT_VERSION
         checksum = xxhash.xxh3_128()
         for data in itertools.chain(map(msgspec.msgpack.encode, parts), [b""]):
             checksum.update(size := _FRAME_SIZE.pack(len(data)))
@@ -86,7 +84,7 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
             raise InputError(f"{path} is compressed; decompress it into a file or a pipe")
         if signature != _SIGNATURE:
             raise InputError(f"{path} is damaged, or was not written by 'sparsefed backup'")
-        if file.read(1) not in _FORMAT_VERSIONS.values():
+        if file.read(1) not in (_FORMAT_VERSION, *_EARLIER_FORMAT_VERSIONS):
             raise InputError(f"{path} is damaged, or was written by a later release")
         checksum, file_size = xxhash.xxh3_128(), path.stat().st_size
         while True:

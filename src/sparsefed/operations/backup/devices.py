@@ -10,24 +10,20 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import (
     DEVICE_PREFIX,
-    DeviceNumber,
     DeviceRecord,
     Receipt,
     decode_value,
     encode_value,
-    get_device_id_key,
 )
 
 
 def create_device_entries(
     values: Mapping[str, bytes], receipts: Mapping[int, Receipt]
 ) -> dict[str, bytes]:
-    """Return the records `values`, which are in key order, with `receipts` and the ID index."""
+    """Return the records `values` with `receipts`."""
     entries = dict(values)
     for key, value in values.items():
         number, record = int(key.removeprefix(DEVICE_PREFIX)), decode_value(DeviceRecord, value)
-        # The replacement of a revoked device has the same ID and a higher number.
-        entries[get_device_id_key(record.device_id)] = encode_value(DeviceNumber(number))
         if (receipt := receipts.get(number)) and receipt.sequence > record.receipt.sequence:
             record = replace(record, receipt=receipt, selected_version=None)
             entries[key] = encode_value(replace(record, acknowledged_version=receipt.base_version))

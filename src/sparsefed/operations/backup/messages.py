@@ -24,7 +24,7 @@ class BackupHeader(msgspec.Struct, frozen=True, tag="header"):
     configuration: records.ConfigurationState | None = None
     """None in a backup of 0.2.0."""
     required_release: int = 0
-    """The backup may hold formats that a node of an earlier release cannot read."""
+    """The `VERSION_CODE` whose formats the backup has. 0 if a node had release 0.2.0."""
 
 
 class BlobBatch(msgspec.Struct, frozen=True, tag="blobs"):

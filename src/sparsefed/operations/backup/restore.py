@@ -130,7 +130,9 @@ class Restorer:
         return incarnations
 
     async def write_entries(self, restore_id: str, request: EntryRequest) -> None:
-        values = select_values(request.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
+        values = select_values(
+            request.values, BackupPolicy.COPIED, BackupPolicy.PAGED, BackupPolicy.DERIVED
+        )
         comparisons = request.incarnations | await self._read_comparisons(restore_id)
         if not await self._metadata.transact(comparisons, values):
             raise InputError("a node restarted or another restore began; repeat the restore")

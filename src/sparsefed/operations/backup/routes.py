@@ -19,7 +19,6 @@ from sparsefed.coordinator.state.records import (
     encode_value,
     get_device_key,
 )
-from sparsefed.coordinator.state.releases import is_release_active, read_member_releases
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
@@ -30,7 +29,6 @@ from sparsefed.operations.json_bodies import create_json_response, read_body
 from sparsefed.operations.node import NodeInterface
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError
-from sparsefed.version import VERSION_CODE
 
 BodyT = TypeVar("BodyT")
 
@@ -59,7 +57,6 @@ class BackupRoutes:
             web.post(restore_path + "/{id}/blobs", self._write_blobs),
             web.post(restore_path + "/{id}/entries", self._write_entries),
             web.post(restore_path + "/finish", self._finish_restore),
-            web.get(restore_path + r"/releases/{number:\d{1,10}}", self._check_release),
             web.get(restore_path + "/restricted-overlap", self._get_restricted_overlap),
             web.get("/v1/clock", self._get_clock),
             web.get("/v1/epoch", self._get_epoch),
@@ -145,21 +142,6 @@ class BackupRoutes:
         assignments = {"restore": body.restore_id}
         async with guard_change(request, self._context.metadata, assignments) as guard:
             yield Restorer(self._context.replace_metadata(guard), self._node)
-
-    async def _check_release(self, request: web.Request) -> web.StreamResponse:
-        release = int(request.match_info["number"])
-        if release <= VERSION_CODE and await is_release_active(self._context.metadata, release):
-            return await _send_response(request, None)
-        releases = await read_member_releases(self._context.metadata)
-        if release > min([VERSION_CODE, *(item for item in releases.values() if item is not None)]):
-            raise web.HTTPNotFound  # Like a node of 0.2.0, which lacks this route.
-        names = ", ".join(name for name, item in releases.items() if item is None)
-        raise web.HTTPServiceUnavailable(
-            text=f"the restore waits for {names} to join, because the backup needs every node's "
-            "release: start each on an empty data directory, or use 'sparsefed cluster remove-node'"
-            if names
-            else "the nodes have not activated their common release yet"
-        )
 
     async def _get_restricted_overlap(self, request: web.Request) -> web.Response:
         return create_json_response(get_restricted_overlap_end(await read_secrets(self._context)))

@@ -12,15 +12,12 @@ from sparsefed.coordinator.state.blob_holds import create_hold
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.schema import (
-    SCHEMA,
     BackupPolicy,
     SnapshotGroup,
     list_keys,
     select_values,
 )
-from sparsefed.coordinator.state.split_keys import split_prefix
 from sparsefed.coordinator.state.version_archive import read_archives
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
@@ -32,8 +29,9 @@ from sparsefed.operations.backup.messages import (
 from sparsefed.operations.node import NodeInterface
 from sparsefed.protocol.messages import Verdict
 from sparsefed.storage.metadata import scan_pages
+from sparsefed.version import VERSION_CODE
 
-_PAGE_SIZE = 512  # A segment or a lookup page has several kilobytes.
+_PAGE_SIZE = 512  # A segment has several kilobytes.
 
 Updates = dict[int, list[records.StagedUpdate]]
 """By base version, in increasing order."""
@@ -59,15 +57,11 @@ async def read_contents(
     configuration = await node.read_configuration_state()
     secret = (await read_secrets(context)).current
     digest = compute_credential_digest(secret, node.device_authority_certificate)
-    releases = (RELEASE_0_3, RELEASE_0_3_1)
-    release = max(
-        [item for item in releases if await is_release_active(context.metadata, item)], default=0
-    )
     header_values = select_values(values, BackupPolicy.HEADER)
     watermarks = compute_watermarks(values)
     first_segment_key = records.get_segment_prefix(watermarks[SEGMENT_KIND])
     return BackupContents(
-        BackupHeader(backup_id, view.time, digest, header_values, configuration, release),
+        BackupHeader(backup_id, view.time, digest, header_values, configuration, VERSION_CODE),
         {
             key: value
             for key, value in select_values(values, BackupPolicy.COPIED).items()
@@ -114,9 +108,6 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         ranges = [
             (key, f"{key}{view.head.version + 1:010}") for key in list_keys(SnapshotGroup.VERSIONS)
         ]
-        for key in list_keys(SnapshotGroup.DEVICES):
-            if SCHEMA[key].policy is BackupPolicy.COPIED:
-                ranges += await split_prefix(metadata, key)
         for key_range in ranges:
             async for page in scan_pages(metadata, key_range, _PAGE_SIZE):
                 entries += page

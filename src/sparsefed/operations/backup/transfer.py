@@ -12,7 +12,6 @@ import xxhash
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock, ConfigurationState
-from sparsefed.coordinator.state.releases import RELEASE_0_3_1
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
@@ -33,10 +32,8 @@ from sparsefed.operations.backup.restore import count_devices, decode_view, merg
 from sparsefed.operations.backup.verification import BackupIndex
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import (
-    LAST_CHANGE_PATH,
     ChangeConflictError,
     ClusterUnavailableError,
-    UnknownRouteError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
 from sparsefed.operations.revocations import (
@@ -87,7 +84,7 @@ def create_backup(
             )
         index = BackupIndex("the new backup", contents.header)
         parts = index.verify_parts(_download_parts(client, route, contents))
-        write_archive(path, parts, contents.header.required_release)
+        write_archive(path, parts)
         if (configuration := contents.header.configuration) and check_directory(configuration):
             saved_configuration = configuration
     finally:
@@ -119,7 +116,6 @@ def restore_backup(
     revocations += map(Revocation.from_device_id, keyless_ids)
     index = verify_backup(path, keyless_ids, report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
-    _check_release(client, header)
     options = [header.backup_id, revoked_ids, changes, *keys]
     identity = msgspec.json.encode(options, order="sorted")
     restore_id = xxhash.xxh3_128_hexdigest(identity)
@@ -171,21 +167,6 @@ def verify_backup(
     for repair in index.repairs:
         report_repair(repair)
     return index
-
-
-def _check_release(client: OperatorClient, header: BackupHeader) -> None:
-    try:
-        if header.required_release:
-            client.request_binary(
-                "GET", f"/v1/restore/releases/{header.required_release}", None, object
-            )
-        # A single node of 0.3.0 confirms any release, but lacks this route.
-        if header.required_release >= RELEASE_0_3_1:
-            client.request("GET", LAST_CHANGE_PATH, None, str)
-    except UnknownRouteError as error:
-        raise InputError(
-            "the backup needs the release that wrote it on every node; upgrade them first"
-        ) from error
 
 
 def _has_devices(path: Path) -> bool:

@@ -10,8 +10,10 @@ from sparsefed.coordinator.leader.retention import (
     compute_watermarks,
     list_required_blobs,
 )
+from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
+from sparsefed.coordinator.state.device_lookup import create_page_puts
 from sparsefed.coordinator.state.head_transitions import cancel_rollback
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.schema import (
@@ -45,7 +47,7 @@ class BackupIndex:
         self.revocation_history = RevocationHistory(revocations)
         self._name = name
         self._blob_sizes: dict[str, int] = {}
-        self._record_count = 0
+        self._record_count = self._page_count = 0
 
     def verify_parts(self, parts: Iterable[BackupPart]) -> Iterator[BackupPart]:
         """Yield `parts`. Then raise InputError unless a cluster could run on them."""
@@ -63,18 +65,15 @@ class BackupIndex:
         self._check_references()
 
     def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
-        """Return the values of `batch` as a restore writes them."""
+        """Return the values of `batch` as a restore writes them. Call it once per batch."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
         if records.MODEL_KEY in values:
             values[records.MODEL_KEY] = self.values[records.MODEL_KEY]  # It may be repaired.
-        page = self.values.get(records.get_lookup_key(0))
-        needs_id_keys = not page or decode_value(records.LookupPage, page).earlier_device_count > 0
+        devices = {}
         for key, value in batch.values.items():
-            if key.startswith(records.DEVICE_ID_PREFIX) and not needs_id_keys:
-                del values[key]
-            elif key.startswith(records.DEVICE_PREFIX):
+            if key.startswith(records.DEVICE_PREFIX):
                 number = int(key.removeprefix(records.DEVICE_PREFIX))
-                record = decode_value(records.DeviceRecord, value)
+                record = devices[number] = decode_value(records.DeviceRecord, value)
                 # A record may have been read before the transaction that replaced its device.
                 is_replaced = number != self.device_numbers[record.device_id]
                 if self.revocation_history.decide_revocation(
@@ -83,24 +82,25 @@ class BackupIndex:
                     is_named=record.device_id in revoked_ids,
                 ):
                     values[key] = encode_value(replace(record, revoked=True))
-            elif (
-                key.startswith(records.FACTORY_INDEX_PREFIX)
-                and decode_value(records.DeviceNumber, value).number >= self._record_count
-            ):
-                del values[key]  # Its key would open the next device that gets this number.
+        if devices:
+            values |= create_page_puts(self._page_count, devices)
+            self._page_count += 1
         return values
 
     def _add_entry(self, key: str, value: bytes) -> None:
+        if key.startswith((*OBSOLETE_PREFIXES, records.LOOKUP_PREFIX)):
+            return
         if find_schema(key) is None:
             raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
         if key.startswith(records.DEVICE_PREFIX):
             self._record_count += 1
-            self.revocation_history.add_record(int(key.removeprefix(records.DEVICE_PREFIX)), value)
+            number = int(key.removeprefix(records.DEVICE_PREFIX))
+            self.revocation_history.add_record(number, value)
+            # The replacement of a revoked device has the same ID and a higher number.
+            device_id = decode_value(records.DeviceRecord, value).device_id
+            self.device_numbers[device_id] = max(number, self.device_numbers.get(device_id, 0))
         elif key.startswith(PAGE_PREFIX):
             self.revocation_history.add_page(value)
-        elif key.startswith(records.DEVICE_ID_PREFIX):
-            number = decode_value(records.DeviceNumber, value).number
-            self.device_numbers[key.removeprefix(records.DEVICE_ID_PREFIX)] = number
         else:
             self.values[key] = value
 

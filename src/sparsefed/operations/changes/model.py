@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.leader.checkpoint_format import estimate_checkpoint_bytes
 from sparsefed.coordinator.leader.replacement import plan_new_model
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
@@ -24,7 +23,6 @@ from sparsefed.coordinator.state.records import (
     StoredModel,
     encode_value,
 )
-from sparsefed.coordinator.state.releases import RELEASE_0_3, RELEASE_0_3_1, is_release_active
 from sparsefed.coordinator.state.segments import count_updates, read_segments
 from sparsefed.coordinator.state.transactions import read_record
 from sparsefed.coordinator.state.versions import read_versions
@@ -43,7 +41,6 @@ from sparsefed.protocol.manifest_transfer import (
 _FORMAT_KEY = "forecaster_format"
 _WEIGHTS_BLOB_KIND = "initial_weights"
 _MAXIMUM_MANIFEST_BUDGET_SHARE = 0.25
-_BLOB_LIMIT_OF_0_3_BYTES = 2**29
 
 
 async def request_new_model(
@@ -74,7 +71,6 @@ async def request_new_model(
     if manifest.attributes.get(_FORMAT_KEY) != context.manifest.attributes.get(_FORMAT_KEY):
         changes = _reset_recipe(view.control.settings) | changes
     _check_manifest_size(view, manifest, plan_new_model(manifest, view, changes, None).plan)
-    await _check_blob_limit(context, manifest)
     if not await _cancel_other_replacement(context, view, digest):
         return True
     view = await read_view(context)
@@ -105,8 +101,6 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         if target_version == request.previous_model_version and (target_version or current.is_undo):
             return False
         raise InputError(REPLACED_MODEL_MESSAGE)
-    if not await is_release_active(context.metadata, RELEASE_0_3):
-        raise InputError("--undo needs release 0.3.0 on every node; finish the upgrade first")
     previous, changes = current.previous, request.setting_changes
     manifest = decompress_manifest(previous.manifest)
     control = plan_new_model(manifest, view, changes, previous)
@@ -117,7 +111,6 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
     # A device that has been enrolled since must download the manifest.
     if sum(view.control.device_counts.values()) > previous.device_count:
         _check_manifest_size(view, manifest, control.plan)
-    await _check_blob_limit(context, manifest)
     if await _can_seal(context, view, request.allow_below_quorum):
         await context.blobs.read(previous.checkpoint)  # Without it, the head would stay sealed.
         model = StoredModel(
@@ -126,18 +119,6 @@ async def request_undo(context: CoordinatorContext, request: UndoRequest) -> boo
         replacement = Replacement(model, changes, is_undo=True)
         await _seal_head(context, replacement, request.allow_below_quorum)
     return True
-
-
-async def _check_blob_limit(context: CoordinatorContext, manifest: Manifest) -> None:
-    """A replacement writes a checkpoint of both models."""
-    size = max(map(estimate_checkpoint_bytes, (manifest, context.manifest)))
-    if size > _BLOB_LIMIT_OF_0_3_BYTES and not await is_release_active(
-        context.metadata, RELEASE_0_3_1
-    ):
-        raise InputError(
-            f"a checkpoint of {size:,} bytes needs release 0.3.1 on every node; finish the upgrade "
-            "first"
-        )
 
 
 async def _cancel_other_replacement(

@@ -1,0 +1,140 @@
+"""The format of a cluster's metadata, and the one migration that leads to it.
+
+All nodes of a cluster share `METADATA_FORMAT`. A starting node calls `migrate_metadata` before it
+reads any other record. Metadata without `MetadataFormat` is empty or of a release before 0.4.0:
+
+1. Wait until a majority of the voters has registered with this format. A single upgraded node
+   therefore cannot stop a cluster that still runs an earlier release.
+2. Begin: take the control record away, without which no earlier release serves or leads, and
+   raise the membership's format, with which none starts.
+3. Convert the devices, in batches.
+4. Delete the obsolete keys, and write the converted control record.
+
+Each transaction compares and advances `MetadataFormat`, which says what comes next. So any node
+can continue after a kill, several can try at once, and one that was paused commits nothing.
+"""
+
+import asyncio
+
+import msgspec
+import structlog
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.device_lookup import create_page_puts, decode_device
+from sparsefed.coordinator.state.records import (
+    CONTROL_KEY,
+    FORMAT_KEY,
+    MEMBERSHIP_KEY,
+    Record,
+    decode_value,
+    encode_value,
+)
+from sparsefed.errors import InputError
+from sparsefed.storage.blobs import get_incarnation_key
+from sparsefed.storage.metadata import (
+    Entry,
+    KeyRange,
+    MetadataStore,
+    MetadataUnavailableError,
+    get_key_range,
+    get_prefix_end,
+)
+
+METADATA_FORMAT = 4
+"""It continues the format versions of the membership, which had that role before."""
+INCARNATION_VALUE = b"%d" % METADATA_FORMAT
+OBSOLETE_PREFIXES = ("device_id/", "factory/")
+"""Releases before 0.3.0 indexed the devices with one key per ID and per factory key."""
+
+_BATCH_SIZE = 2000
+# After a conflict, which means that another node is doing the same work.
+_BACKOFF_SECONDS = 1.0
+
+_logger = structlog.get_logger()
+
+
+class MetadataFormat(Record, frozen=True):
+    format_version: int
+    batch_index: int | None = None
+    """The next batch of devices to convert. None once the migration is complete."""
+    control: bytes | None = None
+    """The earlier release's control record. It has none in a new cluster or during a restore."""
+
+
+class MigrationPendingError(MetadataUnavailableError):
+    """Too few voters run this release. The message names the others."""
+
+
+async def migrate_metadata(metadata: MetadataStore, uses_etcd: bool) -> None:
+    """Return once `metadata` has `METADATA_FORMAT`. Raise InputError if it has a later one."""
+    while True:
+        (entry,) = await metadata.read([FORMAT_KEY])
+        if entry is None:
+            await _begin_migration(metadata, uses_etcd)
+            continue
+        progress = decode_value(MetadataFormat, entry.value)
+        if progress.format_version != METADATA_FORMAT:
+            raise InputError(
+                f"the cluster's metadata has format {progress.format_version}, but this release "
+                f"needs format {METADATA_FORMAT}; install the release of the other nodes"
+            )
+        if progress.batch_index is None:
+            return
+        if not await _run_step(metadata, entry, progress, progress.batch_index):
+            await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
+
+
+async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> None:
+    control, membership = await metadata.read([CONTROL_KEY, MEMBERSHIP_KEY])
+    comparisons = {FORMAT_KEY: 0, CONTROL_KEY: control.revision if control else 0}
+    progress = MetadataFormat(METADATA_FORMAT, 0, control.value if control else None)
+    puts = {FORMAT_KEY: encode_value(progress)}
+    if uses_etcd:
+        if membership is None:
+            raise MetadataUnavailableError("the voters have not stored the membership yet")
+        fields = msgspec.json.decode(membership.value)
+        await _check_voters(metadata, [node["name"] for node in fields["nodes"] if node["voter"]])
+        comparisons[MEMBERSHIP_KEY] = membership.revision
+        puts[MEMBERSHIP_KEY] = msgspec.json.encode(fields | {"format_version": METADATA_FORMAT})
+    if await metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]) and control:
+        _logger.info("migration_started", format_version=METADATA_FORMAT)
+
+
+async def _check_voters(metadata: MetadataStore, voter_names: list[str]) -> None:
+    entries = await metadata.read(list(map(get_incarnation_key, voter_names)))
+    other_names = [
+        name
+        for name, entry in zip(voter_names, entries, strict=True)
+        if entry is None or entry.value != INCARNATION_VALUE
+    ]
+    if 2 * len(other_names) >= len(voter_names):
+        raise MigrationPendingError(
+            f"waiting for {', '.join(other_names)} to start with metadata format "
+            f"{METADATA_FORMAT}; all nodes need the same release"
+        )
+
+
+async def _run_step(
+    metadata: MetadataStore, entry: Entry, progress: MetadataFormat, batch_index: int
+) -> bool:
+    """Return False after a conflict."""
+    first_number = batch_index * _BATCH_SIZE
+    start, end = map(records.get_device_key, (first_number, first_number + _BATCH_SIZE))
+    comparisons, delete_ranges = {FORMAT_KEY: entry.revision}, list[KeyRange]()
+    if entries := await metadata.read_range(start, end):
+        devices = {device.number: device.record for device in map(decode_device, entries)}
+        puts = create_page_puts(batch_index, devices)
+        puts[FORMAT_KEY] = encode_value(replace(progress, batch_index=batch_index + 1))
+    else:
+        puts = {FORMAT_KEY: encode_value(MetadataFormat(METADATA_FORMAT))}
+        if progress.control:
+            puts[CONTROL_KEY] = progress.control
+        delete_ranges = [(prefix, get_prefix_end(prefix)) for prefix in OBSOLETE_PREFIXES]
+        delete_ranges.append(
+            (records.get_lookup_key(batch_index), get_prefix_end(records.LOOKUP_PREFIX))
+        )
+    is_committed = await metadata.transact(comparisons, puts, delete_ranges) is not None
+    if is_committed and not entries and progress.control:
+        _logger.info("migration_finished", format_version=METADATA_FORMAT)
+    return is_committed
