@@ -42,12 +42,12 @@ def write_state(
     name: str,
     record: object,
     frames: Iterable[bytes | memoryview] = (),
-    format_version: int = _FORMAT_VERSION,
+    format_version: int | None = None,
 ) -> None:
     """Atomically replace the file `name` with `record` and the byte strings `frames`."""
 
     def generate_chunks() -> Iterator[bytes | memoryview]:
-        yield encode_first_frame(record, format_version)
+        yield encode_first_frame(record, format_version or _FORMAT_VERSION)
         for frame in frames:
             yield _encode_frame_header(frame)
             yield frame
