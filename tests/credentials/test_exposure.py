@@ -1,4 +1,4 @@
-"""What a discarded data directory and a retired gateway key reveal."""
+"""What a discarded data directory reveals."""
 
 import asyncio
 
@@ -6,8 +6,6 @@ import pytest
 
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY
-from sparsefed.protocol import framing
-from sparsefed.protocol.messages import FactoryEnrollment
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.etcd import connect_etcd, create_local_cluster, read_value, write_value
 from tests.support.separate_nodes import create_config, run_separate_nodes
@@ -68,10 +66,3 @@ async def test_no_file_holds_the_token_after_an_upgrade(tmp_path):
 
     paths = [path for node in cluster.nodes.values() for path in node.data_directory.rglob("*")]
     assert [path for path in paths if path.is_file() and token in path.read_bytes()] == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only TLS protects the factory key")
-def test_enrollment_does_not_reveal_the_factory_key_to_the_gateway():
-    body = framing.encode_request(0, b"", FactoryEnrollment(bytes(16), factory_key := "a" * 32))
-
-    assert factory_key.encode() not in body

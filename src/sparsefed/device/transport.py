@@ -121,6 +121,12 @@ class _TlsStream:
                     self._socket.send(self._outgoing.read(), _HANDSHAKE_RESPONSE_BYTES)
                 self._incoming.write(self._socket.receive())
 
+    def get_channel_binding(self) -> bytes:
+        # The ssl module has no exporter. For TLS 1.3, this type is the client's Finished message.
+        if not (binding := self._tls.get_channel_binding("tls-unique")):
+            raise ssl.SSLError("the ssl module provides no channel binding for TLS 1.3")
+        return binding
+
     def write(self, data: bytes, response_bytes: int | None) -> None:
         self._tls.write(data)
         self._socket.send(self._outgoing.read(), response_bytes)
@@ -261,6 +267,11 @@ class Transport:
             ) from error
         self._socket.widen_window()
         self._socket.timeouts = self._timeouts
+
+    def get_channel_binding(self) -> bytes:
+        """Return a value that only the two ends of the current connection share."""
+        assert self._stream is not None
+        return self._stream.get_channel_binding()
 
     def post(self, message: bytes, response_bytes: int | None, payload: bytes = b"") -> Response:
         """Send a request and return its response, of which the caller must read the whole body.

@@ -101,6 +101,12 @@ class TlsStream:
         """Return the name that the client has sent in the handshake."""
         return self._tls.get_servername()
 
+    def get_peer_finished(self) -> bytes:
+        """Return the peer's Finished message, which is unique to the connection."""
+        message = self._tls.get_peer_finished()
+        assert message is not None  # The handshake is complete.
+        return message
+
     async def perform_handshake(self) -> None:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await self._retry(SSL.Connection.do_handshake, self._tls)

@@ -24,12 +24,14 @@ from sparsefed.protocol.credentials import get_enrollment_id
 from sparsefed.protocol.messages import (
     CheckIn,
     FactoryEnrollment,
+    FactoryProof,
     Reply,
     SecretExchange,
     UpdateHeader,
 )
 
-RequestMessage = CheckIn | UpdateHeader | SecretExchange | FactoryEnrollment
+FactoryRequest = FactoryEnrollment | FactoryProof
+RequestMessage = CheckIn | UpdateHeader | SecretExchange | FactoryRequest
 """A request's kind is the index in this union."""
 
 RENEWAL_REQUIRED_STATUS = HTTPStatus.CONFLICT
@@ -58,6 +60,7 @@ class Rejection(StrEnum):
     REUSED_SECRET = auto()
     UNKNOWN_FACTORY_KEY = auto()
     REVOKED_DEVICE = auto()
+    INVALID_FACTORY_PROOF = auto()
 
 
 class AuthenticationError(Exception):

@@ -268,15 +268,24 @@ class SecretExchange:
 
 @dataclass(frozen=True, slots=True)
 class FactoryEnrollment:
-    """Asks for a new secret. It is signed with an empty one."""
+    """What an agent before 0.4.0 sends in place of a `FactoryProof`."""
 
     nonce: bytes
     factory_key: str = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)
+class FactoryProof:
+    """Asks for a new secret, as `factory_proof` describes. It is signed with an empty secret."""
+
+    nonce: bytes
+    key_selector: bytes
+    masked_key: bytes = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
 class IssuedCredential:
-    """The whole body of the response to a `SecretExchange` or a `FactoryEnrollment`."""
+    """The whole body of the response to a request for a secret."""
 
     device_id: str
     device_number: int

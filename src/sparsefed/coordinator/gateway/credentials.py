@@ -19,7 +19,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.device_lookup import decode_device
+from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
@@ -40,6 +40,7 @@ from sparsefed.protocol.credentials import (
     derive_device_secret,
     generate_enrollment_id,
 )
+from sparsefed.protocol.factory_proof import apply_key_mask, compute_key_selector
 from sparsefed.protocol.framing import AuthenticationError, Rejection, RequestPrefix
 from sparsefed.protocol.messages import (
     RENEWAL_KEY_BYTES,
@@ -88,7 +89,7 @@ class DeviceCredentials:
 
     async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
         """Decode the message `data`, or raise AuthenticationError."""
-        if prefix.message_type is FactoryEnrollment:  # Its key is in the message.
+        if issubclass(prefix.message_type, framing.FactoryRequest):  # The unit has no secret.
             return SignedMessage(
                 prefix, framing.decode_request_message(prefix, b"", data), 0, False
             )
@@ -119,12 +120,11 @@ class DeviceCredentials:
             if credential := await self._issue_secret(read, read.record, nonce):
                 return credential
 
-    async def enroll_device(self, request: FactoryEnrollment, old_number: int) -> IssuedCredential:
-        """Issue a secret that invalidates all earlier ones of the device. Its record continues."""
-        digest = compute_factory_key_digest(request.factory_key)
-        view = await read_view(self._context)
-        if not (holders := await self._context.device_lookup.find_key_holders([digest])):
-            _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
+    async def enroll_unit(
+        self, request: framing.FactoryRequest, channel_binding: bytes, old_number: int
+    ) -> tuple[IssuedCredential, str]:
+        """Return a secret that invalidates all earlier ones of the unit, and its factory key."""
+        factory_key, holders = await self._verify_factory_key(request, channel_binding)
         holder = min(holders, key=lambda device: device.record.revoked)
         keys = [EPOCH_KEY, RESTORE_KEY, get_device_key(old_number)]
         epoch_entry, restore_entry, old_entry = await self._context.metadata.read(keys)
@@ -154,7 +154,27 @@ class DeviceCredentials:
         )
         return dataclasses.replace(
             credential, is_first_contact=is_first_contact, is_renumbered=is_renumbered
-        )
+        ), factory_key
+
+    async def _verify_factory_key(
+        self, request: framing.FactoryRequest, channel_binding: bytes
+    ) -> tuple[str, list[StoredDevice]]:
+        """Return the key of `request` and the devices that have it, or refuse the request."""
+        if isinstance(request, FactoryEnrollment):
+            selector = compute_key_selector(compute_factory_key_digest(request.factory_key))
+        else:
+            selector = request.key_selector
+        view = await read_view(self._context)
+        if not (holders := await self._context.device_lookup.find_selector_holders({selector})):
+            _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
+        if isinstance(request, FactoryEnrollment):
+            return request.factory_key, holders
+        digest = holders[0].record.factory_key_digest or b""
+        factory_key = apply_key_mask(request.masked_key, digest, channel_binding).decode("latin-1")
+        if not hmac.compare_digest(compute_factory_key_digest(factory_key), digest):
+            message = f"the proof of the factory key of device {holders[0].number} is invalid"
+            raise AuthenticationError(message, Rejection.INVALID_FACTORY_PROOF)
+        return factory_key, holders
 
     async def _read_signer(self, prefix: RequestPrefix) -> _Read:
         read = await self._read_device(prefix.device_number)

@@ -28,13 +28,8 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.protocol import framing
 from sparsefed.protocol.binary import DecodeError, encode_record
 from sparsefed.protocol.credentials import get_authority_generation, get_server_name
-from sparsefed.protocol.messages import (
-    CheckIn,
-    FactoryEnrollment,
-    Reply,
-    SecretExchange,
-    UpdateHeader,
-)
+from sparsefed.protocol.factory_proof import sign_response
+from sparsefed.protocol.messages import CheckIn, FactoryProof, Reply, SecretExchange, UpdateHeader
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -94,7 +89,7 @@ class Gateway:
             with connection.send_interim_responses(head):
                 async with self._abort_on_isolation():
                     signed = await self._authenticate_request(connection, head)
-                    if not isinstance(signed.message, FactoryEnrollment):
+                    if not isinstance(signed.message, framing.FactoryRequest):
                         on_authenticated(signed.prefix.device_number)
                     response = await self._create_response(connection, head, signed)
         except _RejectionError as error:
@@ -157,9 +152,9 @@ class Gateway:
         self, connection: HttpConnection, head: RequestHead, signed: SignedMessage
     ) -> _Response:
         has_retired_authority = connection.get_server_name() in self._retired_server_names
-        if isinstance(message := signed.message, SecretExchange | FactoryEnrollment):
+        if isinstance(message := signed.message, SecretExchange | framing.FactoryRequest):
             _check_content_length(head, signed.prefix, 0)
-            return await self._issue_credential(signed, message, has_retired_authority)
+            return await self._issue_credential(connection, signed, message, has_retired_authority)
         if signed.is_retired or has_retired_authority:
             self._check_capacity(0)
             with self._count_request():
@@ -173,19 +168,25 @@ class Gateway:
 
     async def _issue_credential(
         self,
+        connection: HttpConnection,
         signed: SignedMessage,
-        message: SecretExchange | FactoryEnrollment,
+        message: SecretExchange | framing.FactoryRequest,
         has_retired_authority: bool,
     ) -> _Response:
         self._check_capacity(0)
+        binding, factory_key = connection.get_channel_binding(), ""
         with self._count_request():
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message.nonce)
             else:
-                issued = await self._credentials.enroll_device(message, signed.prefix.device_number)
+                number = signed.prefix.device_number
+                issued, factory_key = await self._credentials.enroll_unit(message, binding, number)
         if has_retired_authority:
             issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
-        return _Response("credential_issued", [encode_record(issued)])
+        body = encode_record(issued)
+        if isinstance(message, FactoryProof):
+            body = sign_response(body, factory_key, binding)
+        return _Response("credential_issued", [body])
 
     async def _admit_request(
         self,

@@ -71,6 +71,9 @@ class HttpConnection:
     def get_server_name(self) -> bytes | None:
         return self._stream.get_server_name()
 
+    def get_channel_binding(self) -> bytes:
+        return self._stream.get_peer_finished()
+
     def limit_retransmissions(self, daily_bytes: int, head: RequestHead | None = None) -> None:
         """Retransmit no more than a device with a budget of `daily_bytes` has reserved."""
         seconds = compute_user_timeout_seconds(daily_bytes)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.records import LookupPage, decode_value, encode_value
 from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.protocol.factory_proof import compute_key_selector
 from sparsefed.storage.metadata import (
     MAXIMUM_OPERATION_COUNT,
     Entry,
@@ -51,7 +52,7 @@ def create_page_puts(
     """Return the page that finds `devices`, which are by number."""
     items = [(_get_id_name(record.device_id), number) for number, record in devices.items()]
     items += [
-        (_get_factory_key_name(record.factory_key_digest), number)
+        (_get_factory_key_name(compute_key_selector(record.factory_key_digest)), number)
         for number, record in devices.items()
         if record.factory_key_digest
     ]
@@ -77,8 +78,22 @@ class DeviceLookup:
 
     async def find_key_holders(self, digests: Collection[bytes]) -> list[StoredDevice]:
         """Return the devices with these factory keys. At most one per key is not revoked."""
-        devices = await self._read_candidates(list(map(_get_factory_key_name, digests)))
-        return [device for device in devices if device.record.factory_key_digest in digests]
+        return await self.find_selector_holders(set(map(compute_key_selector, digests)))
+
+    async def find_selector_holders(self, selectors: Collection[bytes]) -> list[StoredDevice]:
+        """Like `find_key_holders`, for the results of `compute_key_selector`."""
+        devices = await self._read_candidates(list(map(_get_factory_key_name, selectors)))
+        return [
+            device
+            for device in devices
+            if (digest := device.record.factory_key_digest)
+            and compute_key_selector(digest) in selectors
+        ]
+
+    async def find_id_holders(self, device_id: str) -> list[StoredDevice]:
+        """Return every device that has had `device_id`, ordered by number."""
+        devices = await self._read_candidates([_get_id_name(device_id)])
+        return [device for device in devices if device.record.device_id == device_id]
 
     def create_writes(
         self, devices: Mapping[int, records.DeviceRecord]
@@ -122,8 +137,8 @@ def _get_id_name(device_id: str) -> str:
     return f"device_id/{device_id}"
 
 
-def _get_factory_key_name(factory_key_digest: bytes) -> str:
-    return f"factory/{factory_key_digest.hex()}"
+def _get_factory_key_name(selector: bytes) -> str:
+    return f"factory/{selector.hex()}"
 
 
 def _hash_names(names: Collection[str]) -> NDArray[np.uint64]:

@@ -4,7 +4,6 @@ import dataclasses
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
@@ -13,17 +12,18 @@ from sparsefed.device.state.state_files import load_record, write_state
 from sparsefed.device.state.storage import StateStorage
 from sparsefed.device.transport import Transport
 from sparsefed.files import write_atomically
-from sparsefed.protocol import framing
+from sparsefed.protocol import factory_proof, framing
 from sparsefed.protocol.binary import DecodeError, decode_record
 from sparsefed.protocol.credentials import (
     CREDENTIAL_FILE_NAME,
     LOCATION_FILE_NAME,
     Credential,
+    compute_factory_key_digest,
     get_enrollment_id,
 )
 from sparsefed.protocol.messages import (
     RENEWAL_KEY_BYTES,
-    FactoryEnrollment,
+    FactoryProof,
     IssuedCredential,
     SecretExchange,
     compute_digest,
@@ -111,40 +111,58 @@ class RenewalFile:
             self.record = record
 
 
-class IssuedEnrollment(NamedTuple):
-    credential: Credential
-    is_first_contact: bool
-    """`IssuedCredential.is_first_contact`."""
-    is_renumbered: bool
-    """`IssuedCredential.is_renumbered`."""
-
-
 def generate_nonce() -> bytes:
     return os.urandom(_NONCE_BYTES)
 
 
-def request_credential(
-    credential: Credential,
-    message: SecretExchange | FactoryEnrollment,
-    transport: Transport,
-    meter: WireMeter,
-    host: Host,
-) -> IssuedEnrollment:
-    """Return the successor of `credential`. After an error, the caller closes `transport`."""
-    secret = credential.secret if isinstance(message, SecretExchange) else b""
-    transport.connect(meter, CREDENTIAL_WIRE_BYTES, host)
-    body = framing.encode_request(credential.device_number, secret, message)
-    response = transport.post(body, _MAXIMUM_RESPONSE_BYTES)
-    if response.remaining_bytes > _MAXIMUM_RESPONSE_BYTES:
-        raise DecodeError(f"the issued credential exceeds {_MAXIMUM_RESPONSE_BYTES} bytes")
-    issued = decode_record(IssuedCredential, response.read(response.remaining_bytes))
-    transport.close()
-    fields = dataclasses.asdict(issued)
-    fields["authority_certificate"] = (
-        issued.authority_certificate or credential.authority_certificate
+class CredentialClient:
+    """Makes one request per call, on a new connection. After an error, close `transport`."""
+
+    def __init__(
+        self, credential: Credential, transport: Transport, meter: WireMeter, host: Host
+    ) -> None:
+        self._credential = credential
+        self._transport = transport
+        self._meter = meter
+        self._host = host
+
+    def exchange_secret(self, nonce: bytes, renewal_key: bytes) -> IssuedCredential:
+        self._transport.connect(self._meter, CREDENTIAL_WIRE_BYTES, self._host)
+        response = self._post_message(SecretExchange(nonce, renewal_key), self._credential.secret)
+        return decode_record(IssuedCredential, response)
+
+    def prove_factory_key(self, nonce: bytes, factory_key: str) -> IssuedCredential:
+        self._transport.connect(self._meter, CREDENTIAL_WIRE_BYTES, self._host)
+        binding = self._transport.get_channel_binding()
+        digest = compute_factory_key_digest(factory_key)
+        message = FactoryProof(
+            nonce,
+            factory_proof.compute_key_selector(digest),
+            factory_proof.apply_key_mask(factory_key.encode(), digest, binding),
+        )
+        body = factory_proof.verify_response(self._post_message(message, b""), factory_key, binding)
+        return decode_record(IssuedCredential, body)
+
+    def _post_message(self, message: SecretExchange | FactoryProof, secret: bytes) -> bytes:
+        request = framing.encode_request(self._credential.device_number, secret, message)
+        response = self._transport.post(request, _MAXIMUM_RESPONSE_BYTES)
+        if response.remaining_bytes > _MAXIMUM_RESPONSE_BYTES:
+            raise DecodeError(f"the issued credential exceeds {_MAXIMUM_RESPONSE_BYTES} bytes")
+        body = response.read(response.remaining_bytes)
+        self._transport.close()
+        return body
+
+
+def create_successor(credential: Credential, issued: IssuedCredential) -> Credential:
+    return dataclasses.replace(
+        credential,
+        device_id=issued.device_id,
+        device_number=issued.device_number,
+        tier=issued.tier,
+        secret=issued.secret,
+        authority_certificate=issued.authority_certificate or credential.authority_certificate,
+        location_digest=issued.location_digest,
     )
-    flags = fields.pop("is_first_contact"), fields.pop("is_renumbered")
-    return IssuedEnrollment(dataclasses.replace(credential, **fields), *flags)
 
 
 def write_credential(directory: Path, credential: Credential) -> None:

@@ -8,8 +8,9 @@ from pathlib import Path
 
 from sparsefed.device.enrollment.exchange import (
     CREDENTIAL_WIRE_BYTES,
+    CredentialClient,
     RenewalFile,
-    request_credential,
+    create_successor,
     write_credential,
 )
 from sparsefed.device.enrollment.storage import EnrollmentStorage
@@ -30,7 +31,6 @@ from sparsefed.protocol.credentials import (
     load_bootstrap,
     read_factory_key,
 )
-from sparsefed.protocol.messages import FactoryEnrollment
 
 _logger = logging.getLogger(__name__)
 
@@ -54,7 +54,7 @@ class FirstBoot:
         # After a change of the factory key, the image's addresses may have been retired.
         AnnouncedAddresses(storage, self._observer, self._transport.router)
         file = RenewalFile(storage, self.bootstrap.secret, self._observer)
-        message = FactoryEnrollment(file.begin_request(uses_factory_key=True), self._factory_key)
+        nonce = file.begin_request(uses_factory_key=True)
         schedule = ContactSchedule(MemoryStorage(), host, self._observer, random.Random())
         save_intervals = generate_save_intervals()
         while True:
@@ -68,21 +68,22 @@ class FirstBoot:
                 yield host.get_uptime() + min(wait_seconds, next(save_intervals))
                 meter.save()
             earlier_bytes = meter.get_spent_bytes()
-            if self._try_request(message, meter, host):
+            if self._try_request(nonce, meter, host):
                 return
             budget_share = (meter.get_spent_bytes() - earlier_bytes) / meter.daily_bytes
             schedule.back_off(0.0, budget_share, math.inf)
 
-    def _try_request(self, message: FactoryEnrollment, meter: WireMeter, host: Host) -> bool:
+    def _try_request(self, nonce: bytes, meter: WireMeter, host: Host) -> bool:
+        client = CredentialClient(self.bootstrap, self._transport, meter, host)
         try:
-            issued = request_credential(self.bootstrap, message, self._transport, meter, host)
+            issued = client.prove_factory_key(nonce, self._factory_key)
         except (OSError, DecodeError, StatusError, BudgetExhaustedError) as error:
             self._observer.record_failure(None, error)
             self._transport.fail_over(error, host.get_uptime())
             self._transport.close(error)
             return False
-        write_credential(self._directory, issued.credential)
-        _logger.info("enrolled as device %s", issued.credential.device_id)
+        write_credential(self._directory, create_successor(self.bootstrap, issued))
+        _logger.info("enrolled as device %s", issued.device_id)
         return True
 
     def _open_meter(self, host: Host) -> WireMeter:

@@ -9,9 +9,10 @@ from typing import NoReturn
 
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.exchange import (
+    CredentialClient,
     RenewalFile,
+    create_successor,
     generate_nonce,
-    request_credential,
     write_credential,
 )
 from sparsefed.device.enrollment.ownership import EnrollmentChanged, save_successor_offset
@@ -27,14 +28,7 @@ from sparsefed.protocol.credentials import (
     read_factory_key,
 )
 from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
-from sparsefed.protocol.messages import (
-    RENEWAL_KEY_BYTES,
-    CheckIn,
-    FactoryEnrollment,
-    Reply,
-    SecretExchange,
-    compute_digest,
-)
+from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, CheckIn, Reply, compute_digest
 
 _logger = logging.getLogger(__name__)
 
@@ -87,14 +81,12 @@ class CredentialRenewal:
         record, credential = self._file.record, self._agent.credential
         if record.nonce is None:
             return
-        message: SecretExchange | FactoryEnrollment
+        client = CredentialClient(credential, self._transport, meter, host)
         if record.uses_factory_key and (factory_key := self._read_factory_key()):
-            message = FactoryEnrollment(record.nonce, factory_key)
+            issued = client.prove_factory_key(record.nonce, factory_key)
         else:
-            message = SecretExchange(record.nonce, self._file.load_renewal_key())
-        renewed, is_first_contact, is_renumbered = request_credential(
-            credential, message, self._transport, meter, host
-        )
+            issued = client.exchange_secret(record.nonce, self._file.load_renewal_key())
+        renewed, is_first_contact = create_successor(credential, issued), issued.is_first_contact
         # A cluster that was rebuilt from the same inventory issues the same numbers.
         has_same_record = not is_first_contact and (
             (renewed.device_number, renewed.device_id, renewed.tier)
@@ -104,7 +96,7 @@ class CredentialRenewal:
             if not is_first_contact and renewed.device_id == credential.device_id:
                 # A restore may have lost the record. The host must see no lower version then.
                 version_offset = self._agent.model.version + 1
-                keeps_state = is_renumbered and renewed.tier == credential.tier
+                keeps_state = issued.is_renumbered and renewed.tier == credential.tier
                 predecessor_digest = record.owner_digest if keeps_state else b""
                 save_successor_offset(
                     self._agent.storage, renewed.secret, version_offset, predecessor_digest
@@ -119,18 +111,17 @@ class CredentialRenewal:
         """Raise EnrollmentChanged if the factory key has been registered again since."""
         if not (self._directory and (factory_key := self._read_factory_key())):
             return
-        # The nonce is not saved: after a lost response, the next check-in is refused again.
-        message = FactoryEnrollment(generate_nonce(), factory_key)
+        credential = self._agent.credential
+        client = CredentialClient(credential, self._transport, meter, host)
         try:
-            issued = request_credential(
-                self._agent.credential, message, self._transport, meter, host
-            )
+            # The nonce is not saved: after a lost response, the next check-in is refused again.
+            issued = client.prove_factory_key(generate_nonce(), factory_key)
         except StatusError as error:
             if error.status != HTTPStatus.UNAUTHORIZED:
                 raise
             self._transport.close(error)
         else:
-            _install_enrollment(self._directory, issued.credential)
+            _install_enrollment(self._directory, create_successor(credential, issued))
 
     def _read_factory_key(self) -> str | None:
         """Return None without a usable key, so that the device keeps trying its secret."""
