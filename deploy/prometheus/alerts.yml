@@ -71,7 +71,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The last backup is from before a change of credentials or nodes. {{ $labels.advice }}"
+          summary: "The last backup is missing, old, or from before a change of credentials or nodes. {{ $labels.advice }}"
 
       - alert: SparsefedNeedsAttention
         expr: max by (job, condition, advice) (sparsefed_condition{alert="SparsefedNeedsAttention"})

@@ -122,15 +122,33 @@ async def test_device_without_data_does_not_spend_its_budget_at_the_fast_pace(ha
     assert 4 < contact_count <= NORMAL_DAILY_CONTACTS
 
 
-async def test_fleet_without_history_skips_the_fast_pace(harness):
-    for _ in range(2):  # Each device is due in the second period at the latest.
-        await harness.advance_time((await harness.read_view()).schedule.get_period_seconds(512))
-        for device in harness.devices:
-            await device.check_in(can_train=False)
-    del harness.devices[1:]
-    await harness.change_record(harness.devices[0], due_time=0.0)
+async def run_round_without_data(harness, trained_count):
+    """Let only the first `trained_count` devices train, and return the plan afterwards."""
+    devices = harness.devices
+    for device in devices:
+        await harness.change_record(device, due_time=0.0)
+    for device in devices[trained_count:]:
+        await device.check_in(can_train=False)
+    harness.devices = devices[:trained_count]
     _, plan = await run_round(harness, 80, 0)
-    assert plan.pace == Pace.NORMAL
+    harness.devices = devices
+    return plan
+
+
+async def test_fast_pace_starts_once_most_devices_have_data(harness):
+    assert (await run_round_without_data(harness, 1)).pace == Pace.FAST
+    assert not (await harness.read_view()).control.progress.sample_time
+    assert (await run_round_without_data(harness, 6)).pace == Pace.FAST
+    assert (await harness.read_view()).control.progress.sample_time
+
+
+async def test_fleet_without_history_gets_its_whole_fast_pace_later(harness):
+    plan = (await harness.read_view()).control.plan
+    version_count = round(plan.fast_seconds / plan.round_seconds)
+    paces = [(await run_round_without_data(harness, 1)).pace for _ in range(version_count // 5)]
+    assert (paces[0], paces[-1]) == (Pace.FAST, Pace.NORMAL)
+    paces = [(await run_round_without_data(harness, 6)).pace for _ in range(version_count + 2)]
+    assert paces == [Pace.FAST] * version_count + [Pace.REDUCED] * 2
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):

@@ -63,7 +63,7 @@ def test_health_names_the_cause_and_links_to_a_silent_device(cluster, page):
     for _ in range(4):
         devices[2].check_in()
         cluster.start_next_round()
-    wait_for_text(page, "#health.critical", "2 devices silent, of 3")
+    wait_for_text(page, "#health.critical", "2 devices silent for an unknown reason, of 3")
     assert "Rounds end without a quorum" in page.locator("#health li").first.inner_text()
     follow_link(page, "#health", "No device checks in at the site Oslo.")
     follow_link(page, "#devices", "Silent 2")

@@ -18,7 +18,7 @@ def test_index_finds_the_same_devices_as_a_scan(devices, site, condition, text):
     index, expected_numbers = DeviceIndex(), []
     for number, (device_id, device_site, state) in enumerate(devices):
         record = SimpleNamespace(device_id=device_id, site=device_site, faults=0, revoked=False)
-        index.add_device(record, state, Activity.IDLE, is_over_budget=False)
+        index.add_device(record, state, Activity.IDLE, marks=())
         has_text = text.casefold() in device_id.casefold()
         if has_text and site in ("", device_site) and condition in ("", state):
             expected_numbers.append(number)

@@ -8,7 +8,13 @@ from prometheus_client.parser import text_string_to_metric_families
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.protocol.messages import Action
-from tests.support.dashboard import follow_link, open_dashboard, run_rounds, wait_for_text
+from tests.support.dashboard import (
+    follow_link,
+    list_row_names,
+    open_dashboard,
+    run_rounds,
+    wait_for_text,
+)
 from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.operated_cluster import SETTINGS, OperatedCluster
 from tests.support.polling import wait_until
@@ -129,7 +135,9 @@ def test_meter_reservation_above_a_lowered_budget_is_shown_as_spent(cluster, dev
     wait_for_text(page, "#conditions", "Budget spent 1")
     assert "Over budget" not in page.locator("#conditions").inner_text()
     assert page.locator("#summary strong.bad").all_inner_texts() == ["115%"]
-    follow_link(page, "#conditions", "Budget spent 1")
+    follow_link(page, "#summary", "115%")
+    assert list_row_names(page, "#devices") == ["a"]
+    follow_link(page, "#devices", "Budget spent 1")
     assert page.locator('[data-label="Budget used"]').all_inner_texts() == ["115%"]
 
 
@@ -205,13 +213,18 @@ def test_fleet_that_cannot_train_a_new_model_is_not_active(cluster, devices, pag
     assert cluster.read_status("--device", "a")["state"] == "behind"
 
 
-def test_rollback_ends_the_advice_to_roll_back(cluster, devices, page):
+def test_rollback_ends_the_advice_to_roll_back(cluster, page):
+    devices = cluster.enroll([(f"ap-{n}", "Oslo", 128 << n % 3) for n in range(14)])
+    cluster.start_next_round()
+    run_rounds(cluster, devices, 3, error_percent=105)
+    assert "The model is new" in cluster.read_output("status")
     run_rounds(cluster, devices, 2, error_percent=105, regression_percent=95)
     assert list_alerts(cluster) == []
     run_rounds(cluster, devices, 3, error_percent=120)
     cause, alert = "exceeds that of persistence", "SparsefedModelWorseThanPersistence"
     assert_health(cluster, page, ATTENTION, cause, "sparsefed rollback", alert)
-    assert list_alerts(cluster, "tier") == [(alert, tier) for tier in ("128", "256", "512")]
+    # The widest tier has 4 devices, which are too few for advice.
+    assert list_alerts(cluster, "tier") == [(alert, "128"), (alert, "256")]
     cluster.read_output("rollback", 0)
     assert "sparsefed rollback" not in cluster.read_output("status")
     assert list_alerts(cluster) == []

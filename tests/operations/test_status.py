@@ -39,7 +39,7 @@ def test_diagnosis_names_the_cause(cluster):
     faulty.upload(faulty.check_in().assignment, payload=b"\xff\xff")
     staged.contribute()
 
-    expected = ["never checked in", "revoked", "cannot train", "budget", "malformed", "quorum"]
+    expected = ["never checked in", "revoked", "too few rows", "budget", "malformed", "quorum"]
     for name, cause in zip(names, expected, strict=True):
         assert cause in cluster.read_status("--device", name)["diagnosis"]
     assert [device["device_id"] for device in cluster.read_status("--silent")] == ["unseen"]
@@ -56,7 +56,7 @@ def test_device_that_checks_in_but_never_uploads_is_not_called_healthy(cluster, 
 
 def test_overdue_device_is_listed_as_silent(cluster, devices):
     devices[0].contribute()
-    devices[2].contribute(spent_bytes=SETTINGS.daily_bytes * 95 // 100)
+    devices[2].contribute(spent_bytes=SETTINGS.daily_bytes * 98 // 100)
     for _ in range(4):
         devices[1].check_in()
         cluster.start_next_round()
@@ -64,7 +64,7 @@ def test_overdue_device_is_listed_as_silent(cluster, devices):
     states = {device["device_id"]: device["state"] for device in cluster.read_status("--silent")}
     assert states == {"a": "silent", "c": "silent"}
     assert "cannot reach" in cluster.read_output("status", "--device", "a")
-    assert "wire meter" in cluster.read_output("status", "--device", "c")
+    assert "budget does not pay" in cluster.read_output("status", "--device", "c")
     assert [device["device_id"] for device in cluster.read_status("--site", "Oslo")] == ["a", "b"]
     rows = [line.split()[:4] for line in cluster.read_output("status", "--sites").splitlines()[1:3]]
     assert rows == [["Lima", "0", "1", "0"], ["Oslo", "1", "1", "0"]]

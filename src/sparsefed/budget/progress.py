@@ -38,6 +38,10 @@ class Progress(msgspec.Struct, frozen=True):
     reference_percent: float = 0.0
     """`error_percent` at its last change, or at the start of the slow pace."""
     reference_report_count: int = 0
+    is_fast_pace_deferred: bool = False
+    """Whether the fast pace is still to come, because most devices have had no data for it."""
+    fast_start_age: int = 0
+    """The model's age at the start of a deferred fast pace."""
 
 
 def advance_progress(

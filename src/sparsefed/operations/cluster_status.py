@@ -22,9 +22,11 @@ from sparsefed.coordinator.state.records import (
 from sparsefed.coordinator.state.segments import read_segments
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view_with
-from sparsefed.operations.backup.freshness import list_changes_since_backup
+from sparsefed.operations.backup.freshness import read_backup_state
 from sparsefed.operations.node import NodeInterface, NodeStatus
-from sparsefed.operations.quality import get_last_good_version
+from sparsefed.operations.quality import count_zero_versions, get_last_good_version
+
+_RECENT_VERSION_COUNT = 8
 
 
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,13 +68,26 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The devices that must take part for training to continue, while fewer do. Otherwise 0."""
     rollback_version: int | None = None
     """A rollback that is newer than the reports behind `is_worse_than_regression`."""
+    changes_since_backup: tuple[str, ...] = ()
+    """The rotations and membership changes that need a new backup."""
+    backup_time: float | None = None
+    """The time of the last complete backup's snapshot, if one is known."""
+    backup_due_time: float | None = None
+    zero_version_count: int = 0
+    """The number of recent versions, if every update in them had only zeros. Otherwise 0."""
 
     @property
     def is_merge_late(self) -> bool:
         return self.is_sealed and self.deadline is not None and self.time > self.deadline
 
-    changes_since_backup: tuple[str, ...] = ()
-    """The rotations and membership changes that need a new backup."""
+    @property
+    def is_backup_overdue(self) -> bool:
+        is_due = self.backup_due_time is not None and self.time >= self.backup_due_time
+        return is_due and self.device_count > 0
+
+    @property
+    def is_backup_needed(self) -> bool:
+        return self.is_backup_overdue or bool(self.changes_since_backup)
 
     @property
     def phase(self) -> str:
@@ -88,11 +103,15 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
     health = decode_value(ModelHealth, health_entry.value) if health_entry else None
     head = view.head
     is_worse = health is not None and health.is_worse
-    first_version = min(health.version + 1, head.version) if health and is_worse else head.version
-    nodes, segments, versions = await asyncio.gather(
+    recent_version = max(head.version - _RECENT_VERSION_COUNT + 1, head.model_version, 1)
+    first_version = (
+        min(health.version + 1, recent_version) if health and is_worse else recent_version
+    )
+    nodes, segments, versions, backup = await asyncio.gather(
         node.list_nodes(),
         read_segments(context.metadata, head.version),
         read_versions(context.metadata, first_version, head.version),
+        read_backup_state(context.metadata, node),
     )
     rollback_versions = [
         record.version
@@ -124,6 +143,11 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         sites=dict(view.sites),
         is_worse_than_regression=is_worse,
         rollback_version=rollback_versions[-1] if is_worse and rollback_versions else None,
-        changes_since_backup=await list_changes_since_backup(context.metadata, node),
+        changes_since_backup=backup.changes,
+        backup_time=view.convert_to_utc(backup.time),
+        backup_due_time=view.convert_to_utc(backup.due_time),
+        zero_version_count=count_zero_versions(
+            context.manifest, [record for record in versions if record.version >= recent_version]
+        ),
         last_good_version=get_last_good_version(health, head) if health else None,
     )

@@ -3,6 +3,7 @@
 import msgspec
 
 from sparsefed.coordinator.fleet.activity import (
+    WITHOUT_DATA,
     Activity,
     DeviceClassifier,
     DeviceState,
@@ -16,6 +17,7 @@ from sparsefed.operations.health.activities import (
     ACTIVITIES,
     QUARANTINE_CAUSES,
     REPEATED_CHECK_IN_NOTE,
+    ZERO_UPDATE_ADVICE,
 )
 from sparsefed.protocol.faults import DeviceFault, is_other_interval, list_fault_names
 from sparsefed.protocol.messages import Reason, Verdict
@@ -83,6 +85,8 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
     faults, diagnosis = record.faults, _diagnose_device(record, activity)
     if overrun_bytes := classifier.get_overrun_bytes(record):
         diagnosis += f" Its wire meter has exceeded a day's budget by {overrun_bytes:,} bytes."
+    if classifier.has_zero_update(record):
+        diagnosis += f" Its last update had only zeros. {ZERO_UPDATE_ADVICE}"
     if is_other_interval(record.interval_seconds, view.control.interval_seconds):
         faults |= DeviceFault.OTHER_INTERVAL
         diagnosis += (
@@ -132,7 +136,7 @@ def _get_name(code: Reason | Verdict | None) -> str | None:
 def _diagnose_device(record: DeviceRecord, activity: Activity) -> str:
     row = ACTIVITIES[activity]
     sentences = [row.diagnosis]
-    if activity in (Activity.STALE_TELEMETRY, Activity.CANNOT_TRAIN) and record.faults:
+    if activity in WITHOUT_DATA and record.faults:
         sentences.append(f"It reports these faults: {', '.join(list_fault_names(record.faults))}.")
     if activity is Activity.STATE_LOST:
         size = record.ledger.unmetered_bytes

@@ -90,6 +90,7 @@ def list_round_fields(status: ClusterStatus) -> Fields:
         "Model": f"{status.parameter_count:,} parameters",
         "Quality": describe_model_health(status),
         "Budget": f"{plan.daily_bytes:,} bytes per device and day",
+        "Last backup": format_time(status.backup_time, status.time),
     }
 
 

@@ -1,4 +1,8 @@
-"""The error ratios that devices report: their history, and the alert that follows from them."""
+"""The error ratios that devices report: their history, and the alert that follows from them.
+
+All advice on the model's quality needs the same evidence: `is_clear_majority` of the reports, and
+the end of the warm-up, unless an untrained model cannot explain those reports.
+"""
 
 import math
 import statistics
@@ -7,8 +11,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import structlog
+from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
+from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
     MODEL_HEALTH_KEY,
@@ -17,13 +23,16 @@ from sparsefed.coordinator.state.records import (
     ModelHealth,
     StoredQuality,
     VersionQuality,
+    VersionRecord,
     decode_value,
     encode_value,
     get_quality_key,
 )
 from sparsefed.coordinator.state.versions import is_version_retained
+from sparsefed.model.manifest import Manifest
 from sparsefed.storage.metadata import Entry, MetadataStore
 
+MINIMUM_REPORT_COUNT = 5
 WARM_UP_VERSION_COUNT = 100
 """An untrained model is often worse than the regressions, and a rollback would restore it."""
 
@@ -33,7 +42,6 @@ ReportsByDevice = Mapping[tuple[int, int], Mapping[int, int] | Iterable[tuple[in
 _HISTORY_LENGTH = 2000  # Fits one read and one transaction.
 _UNPRUNED_DEVICE_COUNT = 128
 _TRANSACTION_BYTES = 1 << 20
-_MINIMUM_COMPARISON_COUNT = 5
 # The newest share of the comparisons decides, but at least this many if there are that many.
 _RECENT_COMPARISON_SHARE = 0.25
 _RECENT_COMPARISON_COUNT = 32
@@ -51,6 +59,24 @@ class Comparison(NamedTuple):
     """An untrained forecaster mixes persistence and the regression, so is not worse than both."""
 
 
+def is_clear_majority(count: int, report_count: int) -> bool:
+    """Return whether `count` of `report_count` reports is two standard deviations above half."""
+    excess_count = count - report_count / 2
+    return report_count >= MINIMUM_REPORT_COUNT and excess_count > math.sqrt(report_count)
+
+
+def count_zero_versions(manifest: Manifest, versions: Sequence[VersionRecord]) -> int:
+    """Return how many of `versions` have updates, if those have all added up to zero, or else 0."""
+    merged = [record for record in versions if any(record.update_counts)]
+    is_zero = all(record.sum_digests == _compute_zero_digests(manifest) for record in merged)
+    return len(merged) if is_zero else 0
+
+
+@cached(LRUCache(2), key=lambda manifest: tuple(manifest.shell_bounds))
+def _compute_zero_digests(manifest: Manifest) -> list[bytes]:
+    return Merge(manifest).compute_digests()
+
+
 def assess_model(
     comparisons: Sequence[Comparison], previous: ModelHealth | None, untrained_version: int = 0
 ) -> ModelHealth | None:
@@ -62,23 +88,23 @@ def assess_model(
     count = max(int(_RECENT_COMPARISON_SHARE * len(comparisons)), _RECENT_COMPARISON_COUNT)
     recent = sorted(comparisons, key=lambda comparison: comparison.version)[-count:]
     health = previous or ModelHealth(version=0, is_worse=False, last_good_version=0)
-    if len(recent) < _MINIMUM_COMPARISON_COUNT or recent[-1].version < health.version:
+    if len(recent) < MINIMUM_REPORT_COUNT or recent[-1].version < health.version:
         return previous
     health = replace(health, version=recent[-1].version)
-    excess_count = sum(comparison.is_worse for comparison in recent) - len(recent) / 2
+    worse_count = sum(comparison.is_worse for comparison in recent)
     is_new = 0 <= health.version - untrained_version < WARM_UP_VERSION_COUNT
     was_good = (
         health.last_good_version > untrained_version
         or health.good_untrained_version == untrained_version
     )
-    alert_excess_count = excess_count
+    alert_count = worse_count
     if is_new and not was_good:
-        alert_excess_count -= sum(item.is_worse and item.may_be_untrained for item in recent)
-    if alert_excess_count > math.sqrt(len(recent)):  # Two standard deviations above one half.
+        alert_count -= sum(item.is_worse and item.may_be_untrained for item in recent)
+    if is_clear_majority(alert_count, len(recent)):
         return replace(health, is_worse=True)
-    if alert_excess_count < 0:
+    if alert_count < len(recent) / 2:
         health = replace(health, is_worse=False)
-    if excess_count >= 0:
+    if worse_count >= len(recent) / 2:
         return health
     # The newer of these versions may already be bad, and after a rollback the older ones are.
     older = recent[: len(recent) // 2]

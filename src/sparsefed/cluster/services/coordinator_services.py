@@ -147,13 +147,14 @@ async def _initialize_cluster(
             await check_secret(node, credentials)
             await credentials.encrypt_plain_values()
             await store_saved_revocations(config, context.metadata)
-            await record_first_configuration(context.metadata, interface)
             if not any(await context.metadata.read([HEAD_KEY])):
                 check_lattice(context.manifest, config.settings)
             await register_model(context.metadata, compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):
                 await reload_if_replaced(node, context)
+                cluster_time = (await read_view(context)).time
+                await record_first_configuration(context.metadata, interface, cluster_time)
             node.life_cycle.apply_event(Event.CONFIGURATION_CHECKED)
             return
         except MetadataUnavailableError:

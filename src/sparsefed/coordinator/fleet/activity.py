@@ -6,7 +6,7 @@
 import functools
 from enum import StrEnum, auto
 
-from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
+from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES, compute_payload_expansion
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.state.cluster_time import get_day_start
@@ -14,7 +14,8 @@ from sparsefed.coordinator.state.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
-from sparsefed.protocol.messages import Reason
+from sparsefed.protocol.messages import Reason, Verdict, compute_digest
+from sparsefed.protocol.slack import compute_margin_bytes, compute_retransmission_bytes
 from sparsefed.units import SECONDS_PER_HOUR
 
 # A device that misses its check-in tries again in each following round.
@@ -25,7 +26,12 @@ _LATE_SECONDS = 240.0
 _BUSY_BIT = DeviceFault.BUSY.value
 # Duplicated and reordered check-ins also look like a meter that has gone back.
 _DUPLICATE_CHECK_IN_BYTES = 4 * CONTACT_OVERHEAD_BYTES
-_NEARLY_SPENT_SHARE = 0.9
+# A meter holds this share back, for the recovery from its own loss.
+_RECOVERY_SHARE = 0.01
+# These faults never keep a device from training.
+_HARMLESS_FAULTS = DeviceFault.GAP | DeviceFault.OUTPUT | DeviceFault.SPIKE
+# The codec omits zeros.
+_ZERO_UPDATE_DIGEST = compute_digest(b"")
 # With its jitter, a device's backoff is at most twice as long as its failures so far, or this.
 _MAXIMUM_BACKOFF_SECONDS = 8.0 * SECONDS_PER_HOUR
 
@@ -48,6 +54,7 @@ class Activity(StrEnum):
     NEVER_SEEN = auto()
     STATE_LOST = auto()
     METER_STOPPED = auto()
+    EARLIER_METER_STOP = auto()
     OUTDATED_AGENT = auto()
     BACKING_OFF = auto()
     UNREACHABLE = auto()
@@ -57,6 +64,8 @@ class Activity(StrEnum):
     OUTSIDE_HOURS = auto()
     BUSY = auto()
     OTHER_INTERVAL = auto()
+    NO_ROWS = auto()
+    COLLECTING_ROWS = auto()
     STALE_TELEMETRY = auto()
     CANNOT_TRAIN = auto()
     OTHER_MODEL = auto()
@@ -79,6 +88,12 @@ ABSENT = frozenset(_ORDER[: _ORDER.index(Activity.OVER_BUDGET)])
 """The plan expects no updates from these devices."""
 FAILED = frozenset({Activity.NO_UPDATE, Activity.INVALID_UPDATE})
 READY = frozenset({Activity.TRAINING, Activity.STAGED, Activity.IDLE})
+WITHOUT_DATA = frozenset(
+    {Activity.NO_ROWS, Activity.COLLECTING_ROWS, Activity.STALE_TELEMETRY, Activity.CANNOT_TRAIN}
+)
+STOPPED_BY_METER = frozenset(
+    {Activity.STATE_LOST, Activity.METER_STOPPED, Activity.EARLIER_METER_STOP}
+)
 
 _BEHIND_REASONS = (Reason.IDENTITY_MISMATCH, Reason.CATCHING_UP)
 _UNSERVED_REASONS = (
@@ -160,23 +175,59 @@ class DeviceClassifier:
             return Activity.REVOKED
         if (contact := record.contact) is None:
             return Activity.NEVER_SEEN
-        ledger, day = record.ledger, self.view.clock.day
-        # A device that its meter has stopped returns in the first rounds of the next day.
-        is_ledger_current = ledger.day == day or (
-            ledger.day == day - 1 and not self._is_overdue(record, contact, self._day_start)
-        )
-        if is_ledger_current and _has_lost_state(ledger):
+        if _has_lost_state(record.ledger) and self._is_ledger_current(record, contact):
             return Activity.STATE_LOST
         if self.is_connected(record):
             return self._find_obstacle(record, contact) or self._get_progress(record, contact)
-        known_daily_bytes = ledger.daily_bytes or self.get_daily_bytes(record)
-        if is_ledger_current and _get_used_bytes(ledger) >= _NEARLY_SPENT_SHARE * known_daily_bytes:
-            return Activity.METER_STOPPED
-        if self._is_backing_off(record, contact):
-            return Activity.BACKING_OFF
+        if activity := self._explain_missed_check_in(record, contact):
+            return activity
         # Only 0.1.0 issued credentials without an enrollment ID, and reported no agent version.
         is_outdated = record.enrollment_id == record.agent_version == 0
         return Activity.OUTDATED_AGENT if is_outdated else Activity.UNREACHABLE
+
+    def has_zero_update(self, record: DeviceRecord) -> bool:
+        """Return whether the device's last update of the current model had only zeros."""
+        receipt = record.receipt
+        return (
+            receipt.digest == _ZERO_UPDATE_DIGEST
+            and receipt.verdict is Verdict.ACKNOWLEDGED
+            and receipt.base_version >= self.view.head.model_version
+            and not record.revoked
+        )
+
+    def _is_ledger_current(self, record: DeviceRecord, contact: Contact) -> bool:
+        """A device that its meter has stopped returns in the first rounds of the next day."""
+        age_days = self.view.clock.day - record.ledger.day
+        return age_days == 0 or (
+            age_days == 1 and not self._is_overdue(record, contact, self._day_start)
+        )
+
+    def _explain_missed_check_in(self, record: DeviceRecord, contact: Contact) -> Activity | None:
+        """Return None unless the record shows the cause."""
+        ledger, daily_bytes = record.ledger, self.get_daily_bytes(record)
+        # A wire meter enforces the last budget that a reply has told it.
+        known_bytes = contact.verdict_daily_bytes or ledger.daily_bytes or daily_bytes
+        if self._is_ledger_current(record, contact) and self._is_spent(record, known_bytes):
+            is_earlier = ledger.day < self.view.clock.day or not self._is_spent(record, daily_bytes)
+            return Activity.EARLIER_METER_STOP if is_earlier else Activity.METER_STOPPED
+        return Activity.BACKING_OFF if self._is_backing_off(record, contact) else None
+
+    def _is_spent(self, record: DeviceRecord, daily_bytes: int) -> bool:
+        """Return whether the rest of `daily_bytes` may be too little for a check-in.
+
+        The meter's count is from before the transfers of the last contact.
+        """
+        ledger, shells = record.ledger, self.view.control.plan.shells
+        payload_bytes = sum(part.length for part in ledger.transfer.parts)
+        if record.contact and record.contact.reason == Reason.NONE:
+            payload_bytes += shells[-1].upload_bytes
+        wire_bytes = get_metered_bytes(ledger) + 2 * CONTACT_OVERHEAD_BYTES
+        wire_bytes += round(compute_payload_expansion(daily_bytes) * payload_bytes)
+        slack_bytes = max(
+            compute_margin_bytes(daily_bytes), compute_retransmission_bytes(daily_bytes)
+        )
+        used_bytes = max(wire_bytes, ledger.charged_bytes)
+        return used_bytes + slack_bytes >= (1 - _RECOVERY_SHARE) * daily_bytes
 
     def _is_overdue(self, record: DeviceRecord, contact: Contact, expected_time: float) -> bool:
         return self.view.time > expected_time + self._get_grace_seconds(record, contact)
@@ -209,11 +260,9 @@ class DeviceClassifier:
         if contact.reason == Reason.CANNOT_TRAIN:
             if is_other_interval(record.interval_seconds, self.view.control.interval_seconds):
                 return Activity.OTHER_INTERVAL
-            is_stale = record.faults & DeviceFault.STALE
-            return Activity.STALE_TELEMETRY if is_stale else Activity.CANNOT_TRAIN
+            return _classify_missing_data(record)
         if self.view.time > max(contact.next_check_in, contact.time) + _LATE_SECONDS:
-            is_backing_off = self._is_backing_off(record, contact)
-            return Activity.BACKING_OFF if is_backing_off else Activity.LATE_CHECK_IN
+            return self._explain_missed_check_in(record, contact) or Activity.LATE_CHECK_IN
         if record.ledger.day != self.view.clock.day:
             return None
         if self.get_used_share(record) >= 1:
@@ -271,6 +320,15 @@ def get_backoff_end(outage: tuple[float, float]) -> float:
     """Return the time by which the devices that `outage` has made back off try again."""
     start, end = outage
     return end + min(2 * (end - start), _MAXIMUM_BACKOFF_SECONDS)
+
+
+def _classify_missing_data(record: DeviceRecord) -> Activity:
+    """An agent reports its row interval once it has enough rows to train."""
+    is_new = record.acknowledged_version is None and not record.interval_seconds
+    faults = record.faults & ~int(_HARMLESS_FAULTS)
+    if is_new and faults in (0, DeviceFault.STALE):
+        return Activity.NO_ROWS if faults else Activity.COLLECTING_ROWS
+    return Activity.STALE_TELEMETRY if faults & DeviceFault.STALE else Activity.CANNOT_TRAIN
 
 
 def _has_lost_state(ledger: Ledger) -> bool:

@@ -3,6 +3,7 @@
 import unicodedata
 from array import array
 from collections import Counter
+from collections.abc import Iterable
 from functools import cached_property
 
 import numpy as np
@@ -14,7 +15,10 @@ from sparsefed.protocol.faults import DeviceFault
 
 WITH_FAULTS = "with_faults"
 OVERRUN = "overrun"
-CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, WITH_FAULTS, OVERRUN))))
+USE_ABOVE_BUDGET = "use_above_budget"
+ZERO_UPDATE = "zero_update"
+_MARKS = (WITH_FAULTS, OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE)
+CONDITIONS = tuple(dict.fromkeys(map(str, (*DeviceState, *Activity, *_MARKS))))
 
 _BITS = {condition: 1 << index for index, condition in enumerate(CONDITIONS)}
 # A condition that has the name of both a state and an activity means the state.
@@ -42,19 +46,13 @@ class DeviceIndex:
         return len(self._sites)
 
     def add_device(
-        self,
-        record: DeviceRecord,
-        state: DeviceState,
-        activity: Activity,
-        is_over_budget: bool,
-        has_overrun: bool = False,
+        self, record: DeviceRecord, state: DeviceState, activity: Activity, marks: Iterable[str]
     ) -> None:
+        """`marks` are the device's further `CONDITIONS`."""
         self._sites.append(self._site_numbers.setdefault(record.site, len(self._site_numbers)))
         bits = _BITS[state] | _ACTIVITY_BITS[activity]
-        if is_over_budget:
-            bits |= _BITS[Activity.OVER_BUDGET]
-        if has_overrun:
-            bits |= _BITS[OVERRUN]
+        for mark in marks:
+            bits |= _BITS[mark]
         if state is DeviceState.QUARANTINED:
             bits &= ~_BITS[Activity.UNREACHABLE]
         if record.faults & _FAULT_MASK and not record.revoked:

@@ -16,12 +16,15 @@ from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.fleet.activity import (
     ABSENT,
     FAILED,
+    READY,
+    STOPPED_BY_METER,
     Activity,
     DeviceClassifier,
     DeviceState,
+    find_sent_version,
     get_held_version,
 )
-from sparsefed.coordinator.fleet.index import DeviceIndex
+from sparsefed.coordinator.fleet.index import OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE, DeviceIndex
 from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport, ErrorReports
 from sparsefed.coordinator.state.surges import (
     AlarmSums,
@@ -73,23 +76,29 @@ class GroupSummary(msgspec.Struct):
     """Devices that have reported today that their wire meter exceeded a day's budget."""
     unreachable_quarantined_count: int = 0
     """Devices that `activities` has as unreachable, and `states` as quarantined."""
+    zero_update_count: int = 0
+    """Devices whose last acknowledged update had only zeros."""
 
     @property
     def state_counts(self) -> dict[DeviceState, int]:
         return self.states | {DeviceState.BEHIND: self.behind_count}
 
     @property
+    def gain_errors(self) -> ErrorReports:
+        has_counts = self.forecast_errors.report_count > 0
+        return self.forecast_errors if has_counts else self.regression_errors
+
+    @property
     def gain(self) -> float | None:
         """That of the emitted forecasts. Until a device has counted a day, that of the model."""
-        has_counts = self.forecast_errors.report_count > 0
-        ratio = (self.forecast_errors if has_counts else self.regression_errors).mean_ratio
+        ratio = self.gain_errors.mean_ratio
         return None if ratio is None else 1 - ratio
 
     @property
     def has_outage(self) -> bool:
         """Whether no device checks in, and wire meters explain less than half of the silence."""
         counts = Counter(self.activities)
-        stopped_count = counts[Activity.STATE_LOST] + counts[Activity.METER_STOPPED]
+        stopped_count = sum(counts[activity] for activity in STOPPED_BY_METER)
         return self.connected_count == 0 and counts[Activity.UNREACHABLE] > stopped_count
 
     @property
@@ -114,6 +123,7 @@ class GroupSummary(msgspec.Struct):
         self.error_age_sum += other.error_age_sum
         self.over_budget_count += other.over_budget_count
         self.overrun_count += other.overrun_count
+        self.zero_update_count += other.zero_update_count
         self.unreachable_quarantined_count += other.unreachable_quarantined_count
         self.connected_count += other.connected_count
         _add_counts(self.activities, other.activities)
@@ -154,6 +164,8 @@ class FleetSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The check-in time of the idle device that would complete the quorum, if one would."""
     untrained_version: int = 0
     """`FleetScan.untrained_version`."""
+    first_report_time: float | None = None
+    """The earliest time at which a device will first check in with a trained version."""
 
 
 class DevicePercents:
@@ -177,6 +189,7 @@ class FleetScan:
         """The version at which training last started from the initial weights."""
         self._revoked_devices: dict[str, tuple[int, GroupSummary]] = {}
         self._idle_check_in_times = array("d")
+        self._first_report_time: float | None = None
         self._secret_generation = secret_generation
         self._retired_secret_count = self._current_model_count = 0
         self.view = view
@@ -214,16 +227,24 @@ class FleetScan:
             group.states[state] += 1
         group.activities[activity] = group.activities.get(activity, 0) + 1
         used_share = classifier.get_used_share(record)
-        is_over_budget = used_share > 1 and classifier.is_over_budget(record)
-        has_overrun = classifier.get_overrun_bytes(record) > 0
-        group.over_budget_count += is_over_budget
-        group.overrun_count += has_overrun
+        marks: list[str] = []
+        if used_share > 1:
+            marks.append(USE_ABOVE_BUDGET)
+            if classifier.is_over_budget(record):
+                marks.append(Activity.OVER_BUDGET)
+                group.over_budget_count += 1
+        if classifier.get_overrun_bytes(record) > 0:
+            marks.append(OVERRUN)
+            group.overrun_count += 1
+        if classifier.has_zero_update(record):
+            marks.append(ZERO_UPDATE)
+            group.zero_update_count += 1
         if state is DeviceState.QUARANTINED and activity is Activity.UNREACHABLE:
             group.unreachable_quarantined_count += 1
         self._remove_replaced_device(record.device_id)
         if record.revoked:
             self._revoked_devices[record.device_id] = len(self.index), group
-        self.index.add_device(record, state, activity, is_over_budget, has_overrun)
+        self.index.add_device(record, state, activity, marks)
         if record.secret_generation < self._secret_generation and not record.revoked:
             self._retired_secret_count += 1
         if contact is None or record.revoked:
@@ -236,6 +257,8 @@ class FleetScan:
                 self._contributor_times[record.site].append(contact.next_check_in)
         if activity is Activity.IDLE:
             self._idle_check_in_times.append(contact.next_check_in)
+        if contact.version <= self.untrained_version and activity in READY:
+            self._add_first_report_time(record, contact)
         used_bytes = classifier.get_used_bytes(record)
         group.used_bytes += used_bytes
         group.maximum_used_bytes = max(group.maximum_used_bytes, used_bytes)
@@ -264,6 +287,14 @@ class FleetScan:
             percents.add_report(len(self.index) - 1, report.percent)
             if state is DeviceState.ACTIVE:
                 self._add_active_report(group, report)
+
+    def _add_first_report_time(self, record: DeviceRecord, contact: Contact) -> None:
+        """A device measures a version at the check-in after its download."""
+        time = contact.next_check_in
+        held_version = find_sent_version(record, contact) or get_held_version(record, contact)
+        if held_version <= self.untrained_version:
+            time += self.view.schedule.get_period_seconds(record.tier)
+        self._first_report_time = min(time, self._first_report_time or time)
 
     def _remove_replaced_device(self, device_id: str) -> None:
         """A replacement has a higher number than the revoked record of its `device_id`."""
@@ -351,4 +382,5 @@ class FleetScan:
             retired_secret_count=self._retired_secret_count,
             quorum_time=self.view.convert_to_utc(self._find_quorum_time(total)),
             untrained_version=self.untrained_version,
+            first_report_time=self.view.convert_to_utc(self._first_report_time),
         )

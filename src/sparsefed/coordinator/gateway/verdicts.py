@@ -111,6 +111,9 @@ def _record_verdict(
         selected_version=None,
         ledger=ledger.close_upload(record.ledger),
     )
+    daily_bytes = context.view.control.plan.daily_bytes
+    if record.contact and daily_bytes != record.ledger.daily_bytes:
+        record = replace(record, contact=replace(record.contact, verdict_daily_bytes=daily_bytes))
     return Decision(_create_verdict_reply(context, record), record)
 
 

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.budget.recipe import upgrade_recipe
-from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.coordinator.fleet.activity import WITHOUT_DATA
 from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import refresh_plan
@@ -22,6 +23,8 @@ from sparsefed.units import SECONDS_PER_DAY
 
 # On the real clock, the leader's background scan is always recent enough.
 _SCAN_REUSE_SECONDS = 600.0
+# The first devices that have data may use this share of the fast pace's versions.
+_EARLY_VERSION_SHARE = 0.1
 
 _logger = structlog.get_logger()
 
@@ -55,14 +58,27 @@ async def update_pace(
 
 
 async def _start_fast_pace(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
-    """Skip it if most devices lack data: it would spend the day's bytes on their first few rows."""
+    """Wait until most devices have data. After a few versions, do so at the normal pace."""
     if (scan := await fleet.poll_scan(dataclasses.replace(view, time=now))) is None:
         return None
+    plan, progress = view.control.plan, view.control.progress
+    if not _lacks_data(scan):
+        return replace(progress, sample_time=now)
+    if view.head.model_age * plan.round_seconds < _EARLY_VERSION_SHARE * plan.fast_seconds:
+        return replace(progress, sample_version=view.head.version)
+    return replace(progress, pace=Pace.NORMAL, sample_time=now, is_fast_pace_deferred=True)
+
+
+def _lacks_data(scan: FleetScan) -> bool:
     total = scan.summary.total
-    activities = Activity.STALE_TELEMETRY, Activity.CANNOT_TRAIN
-    lacks_data = sum(total.activities.get(key, 0) for key in activities) > total.connected_count / 2
-    pace = Pace.NORMAL if lacks_data else Pace.FAST
-    return replace(view.control.progress, pace=pace, sample_time=now)
+    count = sum(total.activities.get(activity, 0) for activity in WITHOUT_DATA)
+    return 2 * count > total.connected_count or not total.connected_count
+
+
+async def _get_recent_scan(fleet: FleetScanner, view: ClusterView, now: float) -> FleetScan | None:
+    if fleet.latest and now - fleet.latest.view.time <= _SCAN_REUSE_SECONDS:
+        return fleet.latest
+    return await fleet.poll_scan(dataclasses.replace(view, time=now))
 
 
 async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) -> Progress | None:
@@ -77,9 +93,14 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         # It starts with the first version, because a cluster can wait days for its devices.
         if not progress.sample_time:
             return await _start_fast_pace(fleet, view, now) if view.head.model_age else None
-        is_over = view.head.model_age * plan.round_seconds >= plan.fast_seconds
+        version_count = view.head.model_age - progress.fast_start_age
+        is_over = version_count * plan.round_seconds >= plan.fast_seconds
         is_over |= abs(now - progress.sample_time) >= plan.fast_seconds
         return replace(sampled, pace=Pace.REDUCED) if is_over else None
+    if progress.is_fast_pace_deferred:
+        scan = await _get_recent_scan(fleet, view, now)
+        if scan and not _lacks_data(scan):
+            return Progress(Pace.FAST, sample_time=now, fast_start_age=view.head.model_age)
     contact_count = plan.rounds_per_day / max(tier.period_slots for tier in plan.tiers.values())
     if progress.pace == Pace.REDUCED:
         is_over = abs(now - progress.sample_time) >= SECONDS_PER_DAY - plan.fast_seconds
@@ -90,10 +111,7 @@ async def _measure_progress(fleet: FleetScanner, view: ClusterView, now: float) 
         return replace(sampled, pace=Pace.NORMAL) if is_over else None
     if abs(now - progress.sample_time) < SAMPLE_INTERVAL_SECONDS:
         return None
-    scan = fleet.latest
-    if scan is None or now - scan.view.time > _SCAN_REUSE_SECONDS:
-        scan = await fleet.poll_scan(dataclasses.replace(view, time=now))
-    if scan is None:
+    if (scan := await _get_recent_scan(fleet, view, now)) is None:
         return None
     percents = [report.percent for report in scan.active_reports]
     is_budget_limited = plan.pace == Pace.NORMAL and round(contact_count) < NORMAL_DAILY_CONTACTS

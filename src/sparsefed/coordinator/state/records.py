@@ -151,6 +151,10 @@ class ConfigurationState(Record, frozen=True):
     token_issue_time: int
     token_digest: bytes
     node_addresses: dict[str, str]
+    backup_time: float | None = None
+    """The cluster time of the backup's snapshot. None if no backup has recorded one."""
+    start_time: float | None = None
+    """Without a `backup_time`: the cluster time since which backups are known to be missing."""
 
 
 class BlobHold(Record, frozen=True):
@@ -377,6 +381,8 @@ class Contact(Record, frozen=True):
     """The interval at which the device repeats a missed check-in, or 0 if it is unknown."""
     has_missed_update: bool = False
     """Whether an assignment of an earlier round had ended without an update."""
+    verdict_daily_bytes: int = 0
+    """The budget in the reply with a later verdict, if the check-in's reply had another one."""
 
 
 class ErrorReport(Record, frozen=True):

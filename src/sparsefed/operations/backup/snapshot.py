@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from sparsefed.coordinator.leader.retention import (
     compute_watermarks,
     list_live_blobs,
@@ -54,7 +56,7 @@ async def read_contents(
     if (expired_version := find_incomplete_version(values, updates)) is not None:
         raise InputError(f"the backup stalled until version {expired_version} expired; repeat it")
     # In this order, the digest is of every secret that a device record or `configuration` names.
-    configuration = await node.read_configuration_state()
+    configuration = replace(await node.read_configuration_state(), backup_time=view.time)
     secret = (await read_secrets(context)).current
     digest = compute_credential_digest(secret, node.device_authority_certificate)
     header_values = select_values(values, BackupPolicy.HEADER)

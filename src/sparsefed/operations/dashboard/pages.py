@@ -30,13 +30,14 @@ from sparsefed.operations.dashboard.query import Query, parse_query
 from sparsefed.operations.device_status import DeviceStatus, describe_device
 from sparsefed.operations.fleet import FleetMonitor
 from sparsefed.operations.health.activities import ACTIVITIES
+from sparsefed.operations.health.facts import Facts
 from sparsefed.operations.health.findings import get_severity, list_findings, remove_repetitions
 from sparsefed.operations.health.unavailability import (
     explain_unavailability,
     explain_unready_reason,
 )
 from sparsefed.operations.node import NodeInterface
-from sparsefed.operations.quality import pool_reports, read_quality
+from sparsefed.operations.quality import MINIMUM_REPORT_COUNT, pool_reports, read_quality
 from sparsefed.operations.registry import read_devices
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -68,6 +69,7 @@ class Dashboard:
         self._environment.globals.update(
             presentation=presentation,
             activities=ACTIVITIES,
+            minimum_report_count=MINIMUM_REPORT_COUNT,
             node_name=node.name,
             create_url=Query().create_url,
         )
@@ -126,6 +128,7 @@ class Dashboard:
                 return query.view, values
             if query.site or query.condition or query.search:
                 return "devices", values | await self._read_devices(scan.index, query)
+        values["facts"] = Facts(status, fleet)
         return "overview", values | await self._read_charts(status, fleet)
 
     async def _find_device(self, device_id: str) -> DeviceStatus | None:

@@ -47,10 +47,16 @@ ACTIVITIES = {
         "Keep the enrollment directory on persistent storage. A loss costs that UTC day's budget.",
     ),
     Activity.METER_STOPPED: ActivityRow(
-        "silent with a nearly spent budget",
-        "It missed its check-in, and its budget was nearly spent. Its wire meter has probably "
-        "stopped it.",
+        "stopped by the daily budget",
+        "It missed its check-in, and the rest of today's budget does not pay for one.",
         "Training continues there on the next UTC day. If this repeats, look for packet loss.",
+        Severity.WARNING,
+    ),
+    Activity.EARLIER_METER_STOP: ActivityRow(
+        "stopped by an earlier budget",
+        "It missed its check-in, after it had spent the previous day's budget, or one that has "
+        "been raised since.",
+        "It checks in by itself, early in the UTC day after its last contact.",
         Severity.WARNING,
     ),
     Activity.OUTDATED_AGENT: ActivityRow(
@@ -65,9 +71,9 @@ ACTIVITIES = {
         Severity.WARNING,
     ),
     Activity.UNREACHABLE: ActivityRow(
-        "silent",
-        "It missed its check-in: it is off, its agent has stopped, it cannot reach a gateway, or "
-        "failed transfers have spent its budget.",
+        "silent for an unknown reason",
+        "It missed its check-in, and its record shows no cause. Perhaps it is off, its agent has "
+        "stopped, it cannot reach a gateway, or failed transfers have spent its budget.",
         "For a whole site, check its uplink and power; for all sites, the load balancer and the "
         "device port. Otherwise read the agent's log: status 426 means that it needs an upgrade.",
     ),
@@ -102,6 +108,18 @@ ACTIVITIES = {
         "It gets no assignment, because its telemetry has another row interval than the fleet's.",
         "Write the rows at the fleet's interval.",
     ),
+    Activity.NO_ROWS: ActivityRow(
+        "waiting for the first telemetry rows",
+        "It has never trained, and its telemetry is absent, empty or gets no new rows.",
+        "If this lasts, check the program that writes the telemetry file, and the file's path.",
+        Severity.WARNING,
+    ),
+    Activity.COLLECTING_ROWS: ActivityRow(
+        "still collecting telemetry",
+        "It has too few rows to train yet, and reports no fault in them.",
+        "Training starts by itself with a few dozen rows. Telemetry with history starts it sooner.",
+        Severity.NOTICE,
+    ),
     Activity.STALE_TELEMETRY: ActivityRow(
         "without new telemetry rows",
         "It cannot train, because its telemetry file is absent or gets no new rows with a target.",
@@ -123,7 +141,7 @@ ACTIVITIES = {
     ),
     Activity.LATE_CHECK_IN: ActivityRow(
         "late for a check-in",
-        "Its check-in is late: it is busy, off or cut off.",
+        "Its check-in is late. Perhaps it is busy, off or cut off.",
         "A device retries in every round, and counts as silent after two.",
         Severity.WARNING,
     ),
@@ -159,8 +177,8 @@ ACTIVITIES = {
     ),
     Activity.NO_UPDATE: ActivityRow(
         "sent no update",
-        "It sent no update for its last assignment: it has no usable telemetry, became busy, lost "
-        "its link, or is too slow for the round.",
+        "It sent no update for its last assignment. Perhaps it has no usable telemetry, became "
+        "busy, lost its link, or is too slow for the round.",
         "Read the agent's log, and run 'sparsefed check-telemetry' on its telemetry file.",
     ),
     Activity.INVALID_UPDATE: ActivityRow(
@@ -189,6 +207,10 @@ QUARANTINE_CAUSES = {
     "repeated": "It kept sending nearly the same large update, unlike the other devices.",
     OPERATOR_CAUSE: "An operator has quarantined it.",
 }
+ZERO_UPDATE_ADVICE = (
+    "Check that the trainer's 'train' changes 'weights' in place, and that the initial weights "
+    "have nonzero gradients."
+)
 REPEATED_CHECK_IN_NOTE = (
     "Its last check-in repeated an earlier one. If its files were restored from a copy, it waits "
     "for the next UTC day."

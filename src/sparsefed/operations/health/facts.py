@@ -1,5 +1,6 @@
 """What the conditions of the health table are evaluated on."""
 
+import math
 from collections import Counter
 from dataclasses import dataclass
 from functools import cached_property
@@ -9,21 +10,16 @@ from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.presentation import format_time
-from sparsefed.operations.quality import WARM_UP_VERSION_COUNT
+from sparsefed.operations.quality import WARM_UP_VERSION_COUNT, is_clear_majority
 from sparsefed.units import SECONDS_PER_DAY
 
 # After a round that is sealed early, the next version is due within two rounds.
 _VERSION_ROUND_COUNT = 2
 _STALL_SECONDS = 6 * 3600
-_MINIMUM_REPORT_COUNT = 5
+# With hourly rows, a device can train after about a day.
+_FIRST_ROWS_SECONDS = 2 * SECONDS_PER_DAY
 _MAXIMUM_SCAN_AGE_SECONDS = 1800
 _EXPECTED_BACK = (Activity.SITE_PAUSED, Activity.OUTSIDE_HOURS, Activity.BACKING_OFF)
-_DISCONNECTED = {
-    Activity.NEVER_SEEN,
-    Activity.OUTDATED_AGENT,
-    Activity.UNREACHABLE,
-    Activity.QUARANTINED,
-}
 
 
 @dataclass(frozen=True)
@@ -46,28 +42,37 @@ class Facts:
 
     def list_tiers_worse_than_persistence(self) -> list[int]:
         """Return none while the comparison with the regressions says more."""
-        status = self.status
-        if self.fleet is None or status.is_worse_than_regression:
+        if self.fleet is None or self.status.is_worse_than_regression or self.is_model_new:
             return []
-        minimum_count = 1 if _is_worse_than_persistence(self.total) else _MINIMUM_REPORT_COUNT
         return [
-            tier
-            for tier, group in self.fleet.tiers.items()
-            if group.errors.report_count >= minimum_count and _is_worse_than_persistence(group)
+            tier for tier, group in self.fleet.tiers.items() if _is_worse_than_persistence(group)
         ]
 
     @property
-    def is_model_warming_up(self) -> bool:
-        """Whether a new model has yet to catch up with the devices' regressions."""
-        status, errors = self.status, self.total.regression_errors
+    def is_model_new(self) -> bool:
+        """Whether the model is in its warm-up: young, and neither confirmed as good nor as bad."""
+        status = self.status
         untrained_version = self.fleet.untrained_version if self.fleet else 0
         return (
-            status.last_good_version is not None
-            and status.last_good_version <= untrained_version
+            (status.last_good_version or 0) <= untrained_version
             and not status.is_worse_than_regression
             and status.version - untrained_version < WARM_UP_VERSION_COUNT
-            and (errors.mean_ratio or 0) > 1
         )
+
+    @property
+    def is_model_warming_up(self) -> bool:
+        """Whether a new model has yet to beat the regressions, or else persistence."""
+        ratio = self.total.regression_errors.mean_ratio or self.total.errors.mean_ratio
+        return self.is_model_new and ratio is not None and ratio >= 1
+
+    @property
+    def first_report_note(self) -> str:
+        """When a new model's first report is due, or "" if one has come or none is expected."""
+        time = self.fleet.first_report_time if self.fleet else None
+        has_report = self.total.errors.report_count > 0 or self.total.gain is not None
+        if time is None or has_report or not self.is_model_new:
+            return ""
+        return f"from {format_time(max(time, self.status.time))} on"
 
     @property
     def lacks_recent_scan(self) -> bool:
@@ -89,8 +94,9 @@ class Facts:
         return self.is_collecting and self.status.plan.quorum > self.device_count
 
     def count_devices(self, activity: Activity) -> int:
-        if activity is Activity.QUARANTINED:  # Also those that are off.
-            return self.total.states[DeviceState.QUARANTINED]
+        """Return the count of the dashboard's condition with the name of `activity`."""
+        if activity in (Activity.QUARANTINED, Activity.BUSY):
+            return self.total.states[DeviceState(activity)]
         if activity is Activity.OVER_BUDGET:
             return self.total.over_budget_count
         return self._activity_counts[activity]
@@ -139,6 +145,20 @@ class Facts:
         )
 
     @property
+    def has_missed_turns(self) -> bool:
+        """Whether the schedule has selected a quorum since the last version.
+
+        A small fleet has rounds in which it selects no device.
+        """
+        plan = self.status.plan
+        round_count = self._stall_seconds // plan.round_seconds - 1  # After an early seal.
+        selected_count = sum(
+            math.floor(round_count * tier.device_count / tier.period_slots)
+            for tier in plan.tiers.values()
+        )
+        return selected_count >= plan.quorum
+
+    @property
     def quorum_note(self) -> str:
         """A sentence on when enough devices will have checked in, with a leading space."""
         time = self.fleet.quorum_time if self.fleet else None
@@ -154,13 +174,23 @@ class Facts:
             return False
         has_hours = any(site.training_hours for site in status.sites.values())
         limit_seconds = _STALL_SECONDS + (SECONDS_PER_DAY if has_hours else 0)
-        # Version 0 has no time, and every aborted round so far was one of its rounds.
+        return self._stall_seconds >= limit_seconds
+
+    @property
+    def are_rows_overdue(self) -> bool:
+        is_waiting = self.stall_cause is Activity.COLLECTING_ROWS
+        return is_waiting and self._stall_seconds >= _FIRST_ROWS_SECONDS
+
+    @property
+    def _stall_seconds(self) -> float:
+        """Version 0 has no time, and every aborted round so far was one of its rounds."""
+        status = self.status
         aborted_seconds = status.aborted_count * status.plan.round_seconds
-        return min(status.time - (status.version_time or 0), aborted_seconds) >= limit_seconds
+        return min(status.time - (status.version_time or 0), aborted_seconds)
 
     @cached_property
     def stall_cause(self) -> Activity | None:
-        """Why the version is late. None if enough devices are ready to complete it."""
+        """The obstacle of the most devices. None if enough are ready to complete the version."""
         counts = self._activity_counts.copy()
         del counts[Activity.REVOKED]
         plan, ready_count = self.status.plan, sum(counts.pop(key) for key in READY)
@@ -168,15 +198,25 @@ class Facts:
         is_slow = ready_share * plan.cohort_size < min(plan.quorum, plan.cohort_size / 2)
         if not self.is_version_late or not (ready_count < plan.quorum or is_slow):
             return None
-        # During a rollout most devices are absent, but the others would reach the quorum.
-        connected = Counter({key: counts[key] for key in counts if key not in _DISCONNECTED})
-        if ready_count < plan.quorum <= ready_count + connected.total():
-            counts = connected
-        causes = list(+counts)
+        # During a rollout most devices are not installed yet, but the others can reach the quorum.
+        if ready_count < plan.quorum <= ready_count + counts.total() - counts[Activity.NEVER_SEEN]:
+            del counts[Activity.NEVER_SEEN]
+        excluded = Counter({Activity.UNREACHABLE: self._count_excluded_silent_devices()})
+        counts = counts - excluded or +counts
+        causes = list(counts)
         if self.status.settings.quorum:  # An automatic quorum follows the devices that return.
             missing_count = plan.quorum - ready_count
             causes = [key for key in causes if _count_up_to(counts, key) >= missing_count] or causes
         return max(causes, key=counts.__getitem__, default=None)
+
+    def _count_excluded_silent_devices(self) -> int:
+        """Count the silent devices that their site's settings would keep from training anyway."""
+        return sum(
+            group.activities.get(Activity.UNREACHABLE, 0) - group.unreachable_quarantined_count
+            for name, site in self.status.sites.items()
+            if (group := self.sites.get(name))
+            and (site.paused or not site.is_within_hours(self.status.time))
+        )
 
 
 def _count_up_to(counts: Counter[Activity], activity: Activity) -> int:
@@ -187,4 +227,7 @@ def _count_up_to(counts: Counter[Activity], activity: Activity) -> int:
 
 def _is_worse_than_persistence(group: GroupSummary) -> bool:
     """If the model beats the devices' regressions, the cause is their traffic, not the model."""
-    return (group.errors.mean_ratio or 0) > 1 and (group.regression_errors.mean_ratio or 1) >= 1
+    errors = group.errors
+    worse_count = sum(count for percent, count in errors.percent_counts.items() if percent > 100)
+    is_worse = is_clear_majority(worse_count, errors.report_count)
+    return is_worse and (group.regression_errors.mean_ratio or 1) >= 1

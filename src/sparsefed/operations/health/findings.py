@@ -9,7 +9,7 @@ from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.health.activities import Severity
 from sparsefed.operations.health.facts import Facts
 from sparsefed.operations.health.table import CONDITIONS
-from sparsefed.operations.presentation import format_count, isolate_name
+from sparsefed.operations.presentation import format_count, format_time, isolate_name
 
 
 class Finding(NamedTuple):
@@ -25,11 +25,13 @@ class Finding(NamedTuple):
 
 
 class _Formatter(string.Formatter):
-    """Adds the specifications "name" for a user's text, and a noun for a count of it."""
+    """Adds the specifications "name" for a user's text, "time", and a noun for a count of it."""
 
     def format_field(self, value: Any, format_spec: str) -> str:
         if format_spec == "name":
             return isolate_name(value)
+        if format_spec == "time":
+            return format_time(value)
         is_noun = len(format_spec) > 1 and format_spec.isalpha()
         return format_count(value, format_spec) if is_noun else format(value, format_spec)
 

@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
 from sparsefed.coordinator.fleet.activity import Activity
-from sparsefed.coordinator.fleet.index import OVERRUN
-from sparsefed.operations.health.activities import ACTIVITIES, Severity
+from sparsefed.coordinator.fleet.index import OVERRUN, ZERO_UPDATE
+from sparsefed.operations.health.activities import ACTIVITIES, ZERO_UPDATE_ADVICE, Severity
 from sparsefed.operations.health.facts import Facts
 
 NOTICE, WARNING, CRITICAL = Severity
@@ -154,14 +154,38 @@ CONDITIONS = (
         "SparsefedNoNewVersion",
     ),
     Condition(
+        "rows_overdue",
+        WARNING,
+        lambda facts: facts.are_rows_overdue,
+        "After two days, too few devices have enough telemetry to train.",
+        "Run 'sparsefed check-telemetry' on a device's telemetry file.",
+        "SparsefedNoNewVersion",
+    ),
+    Condition(
         "version_late",
         NOTICE,
-        lambda facts: facts.is_version_late and facts.stall_cause is None,
+        lambda facts: facts.is_version_late and not facts.stall_cause and facts.has_missed_turns,
         "The next version is late, with {status.staged_update_count:,} of "
         "{status.plan.quorum:update}.{facts.quorum_note}",
         "It is published once enough devices have had their turn.",
     ),
     # The model
+    Condition(
+        "zero_updates",
+        CRITICAL,
+        lambda facts: facts.status.zero_version_count,
+        "The model does not learn: every update of the last {value:version} was zero.",
+        ZERO_UPDATE_ADVICE,
+        query={"condition": ZERO_UPDATE},
+    ),
+    Condition(
+        "devices_zero_update",
+        NOTICE,
+        lambda facts: facts.total.zero_update_count,
+        "The last update of {value:device} was zero.",
+        ZERO_UPDATE_ADVICE,
+        query={"condition": ZERO_UPDATE},
+    ),
     Condition(
         "worse_than_regression",
         CRITICAL,
@@ -170,13 +194,6 @@ CONDITIONS = (
         "Undo the last change of firmware or settings, or quarantine the affected devices. "
         "Then run 'sparsefed rollback {status.last_good_version}'.",
         "SparsefedModelWorseThanRegression",
-    ),
-    Condition(
-        "model_warming_up",
-        NOTICE,
-        lambda facts: facts.is_model_warming_up,
-        "The model is new, and does not beat the devices' own regressions yet.",
-        "That is normal for its first versions.",
     ),
     Condition(
         "rollback_unconfirmed",
@@ -202,6 +219,22 @@ CONDITIONS = (
         lambda facts: ", ".join(facts.status.changes_since_backup),
         "A new backup is needed. Changed since the last backup: {value}.",
         "Run 'sparsefed backup', and copy the configuration directory.",
+        "SparsefedBackupNeeded",
+    ),
+    Condition(
+        "backup_missing",
+        WARNING,
+        lambda facts: facts.status.is_backup_overdue and facts.status.backup_time is None,
+        "The cluster has run for over a day without a backup.",
+        "Run 'sparsefed backup' every day, and copy the configuration directory.",
+        "SparsefedBackupNeeded",
+    ),
+    Condition(
+        "backup_old",
+        WARNING,
+        lambda facts: facts.status.is_backup_overdue and facts.status.backup_time,
+        "The last backup is over a day old: it is from {value:time}.",
+        "Run 'sparsefed backup', and repair its daily schedule.",
         "SparsefedBackupNeeded",
     ),
     # Nodes. SparsefedNodeDown follows the scrapes, because no node can report the loss of all.
@@ -293,12 +326,30 @@ CONDITIONS = (
     *_create_device_conditions(Activity.NEVER_SEEN, 0.999),
     *_create_device_conditions(Activity.STATE_LOST, 0.3),
     *_create_device_conditions(Activity.OTHER_INTERVAL, 0.3),
+    *_create_device_conditions(Activity.NO_ROWS, 0.3),
+    *_create_device_conditions(Activity.COLLECTING_ROWS, 1),
     *_create_device_conditions(Activity.STALE_TELEMETRY, 0.3),
     *_create_device_conditions(Activity.CANNOT_TRAIN, 0.3),
     *_create_device_conditions(Activity.OTHER_MODEL, 0.3),
     *_create_device_conditions(Activity.CATCHING_UP, 1),
     *_create_device_conditions(Activity.METER_STOPPED, 1),
+    *_create_device_conditions(Activity.EARLIER_METER_STOP, 1),
     *_create_device_conditions(Activity.BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.EARLIER_BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.OVER_BUDGET, 1),
+    # A new model. Nothing is to be done, so these come last.
+    Condition(
+        "model_warming_up",
+        NOTICE,
+        lambda facts: facts.is_model_warming_up,
+        "The model is new, and does not beat the devices' own regressions yet.",
+        "That is normal for its first versions.",
+    ),
+    Condition(
+        "model_warming_up",
+        NOTICE,
+        lambda facts: facts.first_report_note,
+        "The model is new. Devices report its quality {value}.",
+        "A device measures a version at the check-in after its download.",
+    ),
 )
