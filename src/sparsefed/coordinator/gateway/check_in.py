@@ -47,7 +47,7 @@ async def decide_check_in(
         check_in = dataclasses.replace(check_in, can_train=False, faults=faults)
     metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
     report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
-    metered = replace(metered, surge_report=report)
+    metered = selection.rebook_turn(context, replace(metered, surge_report=report))
     if 0 < record.ledger.daily_bytes < metered.ledger.daily_bytes:
         # The lower budget may have deferred the device to the next day.
         metered = selection.cancel_deferral(context, metered)

@@ -110,6 +110,19 @@ def advance_due_time(
     return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
 
 
+def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
+    """Move a turn that was booked with longer rounds to when the current schedule would give it."""
+    contact, plan = record.contact, context.view.control.plan
+    if (
+        record.due_time is None
+        or contact is None
+        or contact.round_seconds <= round(plan.round_seconds)
+    ):
+        return record
+    due_time = contact.time + compute_gap_seconds(context, record)
+    return replace(record, due_time=min(record.due_time, due_time))
+
+
 def cancel_deferral(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Make the device due no later than a regular contact at this time would."""
     if record.due_time is None or record.due_time < context.day_end:
