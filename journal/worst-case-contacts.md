@@ -1,0 +1,45 @@
+# No contact without its worst case
+
+**Problem.** Two kinds of accepted budgets could be exceeded at the interface: one below 14,000 bytes behind a proxy or a load balancer,
+and a stored or a site's one below 7,000. The smallest model's default is 9,230. [An earlier attempt](bug-tiny-budgets-lack-slack.md) reserved
+everything, and was reverted because 9,230 bytes then never trained behind a load balancer.
+
+| Option | Result |
+|---|---|
+| Refuse every budget below 14,000 | Not built: the model of 15,000 parameters must still fit its 9,230 bytes, and a direct device holds them |
+| Segments of 240 bytes and 16 retransmissions (the earlier attempt) | Holds, but 0 updates at 9,230 bytes behind a load balancer |
+| Segments of 96 bytes for every peer (also tried earlier) | Halves the updates of direct devices |
+| **96 bytes only for a peer that is no gateway, below 14,000 bytes** | Holds, and trains daily at 9,230 bytes |
+
+The segment size is announced in the SYN, and only the SYN-ACK shows the kind of peer. A process therefore closes its first connection to a load
+balancer and connects again. The gateway still plans for 240 bytes, so the check-in reports the difference as unavailable, as it does for IPv6.
+No message changed. Below 7,000 bytes, a failed handshake alone can exceed the budget, so the device sends nothing and logs why.
+
+**Check.** An uplink cut of 17 s behind a load balancer, through all 16 retransmissions, at 9 offsets, over IPv4 and IPv6. The most bytes at the
+interface were 3,206 of 7,000, 8,095 of 9,230 and 9,612 of 13,999.
+
+**Cost.** Updates of one device with 15,376 parameters in four days, one run each:
+
+| Daily bytes | 7,000 | 8,000 | 9,230 | 12,000 | 13,999 | 14,000 |
+|---|---|---|---|---|---|---|
+| Direct, before and after | 4 | 5 | 8 | 12 | 12 | 12 |
+| Behind a load balancer, before | 4 | 4 | 5 | 8 | 8 | 8 |
+| Behind a load balancer, after | 0 | 0 | 4 | 4 | 6 | 8 |
+
+A device that makes no contact cannot learn of a raised budget. Adopting the budget of a credential with a later day was written and removed: after a
+restore has lowered the day index, an old credential looks newer, and would raise the budget at every start.
+
+## Days that end early
+
+After a reboot of all nodes, a wrong clock step equals a missed downtime, so [the coordinator cannot decide](bug-wrong-clocks-renew-budget.md). A device that
+stayed up can: its uptime is exact. The meter keeps the day's end as its first reply named it, and counts that day's bytes until then. The check-in says that its
+day is still running, because the gateway would otherwise size the first download for an empty meter. In a test with a budget of 60,000 bytes, a true day had
+97,984 before, and holds now.
+
+| Not chosen | Reason, by reading |
+|---|---|
+| Keep every later day 24 hours apart as well | A device whose first reply came from clocks that were behind would be offset from the cluster's days for months, and lose about half of its contacts |
+| Keep the evidence across a reboot | The saved uptime is only a lower bound, so a device that is off at night would never be renewed on time |
+| End a day of over 24 hours of late downtime at once, now that devices hold their bytes | The ledger, and devices that rebooted too, would be renewed twice by a wrong step of 25 hours |
+
+**Open.** The ledger, and a device that rebooted with the nodes, are still renewed early once. A late downtime of over 24 hours still delays a renewal.
