@@ -1,11 +1,10 @@
-"""Files with two readings, of which ordinary exports need one. A note names the assumption."""
+"""Files that seem to have two readings."""
 
-from contextlib import closing
 from datetime import UTC, datetime
 
 import pytest
 
-from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.errors import InputError
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import inspect_telemetry
 
@@ -40,31 +39,21 @@ def test_year_of_one_day_has_two_digits_and_a_note(inspect_lines, date_text, exp
     assert any("date_order" in note for note in file.notes)
 
 
-def test_averaged_row_of_another_series_has_a_note(inspect_lines):
-    lines = [f"{line},staff" for line in format_day("2026-01-05")]
-    lines.insert(2, "2026-01-05 08:30:02,1,guest")
-    notes = inspect_lines(lines, "time,load,network").notes
-    assert any("line 4" in note and "row_filter" in note for note in notes)
-    notes = inspect_lines(lines, "time,load,network", row_filter=("network=staff",)).notes
-    assert not any("row_filter" in note for note in notes)
+def test_averaged_stray_row_has_a_note(inspect_lines):
+    lines = format_day("2026-01-05")
+    lines.insert(2, "2026-01-05 08:30:02,1")
+    assert any("line 4" in note and "averaged" in note for note in inspect_lines(lines).notes)
 
 
-@pytest.mark.parametrize("hours", [[2], [1], [3], [1, 2], [2, 2], [2, 3]])
-def test_file_within_the_repeated_hour_has_a_note(inspect_lines, hours):
-    notes = inspect_lines(format_day("2026-10-25", hours), time_zone="Europe/Berlin").notes
-    assert any("first pass" in note for note in notes) == (hours == [2])
+@pytest.mark.parametrize("hours", [[1], [3], [1, 2], [2, 2], [2, 3]])
+def test_file_beyond_one_pass_of_the_repeated_hour_is_read(inspect_lines, hours):
+    file = inspect_lines(format_day("2026-10-25", hours), time_zone="Europe/Berlin")
+    assert file.telemetry.row_count == 2 * len(hours)
 
 
-@pytest.mark.parametrize(
-    ("row_count", "damaged_line"),
-    [(0, "21-Oct-2"), (2, "21-Oct-2"), (6, "21-Oct-2"), (6, "21-Oct-2 11:00,3")],
-)
-def test_damaged_year_does_not_change_the_date_order(tmp_path, row_count, damaged_line):
-    lines, path = format_day("21-Oct-26"), tmp_path / "export.csv"
-    known_time = datetime(2026, 10, 20, tzinfo=UTC).timestamp()
-    with closing(TelemetryFollower(path, ["load"], known_time=known_time)) as follower:
-        for line in ["time,load", *lines[:row_count], damaged_line, *lines[row_count:]]:
-            with path.open("a") as file:
-                print(line, file=file)
-            telemetry = follower.poll()
-    assert telemetry.end_time == datetime(2026, 10, 21, 11, 30, tzinfo=UTC).timestamp()
+def test_file_within_the_repeated_hour_needs_a_fixed_offset(inspect_lines):
+    lines = format_day("2026-10-25", [2])
+    with pytest.raises(InputError, match=r"daylight saving time.*--time-zone"):
+        inspect_lines(lines, time_zone="Europe/Berlin")
+    start_time = inspect_lines(lines, time_zone="Etc/GMT-1").telemetry.start_time
+    assert start_time == datetime(2026, 10, 25, 1, tzinfo=UTC).timestamp()

@@ -1,9 +1,6 @@
-from contextlib import closing
-
 import numpy as np
 import pytest
 
-from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import read_telemetry
 
@@ -21,38 +18,27 @@ def read_counters(path, columns):
     return read_telemetry(path, columns, ReadOptions(counter_columns=columns)).get_column("rx")
 
 
-@pytest.mark.parametrize(
-    "columns",
-    [
-        ("rx", "tx"),
-        pytest.param(
-            ("rx",), marks=pytest.mark.xfail(strict=True, reason="a wrap gives the same rows")
-        ),
-    ],
-)
+@pytest.mark.parametrize("columns", [("rx", "tx"), ("rx",)])
 def test_reset_near_the_limit_is_not_a_wrap(tmp_path, columns):
     expected = np.where(np.isin(range(40), [0, RESET_ROW]), np.nan, 300_000_000)
     np.testing.assert_array_equal(read_counters(tmp_path / "telemetry.csv", columns), expected)
 
 
-def follow_counter(path, readings):
-    """Return the increases of `readings`, which are pairs of seconds and a total."""
-    lines = [f"{1_800_000_000 + seconds},{total}\n" for seconds, total in readings]
+def read_increases(path, times):
+    """Read a counter that rises by 1,000 in each row, which is written at `times`."""
+    lines = [f"{1_800_000_000 + time},{1_000 * (row + 1)}\n" for row, time in enumerate(times)]
     path.write_text("".join(["time,rx\n", *lines]))
-    with closing(TelemetryFollower(path, ["rx"], ReadOptions(counter_columns=("rx",)))) as follower:
-        return follower.poll().get_column("rx")
+    return read_telemetry(path, ["rx"], ReadOptions(counter_columns=("rx",))).get_column("rx")
 
 
-@pytest.mark.parametrize("period_row_count", [1, 2, 5])
-def test_logger_that_often_writes_a_row_again_keeps_its_surge(tmp_path, period_row_count):
-    increases = np.where(np.arange(60) == 40, 5_000, 1_000)
-    readings = [(300 * row, total) for row, total in enumerate(increases.cumsum())]
-    readings += [(seconds, total - 500) for seconds, total in readings[::period_row_count]]
-    values = follow_counter(tmp_path / "telemetry.csv", sorted(readings))
-    np.testing.assert_array_equal(values[1:], increases[1:])
+@pytest.mark.parametrize("step_seconds", [20, 120, 280, 3_637, 28_837])
+def test_backward_clock_step_invents_no_traffic(tmp_path, step_seconds):
+    times = 300 * np.arange(700) - step_seconds * (np.arange(700) >= 500)
+    increases = read_increases(tmp_path / "telemetry.csv", times)
+    assert np.nanmax(increases) == 1_000
+    assert np.isnan(increases).sum() <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early sample gives the same file")
-def test_backward_clock_step_within_an_interval_invents_no_traffic(tmp_path):
-    readings = [(300 * row - 120 * (row >= 40), 1_000 * (row + 1)) for row in range(60)]
-    assert np.nanmax(follow_counter(tmp_path / "telemetry.csv", readings)) == 1_000
+def test_jitter_removes_no_increase(tmp_path):
+    times = 300 * np.arange(700) + np.random.default_rng(0).integers(-7, 8, 700)
+    assert not np.isnan(read_increases(tmp_path / "telemetry.csv", times)[1:]).any()

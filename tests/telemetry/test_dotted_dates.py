@@ -1,12 +1,10 @@
 """Dates with a year of two digits, which may be the first or the last field."""
 
-from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from sparsefed.errors import InputError
-from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.reader import read_telemetry
 
 PATTERNS = ["%y.%m.%d", "%d.%m.%y", "%y-%b-%d", "%d-%b-%y", "%y/%-m/%-d", "%-d/%-m/%y"]
@@ -41,23 +39,6 @@ def test_days_that_are_not_consecutive_show_the_year(path, pattern, days):
 
 
 @pytest.mark.parametrize("pattern", PATTERNS)
-def test_stored_rows_show_the_year(path, pattern):
-    write_rows(path.with_suffix(".csv.1"), pattern, range(12))
-    end_time = write_rows(path, pattern, range(12, 24))
-    with closing(TelemetryFollower(path, ["load"], known_time=START.timestamp())) as follower:
-        telemetry = follower.start()
-    assert (telemetry.row_count, telemetry.end_time) == (24, end_time)
-
-
-@pytest.mark.parametrize("pattern", PATTERNS)
-def test_day_that_equals_the_year_is_read_but_decides_no_order(path, pattern):
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        for end_hour in (13 * 24 - 1, 13 * 24, 13 * 24 + 1):
-            end_time = write_rows(path, pattern, range(12 * 24, end_hour))
-            assert follower.poll().end_time == end_time
-
-
-@pytest.mark.parametrize("pattern", PATTERNS)
 def test_unset_clock_with_the_same_day_decides_no_order(path, pattern):
     unset_hours = 24 * (START.replace(2023, 2) - START).days
     write_rows(path, pattern, [unset_hours, *range(24)])
@@ -68,10 +49,3 @@ def test_unset_clock_with_the_same_day_decides_no_order(path, pattern):
 def test_two_distant_days_of_one_month_show_the_year(path):
     end_time = write_rows(path, "%d.%m.%y", [*range(24), *range(16 * 24, 17 * 24)])
     assert read_telemetry(path, ["load"]).end_time == end_time
-
-
-def test_stored_rows_decide_although_a_swapped_firmware_date_is_near(path):
-    unset_hours = 24 * (START.replace(2024, 8, 26) - START).days
-    end_time = write_rows(path, "%d.%m.%y", [unset_hours, *range(24)])
-    with closing(TelemetryFollower(path, ["load"], known_time=START.timestamp())) as follower:
-        assert follower.start().end_time == end_time

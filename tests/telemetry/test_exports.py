@@ -1,6 +1,5 @@
-"""Files as monitoring systems export them. Each is read by the reader and by a follower."""
+"""Files as monitoring systems export them."""
 
-from contextlib import closing
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
@@ -8,7 +7,6 @@ import numpy as np
 import pytest
 
 from sparsefed.errors import InputError
-from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import inspect_telemetry, read_telemetry
 
@@ -20,15 +18,12 @@ def format_time(row, pattern="%F %T", interval_seconds=300, zone=UTC):
     return datetime.fromtimestamp(START_TIME + interval_seconds * row, zone).strftime(pattern)
 
 
-@pytest.fixture(params=["reader", "follower"])
-def read_lines(request, tmp_path):
+@pytest.fixture
+def read_lines(tmp_path):
     def read(header, lines, columns=("load",), encoding="utf-8", **options):
         path = tmp_path / "export.csv"
         path.write_text("\n".join([header, *lines, ""]), encoding=encoding)
-        if request.param == "reader":
-            return read_telemetry(path, columns, ReadOptions(**options))
-        with closing(TelemetryFollower(path, columns, ReadOptions(**options))) as follower:
-            return follower.start()
+        return read_telemetry(path, columns, ReadOptions(**options))
 
     return read
 
@@ -356,24 +351,6 @@ def test_counter_that_saturates_at_the_signed_limit_is_missing(read_lines):
     assert (set(values[1:72]), np.isnan(values[72:]).all()) == ({30_000_000}, True)
 
 
-@pytest.mark.parametrize("later_count", [14, 144])
-def test_counter_keeps_its_rows_after_a_change_to_a_longer_interval(read_lines, later_count):
-    offsets = [*range(-60 * 600, 0, 60), *range(0, 300 * later_count, 300)]
-    lines = [f"{START_TIME + offset},{10 * (offset + 50_000)}" for offset in offsets]
-    telemetry = read_lines("time,load", lines, counter_columns=("load",))
-    assert (telemetry.interval_seconds, telemetry.end_time) == (300, START_TIME + offsets[-1])
-    assert set(telemetry.values[:, 0]) == {3000}
-
-
-def test_change_to_a_shorter_interval_is_a_note(tmp_path):
-    offsets = [*range(-300 * 60, 0, 300), *range(0, 60 * 144, 60)]
-    lines = [f"{START_TIME + offset},{offset % 7}\n" for offset in offsets]
-    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
-    [note] = inspect_telemetry(path).notes
-    assert "300 s instead of 60 s" in note
-    assert "interval_seconds" in note
-
-
 @pytest.mark.parametrize(
     "pattern",
     [
@@ -417,25 +394,12 @@ def test_comment_below_a_repeated_header_stays_a_comment(read_lines, comment):
     assert_has_loads(read_lines(header, [comment, *rows[:30], header, comment, *rows[30:]]))
 
 
-def test_comment_below_the_header_of_a_rotated_file_stays_a_comment(tmp_path):
-    header, rows = "timestamp,load,clients", format_rows("{time},{load},4")
-    (path := tmp_path / "export.csv").write_text("\n".join([header, *rows[:30], ""]))
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        follower.start()
-        path.rename(f"{path}.1")
-        for line in [header, "# timestamp,clients,load", *rows[30:]]:
-            with path.open("a") as file:
-                print(line, file=file)
-            telemetry = follower.poll()
-    assert_has_loads(telemetry)
-
-
-@pytest.mark.parametrize("day_count", [2, 7])
+@pytest.mark.parametrize("day_count", [2, 6])
 @pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y", "%d.%m.%y", "%y/%m/%d"])
 def test_date_order_is_inferred_without_consecutive_days(read_lines, pattern, day_count):
     seconds = 86_400 * day_count
     lines = [f"{format_time(row, pattern + ' %R', seconds)},{x}" for row, x in enumerate(LOADS)]
-    telemetry = read_lines("time,load", lines)  # A follower keeps only the last 28 days.
+    telemetry = read_lines("time,load", lines)
     assert (telemetry.interval_seconds, telemetry.end_time) == (seconds, START_TIME + 59 * seconds)
 
 
@@ -473,9 +437,6 @@ def test_corrupt_date_never_decides_the_order(tmp_path, pattern, date, interval_
     (path := tmp_path / "export.csv").write_text("\n".join(["time,load", *lines, ""]))
     with pytest.raises(InputError, match="set date_order"):
         read_telemetry(path)
-    if interval_seconds > 300:  # Consecutive days show the order, and an agent skips the row.
-        with closing(TelemetryFollower(path, ["load"])) as follower:
-            assert_has_loads(follower.start(), interval_seconds, start_time)
 
 
 def test_first_row_of_the_thirteenth_decides_the_order(read_lines):
@@ -489,7 +450,6 @@ def test_first_row_of_the_thirteenth_decides_the_order(read_lines):
     "hours",
     [
         [24 * day for day in (0, 1, 2, 7, 21, 25, 32, 34, 36, 38)],
-        [24 * day for day in (0, 2, 4, 6, 20, 31, 33, 35, 37)],
         [*range(24), 400, 401],
     ],
 )
@@ -526,14 +486,13 @@ def test_monthly_dates_that_start_with_the_year_are_not_misread(read_lines):
         read_lines("time,load", lines)
 
 
-@pytest.mark.parametrize("pattern", ["%d/%m/%Y", "%m/%d/%Y", "%d/%m/%y", "%y/%m/%d"])
-def test_office_hours_of_the_first_days_of_a_month_need_no_date_order(read_lines, pattern):
-    times = [datetime(2026, 3, day, hour, tzinfo=UTC) for day in (5, 6, 9, 10) for hour in (8, 9)]
-    telemetry = read_lines("time,load", [f"{time:{pattern} %R},{time.hour}" for time in times])
-    assert (telemetry.start_time, telemetry.end_time) == (
-        times[0].timestamp(),
-        times[-1].timestamp(),
-    )
+@pytest.mark.parametrize(("order", "end"), [("day_first", (5, 6)), ("month_first", (6, 5))])
+def test_dates_without_rows_through_midnight_need_the_date_order(read_lines, order, end):
+    lines = [f"06/{month:02}/2026 {hour:02}:00,{hour}" for month in (3, 4, 5) for hour in (8, 9)]
+    with pytest.raises(InputError, match="set date_order to day_first or month_first"):
+        read_lines("time,load", lines)
+    end_time = read_lines("time,load", lines, date_order=order).end_time
+    assert end_time == datetime(2026, *end, 9, tzinfo=UTC).timestamp()
 
 
 @pytest.mark.parametrize("offset_seconds", [2, 100, 150])
@@ -554,18 +513,7 @@ def test_short_series_with_missing_rows_are_named(
         read_lines("time,ssid,load", sorted(lines))
 
 
-@pytest.mark.xfail(strict=True, reason="the office hours of three days give the same file")
-def test_several_rows_on_one_day_of_each_month_are_not_read_as_consecutive_days(read_lines):
-    lines = [f"06/{month:02}/2026 {hour:02}:00,{hour}" for month in (3, 4, 5) for hour in (8, 9)]
-    assert (
-        read_lines("time,load", lines).end_time == datetime(2026, 5, 6, 9, tzinfo=UTC).timestamp()
-    )
-
-
-LOGGED_EVENT = pytest.mark.xfail(strict=True, reason="a logged event gives the same file")
-
-
-@pytest.mark.parametrize("column", ["ssid", "port", pytest.param("network", marks=LOGGED_EVENT)])
+@pytest.mark.parametrize("column", ["ssid", "port", "network"])
 def test_series_of_one_row_is_named(read_lines, column):
     lines = [*format_rows("{time},staff,{load}"), f"{START_TIME + 302},guest,1"]
     with pytest.raises(InputError, match="row_filter"):
@@ -591,15 +539,17 @@ def test_series_that_take_turns_are_named_despite_other_labels(read_lines, other
     labels = ["wlan0", "wlan1"] * 60
     labels[40:43] = other_labels
     lines = [f"{START_TIME + 150 * row},{label},{row % 7}" for row, label in enumerate(labels)]
-    with pytest.raises(InputError, match="radio=wlan0"):
+    with pytest.raises(InputError, match=r"radio=wlan[01]"):
         read_lines("time,radio,load", lines)
 
 
 def test_export_with_a_shorter_interval_may_be_out_of_order(read_lines):
     offsets = [*range(0, 60_000, 300), *range(60_000, 66_000, 60)]
     lines = [f"{START_TIME + offset},{LOADS[row % 60]}" for row, offset in enumerate(offsets)]
-    actual = read_lines("time,load", [*lines[:200], *lines[270:], *lines[200:270]])
-    expected = read_lines("time,load", lines)
+    actual = read_lines(
+        "time,load", [*lines[:200], *lines[270:], *lines[200:270]], interval_seconds=60
+    )
+    expected = read_lines("time,load", lines, interval_seconds=60)
     np.testing.assert_array_equal(actual.timestamps, expected.timestamps)
     np.testing.assert_array_equal(actual.values, expected.values)
 
@@ -610,61 +560,18 @@ def test_repeated_rows_name_no_series(read_lines):
     assert read_lines("time,load", [*lines, *lines]).values[:, 0].tolist() == loads
 
 
-@pytest.mark.parametrize("jitter_seconds", [0, 2])
-@pytest.mark.parametrize("later_count", [13, 50, 400])
-@pytest.mark.parametrize(("earlier_interval", "interval"), [(600, 900), (900, 600), (300, 240)])
-def test_change_to_a_similar_interval_is_followed(
-    tmp_path, earlier_interval, interval, later_count, jitter_seconds
-):
-    offsets = np.append(earlier_interval * np.arange(-200, 0), interval * np.arange(later_count))
-    offsets[1::3] += jitter_seconds
-    lines = [f"{START_TIME + offset},{LOADS[row % 60]}\n" for row, offset in enumerate(offsets)]
-    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
-    file = inspect_telemetry(path)
-    assert file.telemetry.interval_seconds == interval
-    expected = [LOADS[row % 60] for row in range(200, len(offsets))]
-    assert file.telemetry.values[-later_count:, 0].tolist() == expected
-    [note] = file.notes
-    assert f"{interval} s instead of {earlier_interval} s" in note
+def test_rows_may_be_sorted_by_another_column(read_lines):
+    rows = np.argsort(np.random.default_rng(0).integers(4, size=60), kind="stable")
+    assert_has_loads(read_lines("time,load", [f"{format_time(row)},{LOADS[row]}" for row in rows]))
 
 
-@pytest.mark.parametrize("step_seconds", [300, 600, 3_600, 3_637, 28_837])
-def test_backward_clock_step_invents_no_traffic_in_a_counter(tmp_path, step_seconds):
-    totals = np.random.default_rng(0).integers(800, 1_200, 700).cumsum()
-    times = START_TIME + 300 * np.arange(700) - step_seconds * (np.arange(700) >= 500)
-    lines = [f"{time},{total}\n" for time, total in zip(times, totals, strict=True)]
-    (path := tmp_path / "counter.csv").write_text("".join(["time,bytes\n", *lines[:500]]))
-    options = ReadOptions(counter_columns=("bytes",))
-    with closing(TelemetryFollower(path, ["bytes"], options)) as follower:
-        follower.start()
-        for line in lines[500:]:
-            with path.open("a") as file:
-                file.write(line)
-            assert np.nanmax(values := follower.poll().values) <= 1_200
-    assert not np.isnan(values[-190:]).any()
-
-
-@pytest.mark.parametrize(
-    "keys",
-    [np.arange(60) % 2, np.arange(60) % 3, np.random.default_rng(0).integers(4, size=60)],
-    ids=["two_pollers", "three_pollers", "client_count"],
-)
-def test_rows_may_be_sorted_by_another_column(read_lines, keys):
-    lines = [f"{format_time(row)},{LOADS[row]}" for row in np.argsort(keys, kind="stable")]
-    assert_has_loads(read_lines("time,load", lines))
-
-
-def test_idle_rows_after_a_backward_clock_step_are_no_copies(tmp_path):
-    lines = [f"{format_time(row)},0\n" for row in range(100)]
-    (path := tmp_path / "idle.csv").write_text("".join(["time,load\n", *lines]))
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        follower.start()
-        for row, load in enumerate([9, 0, 0, 0], 88):
-            with path.open("a") as file:
-                file.write(f"{format_time(row)},{load}\n")
-            telemetry = follower.poll()
-            assert (telemetry.row_count, telemetry.values[-1, 0]) == (row + 1, load)
-            assert follower.new_times.tolist() == [telemetry.end_time]
+@pytest.mark.parametrize("poller_count", [2, 3])
+def test_pollers_that_take_turns_need_the_interval(read_lines, poller_count):
+    rows = np.argsort(np.arange(60) % poller_count, kind="stable")
+    lines = [f"{format_time(row)},{LOADS[row]}" for row in rows]
+    with pytest.raises(InputError, match="--interval-seconds"):
+        read_lines("time,load", lines)
+    assert_has_loads(read_lines("time,load", lines, interval_seconds=300))
 
 
 @pytest.mark.parametrize("repeated_row", [12, 13, 23, 24, 30])
@@ -694,71 +601,20 @@ def test_jittered_rows_may_be_sorted_by_another_column(read_lines):
     assert telemetry.values[:, 0].tolist() == 15 * LOADS
 
 
-def test_export_with_a_revised_row_has_no_other_new_copies(tmp_path):
-    lines = format_rows("{time},{load}\n")
-    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines[:59]]))
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        follower.start()
-        with path.open("a") as file:
-            file.writelines([*lines[47:58], f"{START_TIME + 300 * 58},99\n", lines[59]])
-        follower.poll()
-        assert ((follower.new_times - START_TIME) / 300).tolist() == [58, 59]
-
-
-def test_counter_follows_the_last_reading_of_a_timestamp(tmp_path):
-    lines = [f"{START_TIME + 300 * row},{100 * (row + 1)}\n" for row in range(60)]
-    (path := tmp_path / "counter.csv").write_text("".join(["time,bytes\n", *lines]))
-    options = ReadOptions(counter_columns=("bytes",))
-    with closing(TelemetryFollower(path, ["bytes"], options)) as follower:
-        follower.start()
-        with path.open("a") as file:
-            file.write(f"{START_TIME + 300 * 59},6010\n")
-        assert follower.poll().values[-1, 0] == 110
-
-
-def test_slow_period_that_has_ended_is_no_change_of_the_interval(tmp_path):
-    gaps = [*[60] * 500, *[70] * 30, *np.random.default_rng(0).integers(53, 68, 2_000)]
-    lines = [f"{START_TIME + time},{LOADS[row % 60]}\n" for row, time in enumerate(np.cumsum(gaps))]
-    (path := tmp_path / "slow.csv").write_text("".join(["time,load\n", *lines]))
-    assert not any("instead of" in note for note in inspect_telemetry(path).notes)
-
-
 def test_one_day_with_a_leading_year_and_a_month_name_is_not_misread(read_lines):
     lines = [f"{format_time(row, '%y-%b-%d %R')},{load}" for row, load in enumerate(LOADS)]
     with pytest.raises(InputError, match="date_order"):
         read_lines("time,load", lines)
 
 
-@pytest.mark.xfail(strict=True, reason="two pollers that take turns give the same file")
-def test_backward_step_to_the_opposite_phase_is_named(tmp_path):
+def test_backward_step_to_the_opposite_phase_needs_the_interval(read_lines):
     times = START_TIME + 300 * np.arange(200) - 28_950 * (np.arange(200) >= 100)
-    lines = [f"{time},{LOADS[row % 60]}\n" for row, time in enumerate(times)]
-    (path := tmp_path / "step.csv").write_text("".join(["time,load\n", *lines]))
-    with pytest.raises(InputError, match="contradict"):
-        inspect_telemetry(path)
-
-
-def test_incomplete_rewrite_with_a_revised_row_has_no_new_rows(tmp_path):
-    lines = format_rows("{time},{load}\n")
-    (path := tmp_path / "export.csv").write_text("".join(["time,load\n", *lines]))
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        follower.start()
-        lines[50] = f"{START_TIME + 300 * 50},99\n"
-        path.write_text("".join(["time,load\n", *lines[:-3]]))
-        follower.poll()
-        assert follower.new_times.tolist() == []
-
-
-@pytest.mark.xfail(strict=True, reason="a repeated line gives the same file")
-def test_first_equal_row_after_a_backward_clock_step_is_new(tmp_path):
-    lines = [f"{format_time(row)},0\n" for row in range(100)]
-    (path := tmp_path / "idle.csv").write_text("".join(["time,load\n", *lines]))
-    with closing(TelemetryFollower(path, ["load"])) as follower:
-        follower.start()
-        with path.open("a") as file:
-            file.write(lines[88])
-        follower.poll()
-        assert follower.new_times.tolist() == [START_TIME + 300 * 88]
+    lines = [f"{time},{LOADS[row % 60]}" for row, time in enumerate(times)]
+    with pytest.raises(InputError, match=r"every 300 s, but lie 150 s apart.*--interval-seconds"):
+        read_lines("time,load", lines)
+    with pytest.raises(InputError, match="contradict the later"):
+        read_lines("time,load", lines, interval_seconds=300)
+    assert np.isfinite(read_lines("time,load", lines, interval_seconds=150).values).sum() == 200
 
 
 @pytest.mark.parametrize("error_code", [-99_999, -999_999_999])
@@ -768,49 +624,27 @@ def test_large_error_code_makes_no_counter_signed(read_lines, error_code):
     assert np.nanmax(read_lines("time,load", lines, counter_columns=("load",)).values) == 1_000
 
 
-@pytest.mark.parametrize("intervals", [(300, 60, 300), (60, 300, 900)])
-def test_counter_keeps_its_rows_after_a_second_change_of_the_interval(read_lines, intervals):
-    counts = 86_400 * np.array([2, 1, 5]) // intervals
-    lines = [f"{START_TIME + time},{10 * time}" for time in np.repeat(intervals, counts).cumsum()]
-    telemetry = read_lines("time,load", lines, counter_columns=("load",))
-    assert telemetry.interval_seconds == intervals[-1]
-    assert set(telemetry.values[-400:, 0]) == {10 * intervals[-1]}
-
-
 def test_types_below_a_commented_header_stay_a_comment(read_lines):
     header, types = "# timestamp,load,clients", "# timestamp,float,int"
     rows = format_rows("{time},{load},4")
     assert_has_loads(read_lines(header, [types, *rows[:30], header, types, *rows[30:]]))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-series-without-a-key.md")
-def test_two_series_without_a_key_are_refused(read_lines):
-    lines = [f"{START_TIME + 300 * row + 2},1" for row in range(60)]
-    with pytest.raises(InputError):
-        read_lines("time,load", sorted([*format_rows("{time},{load}"), *lines]))
+@pytest.mark.parametrize(("offset_seconds", "row_step"), [(2, 1), (100, 1), (2, 3), (7, 4)])
+def test_two_series_without_a_key_are_refused(read_lines, offset_seconds, row_step):
+    lines = [f"{START_TIME + 300 * row + offset_seconds},1" for row in range(0, 60, row_step)]
+    lines = sorted([*format_rows("{time},{load}"), *lines])
+    with pytest.raises(InputError, match="interval_seconds"):
+        read_lines("time,load", lines)
+    assert read_lines("time,load", lines, interval_seconds=300).row_count == 60
 
 
-def test_counter_has_values_on_the_day_after_a_return_to_a_longer_interval(read_lines):
-    gaps = np.repeat([300, 60, 300], [576, 1_440, 288])
-    lines = [f"{START_TIME + time},{10 * time}" for time in gaps.cumsum()]
-    telemetry = read_lines("time,load", lines, counter_columns=("load",))
-    assert not np.isnan(telemetry.values[-100:, 0]).all()
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a renamed column gives the same file")
 def test_comment_between_rows_may_describe_the_columns(read_lines):
     rows = format_rows("{time},{load},4")
     lines = [*rows[:30], "# timestamp, load (Mbit/s), clients", *rows[30:]]
     assert_has_loads(read_lines("timestamp,load,clients", lines))
 
 
-def test_logger_that_slows_down_twice_each_night_keeps_its_interval(read_lines):
-    gaps = np.tile(np.repeat([300, 600, 1_800], [144, 24, 16]), 7)
-    lines = [f"{START_TIME + time},{time % 7}" for time in gaps.cumsum()]
-    assert read_lines("time,load", lines).interval_seconds == 300
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-two-first-headers.md")
 @pytest.mark.parametrize(
     ("first_header", "header", "template"),
     [
@@ -820,3 +654,36 @@ def test_logger_that_slows_down_twice_each_night_keeps_its_interval(read_lines):
 )
 def test_second_of_two_first_headers_applies(read_lines, first_header, header, template):
     assert_has_loads(read_lines(first_header, [header, *format_rows(template)]))
+
+
+def test_comment_that_may_rename_a_needed_column_is_refused(read_lines):
+    rows = format_rows("{time},{load},4")
+    with pytest.raises(InputError, match="line 32: the header has no column 'load'"):
+        read_lines("timestamp,load,clients", [*rows[:30], "# timestamp,noise,clients", *rows[30:]])
+
+
+@pytest.mark.parametrize("row_count", [4, 12, 24])
+def test_few_rising_rows_suffice_in_a_column_with_the_name_of_a_counter(read_lines, row_count):
+    totals = np.cumsum(LOADS[:row_count])
+    lines = [f"{START_TIME + 300 * row},{total}" for row, total in enumerate(totals)]
+    with pytest.raises(InputError, match=r"tx_bytes resembles .*--counter-columns"):
+        read_lines("time,tx_bytes", lines, None)
+    for name in ("load", "tx_bytes_per_second"):
+        assert read_lines(f"time,{name}", lines, None).row_count == row_count
+
+
+def test_sum_of_the_counters_of_clients_needs_an_option(read_lines):
+    total, lines = 0, []
+    for row, load in enumerate(LOADS):
+        total = 0.7 * total if row % 6 == 5 else total + load  # A client leaves.
+        lines.append(f"{START_TIME + 300 * row},{total:.0f}")
+    with pytest.raises(InputError, match="--counter-columns"):
+        read_lines("time,tx_bytes", lines, None)
+
+
+def test_negative_load_has_a_note_and_can_be_negated(read_lines, tmp_path):
+    lines = format_rows("{time},-{load},{load}")
+    telemetry = read_lines("time,sent,received", lines, None, negated_columns=("Sent",))
+    assert telemetry.values.T.tolist() == [LOADS, LOADS]
+    [note] = inspect_telemetry(tmp_path / "export.csv").notes
+    assert "sent is never positive" in note

@@ -1,13 +1,12 @@
 import re
-from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from sparsefed.errors import InputError
-from sparsefed.telemetry.follower import TelemetryFollower
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import inspect_telemetry
+from sparsefed.telemetry.row_parser import RowParser
 
 START = datetime(2026, 2, 3, tzinfo=UTC)
 START_SPREADSHEET_DAY = 46_056
@@ -31,23 +30,11 @@ def inspect_cells(tmp_path):
     return inspect
 
 
-@pytest.fixture
-def follow_cells(tmp_path):
-    """Append one row before each poll, and return the last telemetry."""
-
-    def poll_cells(cells, **options):
-        path = tmp_path / "growing.csv"
-        with (
-            path.open("w", buffering=1) as file,
-            closing(TelemetryFollower(path, ["load"], ReadOptions(**options))) as follower,
-        ):
-            file.write("timestamp,load\n")
-            for cell in cells:
-                file.write(f"{cell},1\n")
-                follower.poll()
-            return follower.start()
-
-    return poll_cells
+def parse_one_at_a_time(cells):
+    """Return the times that a parser gives if each row arrives alone."""
+    parser, lines = RowParser(["load"], ReadOptions()), [f"{cell},1" for cell in cells]
+    batches = [parser.add_lines(n, [line]) for n, line in enumerate(["time,load", *lines], 1)]
+    return parser.join_batches(batches)["time"].tolist()
 
 
 def get_grid(telemetry):
@@ -87,16 +74,13 @@ def test_year_first_dates_need_no_option(
     ],
 )
 def test_ambiguous_numbers_need_the_option(
-    inspect_cells, follow_cells, timestamp_format, interval_seconds, cells
+    inspect_cells, timestamp_format, interval_seconds, cells
 ):
     message = f"line 2: .*'{cells[0]}' are ambiguous; set timestamp_format to {timestamp_format} "
     with pytest.raises(InputError, match=message):
         inspect_cells(cells)
-    with pytest.raises(InputError, match=message):
-        follow_cells(cells)
     expected = (START.timestamp(), interval_seconds, len(cells))
     assert get_grid(inspect_cells(cells, timestamp_format=timestamp_format).telemetry) == expected
-    assert get_grid(follow_cells(cells, timestamp_format=timestamp_format)) == expected
 
 
 def test_dates_that_resemble_current_unix_times_are_refused(inspect_cells):
@@ -140,12 +124,12 @@ def test_dates_are_in_the_time_zone(inspect_cells):
     ],
 )
 def test_unix_seconds_that_resemble_dates_need_no_option(
-    inspect_cells, follow_cells, start_time, interval_seconds
+    inspect_cells, start_time, interval_seconds
 ):
     cells = [start_time + interval_seconds * row for row in range(110)]
     expected = (start_time, interval_seconds, len(cells))
     assert get_grid(inspect_cells(cells).telemetry) == expected
-    assert get_grid(follow_cells(cells)) == expected
+    assert parse_one_at_a_time(cells) == cells
 
 
 def test_unit_of_an_unset_clock_is_a_reported_assumption(inspect_cells):

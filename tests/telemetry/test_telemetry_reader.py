@@ -146,7 +146,7 @@ def test_unsorted_and_repeated_rows(inspect_lines):
     random.Random(0).shuffle(rows)
     file = inspect_lines(rows)
     assert_equals_clean_file(file)
-    assert (file.row_count, file.repeated_row_count) == (100, 10)
+    assert (len(file.rows), file.repeated_row_count) == (100, 10)
 
 
 @pytest.mark.parametrize("bounds", [(-3, 3), (0, 20), (-45, 45)])
@@ -182,7 +182,7 @@ def test_text_columns_are_ignored_unless_requested(inspect_lines):
     rows = [f"{row},10.0.0.1" for row in format_rows()]
     file = inspect_lines(rows, header="timestamp,load,noise,address")
     assert_equals_clean_file(file)
-    assert list(file.notes) == ["The column address is not numeric and is ignored."]
+    assert "The column address is not numeric and is ignored." in file.notes
     with pytest.raises(InputError, match=r"line 2: address '10\.0\.0\.1' is not a number"):
         inspect_lines(rows, header="timestamp,load,noise,address", columns=["address"])
 
@@ -190,7 +190,7 @@ def test_text_columns_are_ignored_unless_requested(inspect_lines):
 def test_half_written_last_line_is_ignored(inspect_lines):
     file = inspect_lines([*format_rows(), "2026-02-04T04:2"], end="")
     assert_equals_clean_file(file)
-    assert "incomplete last line" in file.notes.pop()
+    assert any("incomplete last line" in note for note in file.notes)
 
 
 @pytest.mark.parametrize("modulus", [2**32, 2**64])

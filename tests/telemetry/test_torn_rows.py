@@ -1,12 +1,12 @@
 """A power loss cuts a row, and the collector appends its header at the next boot."""
 
-from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import read_telemetry
+from sparsefed.telemetry.row_parser import RowParser
 
 TIMES = [datetime(2027, 1, 19, tzinfo=UTC) + timedelta(minutes=5 * row) for row in range(30)]
 
@@ -23,16 +23,14 @@ TIMES = [datetime(2027, 1, 19, tzinfo=UTC) + timedelta(minutes=5 * row) for row 
         ("load,timestamp", "{1}.0,{0:%F %T}"),
     ],
 )
-def test_torn_row_before_a_header_moves_no_column(tmp_path, header, template, torn_row):
+def test_torn_row_before_a_header_moves_no_column(header, template, torn_row):
     lines = [template.format(time, row % 7) + "\n" for row, time in enumerate(TIMES)]
-    path = tmp_path / "telemetry.csv"
     for length in range(len(lines[torn_row])):
         parts = "".join(lines[:torn_row]) + lines[torn_row][:length], "".join(lines[torn_row + 1 :])
-        path.write_text("".join(f"{header}\n{part}" for part in parts))
-        with closing(TelemetryFollower(path, ["load"])) as follower:
-            telemetry = follower.start()
-        assert telemetry.end_time == TIMES[-1].timestamp()
-        assert telemetry.values[-10:, 0].tolist() == [row % 7 for row in range(20, 30)]
+        parser = RowParser(["load"], ReadOptions())
+        rows = parser.add_lines(1, "".join(f"{header}\n{part}" for part in parts).splitlines())
+        assert rows["time"][-1] == TIMES[-1].timestamp()
+        assert rows["values"][-10:, 0].tolist() == [row % 7 for row in range(20, 30)]
 
 
 @pytest.mark.parametrize("name", ["clients", "5ghz_load", "2.4 GHz", "wlan0"])

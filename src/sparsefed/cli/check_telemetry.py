@@ -8,9 +8,9 @@ from typing import Any
 import numpy as np
 
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options, split_names
+from sparsefed.telemetry.importer import ImportedFile
 from sparsefed.telemetry.measurements import format_timestamp
 from sparsefed.telemetry.reader import inspect_telemetry
-from sparsefed.telemetry.resampling import TelemetryFile
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,7 +32,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _summarize_file(file: TelemetryFile) -> dict[str, Any]:
+def _summarize_file(file: ImportedFile) -> dict[str, Any]:
     assert file.header is not None
     telemetry = file.telemetry
     means, missing_counts = {}, {}
@@ -43,7 +43,7 @@ def _summarize_file(file: TelemetryFile) -> dict[str, Any]:
         means[name] = float(f"{observed.mean(dtype=np.float64):.8g}") if len(observed) else None
         missing_counts[name] = len(column) - len(observed)
     return {
-        "row_count": file.row_count,
+        "row_count": len(file.rows),
         "interval_seconds": telemetry.interval_seconds,
         "first_timestamp": format_timestamp(telemetry.start_time),
         "last_timestamp": format_timestamp(telemetry.end_time),

@@ -51,7 +51,14 @@ def add_read_arguments(parser: argparse.ArgumentParser) -> None:
         type=split_names,
         default=(),
         metavar="NAME,...",
-        help="columns to read unchanged although they resemble counters",
+        help="columns to read unchanged although they resemble counters or are negative",
+    )
+    group.add_argument(
+        "--negated-columns",
+        type=split_names,
+        default=(),
+        metavar="NAME,...",
+        help="columns to read with the opposite sign, such as sent traffic that is negative",
     )
     group.add_argument(
         "--row-filter",

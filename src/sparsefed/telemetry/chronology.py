@@ -86,7 +86,7 @@ def find_misdated_rows(
         step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
         is_uneven = gap_share < min(step_share, _MINIMUM_REGULAR_SHARE)
         # Opposite phases give even gaps, as two pollers that take turns do at half the interval.
-        is_known = not interval and np.isclose(typical_step, known_interval or 0, _JITTER_SHARE)
+        is_known = np.isclose(typical_step, interval or known_interval or 0, _JITTER_SHARE)
         if (is_uneven or is_known) and is_confirmed(times, typical_step):
             typical_gap = max(typical_gap, typical_step)
         if has_interval and steps.min() < -(interval or typical_gap) / 2:
@@ -97,6 +97,20 @@ def find_misdated_rows(
     periods = np.searchsorted(period_starts, times, side="right")
     is_misdated |= periods != periods[-1]
     return is_misdated
+
+
+def find_written_interval(times: _Times) -> tuple[float, float] | None:
+    """Return the usual step of `times` as written and as sorted, if sorting shortens it.
+
+    That is the case for pollers that take turns, and equally after a backward clock step.
+    """
+    steps, gaps = np.diff(times), np.diff(np.sort(times))
+    if (steps >= 0).all() or not (gaps > 0).any():
+        return None
+    step, gap = compute_median(steps), compute_median(gaps[gaps > 0])
+    is_regular = np.isclose(steps, step, _JITTER_SHARE).mean() >= _MINIMUM_REGULAR_SHARE
+    is_even = np.isclose(gaps[gaps > 0], gap, _JITTER_SHARE).mean() >= _MINIMUM_REGULAR_SHARE
+    return (step, gap) if is_regular and is_even and step > 1.5 * gap else None
 
 
 def find_clock_steps(times: _Times, is_removed: NDArray[np.bool_]) -> NDArray[np.intp]:

@@ -5,11 +5,19 @@ import re
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.tables import is_listed
+
 _COUNTER_NAME = re.compile(
     r"bytes|octets|packets|total|counter|cumulative|(?:^|_)(?:rx|tx|in|out|sent|received)$"
 )
+_RATE_NAME = re.compile(r"(?:^|_)(?:per|rate|sec|s|[kmg]?bps|[kmg]?bits?)(?:_|$)")
 _MINIMUM_CHANGE_COUNT = 24
-_MINIMUM_RISING_SHARE = 0.9
+_MINIMUM_NAMED_CHANGE_COUNT = 3
+_MAXIMUM_FALLING_SHARE = 0.2  # A sum of the clients' counters falls whenever one leaves.
+_MAXIMUM_NAMED_FALLING_SHARE = 0.25
+_GAP_TOLERANCE = 0.05
+_GAP_DEVIATION_FACTOR = 6
 _MAXIMUM_WRAP_FACTOR = 1.25
 _MAXIMUM_REVISION_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
@@ -21,16 +29,40 @@ _Floats = NDArray[np.float64]
 _Rows = NDArray[np.intp]
 
 
-def resembles_counter(values: _Floats) -> bool:
-    """Return whether nearly every change of `values` is an increase, or they often wrap."""
+def has_counter_name(name: str) -> bool:
+    return bool(_COUNTER_NAME.search(name)) and not _RATE_NAME.search(name)
+
+
+def resembles_counter(values: _Floats, name: str = "") -> bool:
+    """Return whether most changes of `values` are increases, or they often wrap.
+
+    A column that is named like a counter needs only a few increases.
+    """
     changes = np.diff(values)
-    if (change_count := np.count_nonzero(changes)) < _MINIMUM_CHANGE_COUNT:
+    change_count, fall_count = np.count_nonzero(changes), np.count_nonzero(changes < 0)
+    further_count = change_count - _MINIMUM_NAMED_CHANGE_COUNT
+    if has_counter_name(name) and fall_count <= _MAXIMUM_NAMED_FALLING_SHARE * further_count:
+        return True
+    if change_count < _MINIMUM_CHANGE_COUNT:
         return False
     # A 32-bit counter that wraps every few rows is spread evenly over its range.
     values = values + 2**31 * _is_signed(values)
     spans_range = 0 <= values.min() < 0.1 * 2**32 and 0.9 * 2**32 < values.max() < 2**32
     fills_range = spans_range and 0.35 < np.mean(values < 2**31) < 0.65
-    return bool(fills_range or np.sum(changes > 0) >= _MINIMUM_RISING_SHARE * change_count)
+    return bool(fills_range or fall_count <= _MAXIMUM_FALLING_SHARE * change_count)
+
+
+def describe_undeclared_counter(name: str, values: _Floats, options: ReadOptions) -> str | None:
+    """Return a message if the column `name` counts traffic, and `options` do not classify it."""
+    values = values[~np.isnan(values)]
+    if is_listed(name, (*options.counter_columns, *options.gauge_columns)):
+        return None
+    if not (resembles_counter(values, name) and counts_traffic(name, values)):
+        return None
+    return (
+        f"{name} resembles a cumulative counter; list it in counter_columns if it is one, or else "
+        "in gauge_columns"
+    )
 
 
 def counts_traffic(name: str, values: _Floats) -> bool:
@@ -52,8 +84,8 @@ def compute_increases(
 ) -> _Floats:
     """Return the increase between each two consecutive samples, or NaN at a reset or bad poll.
 
-    A decrease is a wrap at 32 or 64 bits only if neighboring samples reach the rate that it
-    implies. In doubt it is a reset: a missing value does less harm than an invented surge.
+    A decrease is a wrap at 32 or 64 bits only if the rate that it implies is within the range of
+    the neighboring samples. In doubt it is a reset: a missing value is better than a false one.
     No wrap ends at a sample with `is_restart`, where another counter was reset.
     """
     is_failed = np.equal.outer(_LIMITS, counter).any(axis=0)
@@ -68,6 +100,8 @@ def compute_increases(
     highest_rates = np.where(highest_rates < 0, rates.max(axis=1), highest_rates)
     wrapped = increases[rows] + (2.0**64 if (counter >= 2**32).any() else 2.0**32)
     has_wrapped = (wrapped >= 0) & (wrapped <= _MAXIMUM_WRAP_FACTOR * highest_rates * seconds[rows])
+    lowest_rates = rates.min(axis=1, where=rates >= 0, initial=np.inf)
+    has_wrapped &= _MAXIMUM_WRAP_FACTOR * wrapped >= lowest_rates * seconds[rows]
     if is_restart is not None:
         has_wrapped &= ~is_restart[rows + 1]
     increases[rows] = np.where(has_wrapped, wrapped, np.nan)
@@ -80,6 +114,21 @@ def compute_increases(
     is_failed |= (counter <= 0) & np.isin(runs, runs[rows[is_near_wrap] + 1])
     increases[is_failed[:-1] | is_failed[1:]] = np.nan
     return increases
+
+
+def find_shortened_gaps(times: _Floats, interval: float) -> _Rows:
+    """Return the gaps between `times` that are shorter than `interval` and than jitter explains.
+
+    Such a gap is an early sample or a backward clock step, so its true duration is unknown.
+    """
+    gaps = np.diff(times)
+    rows = 1 + np.flatnonzero(gaps[1:] < (1 - _GAP_TOLERANCE) * np.minimum(gaps[:-1], interval))
+    offsets = np.arange(-_NEIGHBOR_COUNT, _NEIGHBOR_COUNT + 1)
+    neighbors = gaps.take(rows[:, None] + offsets, mode="wrap")
+    medians = np.sort(neighbors)[:, _NEIGHBOR_COUNT]
+    deviations = np.sort(np.abs(neighbors - medians[:, None]))[:, _NEIGHBOR_COUNT]
+    tolerances = np.maximum(_GAP_TOLERANCE * medians, _GAP_DEVIATION_FACTOR * deviations)
+    return rows.compress(gaps[rows] < medians - tolerances)
 
 
 def find_doubled_increases(times: _Floats, increases: _Floats, repeated_times: _Floats) -> _Rows:

@@ -1,22 +1,23 @@
-"""Parses the fields of a date, and infers their order from the rows of a file."""
+"""Parses the fields of a date, and finds their order if a file's rows allow only one."""
 
 import re
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from datetime import date
+from datetime import date, timedelta
 from functools import lru_cache
-from itertools import pairwise
 from typing import get_args
 
 from sparsefed.telemetry.faults import AmbiguityError
 from sparsefed.telemetry.read_options import DateOrder
-from sparsefed.units import SECONDS_PER_DAY
+from sparsefed.units import HOURS_PER_DAY
 
+WrittenDate = tuple[tuple[str, ...], int | None]
+"""The fields of a row's date, and its hour if it has a time of day."""
+_Reading = list[tuple[date, int | None]]
+
+_MAXIMUM_MIDNIGHT_GAP_HOURS = 4
+_MAXIMUM_CORRUPT_ROW_COUNT = 1
 _MAXIMUM_CORRUPT_SHARE = 0.25
-_CONFIRMING_ROW_COUNT = 3
-_MAXIMUM_KNOWN_DISTANCE_DAYS = 90  # Exchanging day and year moves a date by at least 364 days.
-_KNOWN_DISTANCE_RATIO = 4
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 
@@ -41,175 +42,77 @@ def parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
         raise ValueError("the order of day and month is unknown without date_order")
     if not (month.isdecimal() or month[:3] in _MONTHS):
         raise ValueError(f"unknown month {month!r}")
+    if len(year) == 1:
+        raise ValueError("the year has one digit")
     month_number = int(month) if month.isdecimal() else _MONTHS.index(month[:3]) + 1
     return date(int(year) + 2000 * (len(year) <= 2), month_number, int(day))
 
 
-def _parse_valid_dates(
-    dates: set[tuple[str, ...]], order: DateOrder
-) -> dict[tuple[str, ...], date]:
-    days = {}
-    for fields in dates:
-        with suppress(ValueError, OverflowError):
-            days[fields] = parse_date(fields, order)
-    return days
+def infer_date_orders(written_dates: Sequence[WrittenDate], example: str) -> list[DateOrder]:
+    """Return the orders that fit `written_dates` best, or raise `AmbiguityError` if they differ.
 
-
-def _count_consecutive_days(days: Iterable[date]) -> int:
-    ordinals = {day.toordinal() for day in days}
-    return sum(ordinal + 1 in ordinals for ordinal in ordinals)
-
-
-def _are_sorted(row_dates: list[tuple[str, ...]], days: dict[tuple[str, ...], date]) -> bool:
-    """Return whether the `row_dates` that are in `days` only ascend or only descend."""
-    row_days = [days[fields] for fields in row_dates if fields in days]
-    return sorted(row_days) in (row_days, row_days[::-1])
-
-
-def _list_day_steps(
-    row_dates: list[tuple[str, ...]], days: dict[tuple[str, ...], date]
-) -> list[int]:
-    """Return the distance in days at each change of the date."""
-    row_days = (days[fields] for fields in row_dates if fields in days)
-    return [abs((day - previous).days) for previous, day in pairwise(row_days) if day != previous]
-
-
-def _find_doubtful_dates(row_dates: list[tuple[str, ...]]) -> set[tuple[str, ...]]:
-    """Return the dates that exclude one order of day and month, but may just as well be corrupt."""
-    dates, doubtful_dates = set(row_dates), set()
-    readings = _parse_valid_dates(dates, "day_first"), _parse_valid_dates(dates, "month_first")
-    for days, other_days in (readings, readings[::-1]):
-        is_sorted = _are_sorted(row_dates, days)
-        if is_sorted and len(days) == len(dates) and not _are_sorted(row_dates, other_days):
-            continue
-        exclusive_dates = days.keys() - other_days.keys()
-        row_count = sum(fields in exclusive_dates for fields in row_dates)
-        is_confirmed = row_count + is_sorted >= _CONFIRMING_ROW_COUNT
-        # Only the first or the last day of a file can really have so few rows.
-        ignored_dates = set() if is_confirmed else exclusive_dates - {row_dates[0], row_dates[-1]}
-        count = _count_consecutive_days(days[fields] for fields in days.keys() - ignored_dates)
-        is_supported = count + is_confirmed > _count_consecutive_days(other_days.values())
-        if not is_supported and row_count <= _MAXIMUM_CORRUPT_SHARE * len(row_dates):
-            doubtful_dates |= exclusive_dates
-    return doubtful_dates
-
-
-def _list_plausible_orders(
-    best_order: DateOrder,
-    readings: dict[DateOrder, dict[tuple[str, ...], date]],
-    row_dates: list[tuple[str, ...]],
-    has_times_of_day: bool,
-) -> list[DateOrder]:
-    """Return `best_order`, and each order that explains the rows as well.
-
-    With day and month swapped, dates about a month apart are consecutive by chance.
+    The evidence is, by priority: rows that continue through midnight, dates that another order
+    cannot read, and dates that another order puts whole years apart. The result is empty if no
+    order fits, and has several orders if they give the same dates.
     """
-    days = readings[best_order]
-    is_sorted, steps = _are_sorted(row_dates, days), _list_day_steps(row_dates, days)
-    months = Counter(days[fields].replace(day=1) for fields in row_dates if fields in days)
-    is_one_month = max(months.values()) >= (1 - _MAXIMUM_CORRUPT_SHARE) * months.total()
-
-    def is_plausible(order: DateOrder) -> bool:
-        if len(other_days := readings[order]) < len(days):
-            return False
-        is_swap = "year_first" not in (order, best_order)
-        if not _are_sorted(row_dates, other_days):
-            return is_swap and not (is_sorted or has_times_of_day)
-        if 2 * max(_list_day_steps(row_dates, other_days), default=0) < max(steps, default=0):
-            return True
-        if is_swap:
-            return not (has_times_of_day and is_one_month)
-        if len(days) == len(months) == 2:
-            return True  # The date of an unset clock can share its day with the true date.
-        return not is_sorted and 2 * steps.count(1) < len(steps)
-
-    return [order for order in readings if order == best_order or is_plausible(order)]
-
-
-def _have_one_digit_days(
-    cells: Sequence[str], split_date: Callable[[str], tuple[str, ...]]
-) -> bool:
-    """Return whether many dates end with a field of one digit, which is a year in no format."""
-    # A date without a time of day may be truncated.
-    dates = list(filter(needs_date_order, (split_date(cell) for cell in cells if ":" in cell)))
-    count = sum(len(fields[2]) == 1 for fields in dates)
-    has_years = all(len(fields[0]) == 2 for fields in dates)
-    return has_years and count > _MAXIMUM_CORRUPT_SHARE * len(cells)
-
-
-def _select_year_position(
-    orders: list[DateOrder],
-    readings: dict[DateOrder, dict[tuple[str, ...], date]],
-    known_time: float,
-) -> list[DateOrder]:
-    """Return the `orders` whose year position gives by far the nearest date to `known_time`."""
-    known_ordinal = date(1970, 1, 1).toordinal() + known_time / SECONDS_PER_DAY
-    distances = [
-        (abs(day.toordinal() - known_ordinal), order == "year_first")
-        for order in orders
-        for day in readings[order].values()
-    ]
-    # In the wrong order, the date of an unset clock can be near by chance.
-    limit = min(_MAXIMUM_KNOWN_DISTANCE_DAYS, _KNOWN_DISTANCE_RATIO * max(min(distances)[0], 1))
-    positions = {is_year_first for distance, is_year_first in distances if distance <= limit}
-    return [order for order in orders if (order == "year_first") in positions] or orders
-
-
-def infer_date_orders(
-    cells: Sequence[str],
-    split_date: Callable[[str], tuple[str, ...]],
-    has_earlier_rows: bool,
-    known_time: float,
-) -> list[DateOrder]:
-    """Return the order with more consecutive days, or else more valid dates or fewer years.
-
-    In a tie, `known_time`, the time of an earlier row, can show which field is the year. The
-    result has two orders if they give the same dates, and none if `cells` need or fit none.
-    """
-    if not any(needs_date_order(split_date(cell)) for cell in cells[:3]):
+    rows = [row for row in written_dates if needs_date_order(row[0])]
+    readings = {order: _parse_valid_dates(rows, order) for order in get_args(DateOrder)}
+    if re.match(r"\d+\.\s?\d+\.", example) or all(fields[1].isalpha() for fields, _ in rows):
+        del readings["month_first"]  # No locale writes month.day.year.
+    if not (readings := {order: days for order, days in readings.items() if days}):
         return []
-    timed_cells = [cell for cell in cells if ":" in cell]
-    # Among dates with a time of day, one without may be truncated.
-    complete_cells = timed_cells if 2 * len(timed_cells) >= len(cells) else cells
-    row_dates = list(filter(needs_date_order, map(split_date, complete_cells)))
-    if not has_earlier_rows and _have_one_digit_days(cells, split_date):
-        return ["year_first"]
-    dates = set(row_dates) - _find_doubtful_dates(row_dates)
-    readings = {order: _parse_valid_dates(dates, order) for order in get_args(DateOrder)}
-    readings["year_first"] = {
-        fields: day
-        for fields, day in readings["year_first"].items()
-        if len(fields[0]) == 2  # No format writes a year with one digit.
-    }
-    if all(fields[1].isalpha() for fields in row_dates):
-        readings["month_first"] = {}
-    scores = {}
-    for order, reading in readings.items():
-        days = set(reading.values())
-        scores[order] = _count_consecutive_days(days), len(days), -len({day.year for day in days})
-    # With day and month swapped, dates a month apart are consecutive, but others are invalid.
-    valid_count = max(scores["day_first"][1], scores["month_first"][1])
-    scores = {
-        order: score
-        for order, score in scores.items()
-        if order == "year_first" or score[1] == valid_count
-    }
-    best_score = max(scores.values())
-    orders: list[DateOrder] = [order for order, score in scores.items() if score == best_score]
-    if best_score[1] == 0:
-        return []  # Each of these cells is reported as invalid.
-    if len(orders) == 1:
-        has_times_of_day = len(set(cells)) > len(set(map(split_date, cells)))
-        orders = _list_plausible_orders(orders[0], readings, row_dates, has_times_of_day)
-    if "day_first" in orders and re.match(r"\d+\.\s?\d+\.", cells[0]):
-        # No locale writes month.day.year.
-        orders = [order for order in orders if order != "month_first"]
-    orders = _select_year_position(orders, readings, known_time)
-    is_day_the_year = readings["day_first"] == readings["year_first"]
-    if len(orders) == 1 or (is_day_the_year and "month_first" not in orders):
+    midnight_counts = {order: _count_midnights(days) for order, days in readings.items()}
+    orders = [each for each in readings if midnight_counts[each] == max(midnight_counts.values())]
+    corrupt_count = min(_MAXIMUM_CORRUPT_ROW_COUNT, _MAXIMUM_CORRUPT_SHARE * len(rows))
+    minimum_count = max(len(readings[order]) for order in orders) - corrupt_count
+    orders = [order for order in orders if len(readings[order]) >= minimum_count]
+    if "year_first" in orders:
+        orders = _exclude_anniversaries(orders, readings)
+    if all(readings[order] == readings[orders[0]] for order in orders):
         return orders
     subject = "day, month and year" if "year_first" in orders else "day and month"
     raise AmbiguityError(
-        f"the order of {subject} in {cells[0]!r} is ambiguous; "
+        f"the order of {subject} in {example!r} is ambiguous; "
         f"set date_order to {' or '.join(orders)}"
     )
+
+
+def _parse_valid_dates(rows: Sequence[WrittenDate], order: DateOrder) -> _Reading:
+    days = []
+    for fields, hour in rows:
+        if order != "year_first" or len(fields[2]) <= 2:
+            with suppress(ValueError, OverflowError):
+                days.append((parse_date(fields, order), hour))
+    return days
+
+
+def _count_midnights(reading: _Reading) -> int:
+    """Count the days that have rows shortly before their end, and shortly after it."""
+    first_hours: dict[date, int] = {}
+    last_hours: dict[date, int] = {}
+    for day, hour in sorted({(day, hour) for day, hour in reading if hour is not None}):
+        first_hours.setdefault(day, hour)
+        last_hours[day] = hour
+    return sum(
+        HOURS_PER_DAY - last_hours.get(day - timedelta(days=1), 0) + hour
+        <= _MAXIMUM_MIDNIGHT_GAP_HOURS
+        for day, hour in first_hours.items()
+    )
+
+
+def _exclude_anniversaries(
+    orders: list[DateOrder], readings: dict[DateOrder, _Reading]
+) -> list[DateOrder]:
+    """With day and year exchanged, the days of one month become one day of several years."""
+    dates = {order: {day for day, _ in readings[order]} for order in orders}
+    if all(len({(day.month, day.day) for day in days}) == len(days) for days in dates.values()):
+        return orders
+    sorted_orders = [order for order in orders if _is_sorted(readings[order])] or orders
+    return [
+        order for order in sorted_orders if (max(dates[order]) - min(dates[order])).days < 365
+    ] or orders
+
+
+def _is_sorted(reading: _Reading) -> bool:
+    days = [day for day, _ in reading]
+    return sorted(days) in (days, days[::-1])

@@ -32,6 +32,8 @@ class ReadOptions:
     """Conditions `COLUMN=VALUE` that select one series of a file that has several."""
     state_columns: tuple[str, ...] = ()
     """Columns that describe one series, although their values seem to separate several."""
+    negated_columns: tuple[str, ...] = ()
+    """Columns whose sign is inverted, because the file has sent traffic as negative numbers."""
 
     def __post_init__(self) -> None:
         if self.interval_seconds is not None and not 1e-3 <= self.interval_seconds <= 1e9:

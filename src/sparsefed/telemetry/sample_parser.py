@@ -259,8 +259,7 @@ class SampleParser:
         samples = np.ones(len(line_numbers), [*scalars, *flags, *vectors])
         samples["line_number"] = np.fromiter(line_numbers, np.int64)
         samples["file_index"] = self.file_index
-        known_time = self.batches[-1]["time"][-1] if self.batches else self.known_time
-        samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers, known_time)
+        samples["time"] = self.timestamps.parse_cells(time_cells, line_numbers)
         samples["values"] = self._numbers.parse_columns(columns, line_numbers)
         samples["labels"] = self.labels.encode_cells(cells)
         return samples.compress(~np.isnan(samples["time"]))

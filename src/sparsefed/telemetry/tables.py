@@ -37,6 +37,11 @@ def find_column(columns: Sequence[str], name: str) -> int | None:
     return indices[0] if indices else None
 
 
+def is_listed(column: str, names: Sequence[str]) -> bool:
+    """Return whether one of `names` is a spelling of the normalized name `column`."""
+    return any(find_column([column], name) is not None for name in names)
+
+
 def split_lines(text: str) -> list[str]:
     """Split `text` at line feeds. No-break spaces, from pasted cells, become spaces."""
     return text.replace("\N{NO-BREAK SPACE}", " ").removesuffix("\n").split("\n") if text else []
@@ -121,6 +126,10 @@ class Header:
         # If the file marks its headers like this, a list of single words needs only one name.
         is_list = self.is_commented and any(cells[1:]) and " " not in "".join(cells)[2:]
         return len(names & set(map(normalize_name, self.cells)) - {""}) < (1 if is_list else 2)
+
+    def has_all_cells(self, line: str) -> bool:
+        rows = csv.reader([line[:MAXIMUM_LINE_LENGTH]], delimiter=self.delimiter)
+        return len(next(rows, [])) == len(self.columns)
 
     def _resembles_row(self, line: str) -> bool:
         has_all_cells = line.count(self.delimiter) == len(self.columns) - 1

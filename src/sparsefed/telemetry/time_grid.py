@@ -1,13 +1,21 @@
 """Fits a regular grid to sorted, distinct timestamps, in whole ms, with gaps and jitter."""
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
+
+from sparsefed.units import SECONDS_PER_DAY
+
+MINIMUM_DAILY_SECONDS = 0.9 * SECONDS_PER_DAY
+"""What recurs at most this often follows the calendar, and is no series of its own."""
 
 _ROUND_SECONDS = (3600.0, 60.0, 10.0, 1.0, 0.1)
 _INTERVAL_TOLERANCE = 0.02
 _MINIMUM_REGULARITY_SAMPLE = 50
 _CONFIRMING_GAP_COUNT = 12
 _GAP_TOLERANCE = 0.25  # In intervals.
+_STEADY_WINDOW_RATIO = 1.3
+_DISTINCT_PERIOD_RATIO = 20
 _STEADY_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.05, 1.15
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
 
@@ -37,6 +45,37 @@ def estimate_interval(times: _Times) -> float:
 def is_confirmed(times: _Times, interval: float) -> bool:
     """Return whether enough gaps have `interval` to rule out a reboot or a step of the clock."""
     return bool(np.sum(np.abs(np.diff(times) - interval) <= interval / 2) >= _CONFIRMING_GAP_COUNT)
+
+
+def find_other_interval(times: _Times, interval: float) -> tuple[int, float] | None:
+    """Return where `times` first keep another interval than `interval`, and that interval."""
+    gaps = np.diff(times)
+    is_other = np.abs(np.log(gaps / interval)) > np.log(_CHANGED_INTERVAL_RATIO) / 2
+    if np.count_nonzero(is_other) < _CONFIRMING_GAP_COUNT:
+        return None
+    windows = sliding_window_view(gaps, _CONFIRMING_GAP_COUNT)
+    # Missing rows seldom give so many similar gaps in succession.
+    is_steady = windows.max(axis=1) <= _STEADY_WINDOW_RATIO * windows.min(axis=1)
+    is_steady &= sliding_window_view(is_other, _CONFIRMING_GAP_COUNT).all(axis=1)
+    is_steady &= (windows.min(axis=1) > interval) | (windows.max(axis=1) < interval)
+    if not is_steady.any():
+        return None
+    first = int(is_steady.argmax())
+    return first, estimate_interval(times[first : first + _CONFIRMING_GAP_COUNT + 1])
+
+
+def find_group_period(times: _Times, interval: float) -> float | None:
+    """Return the period of `times` if they come in regular groups, as rows of several series do."""
+    starts = times[np.diff(times, prepend=-np.inf) > 1.5 * interval]
+    if len(starts) < 3 or len(times) < 1.25 * len(starts):
+        return None
+    periods = np.diff(starts)
+    period = compute_median(periods)
+    count = np.sum(np.abs(periods - period) <= max(interval / 2, 0.05 * period))
+    # With a short period, a few missing rows of one series form such groups by chance.
+    minimum_count = 2 if period >= _DISTINCT_PERIOD_RATIO * interval else _CONFIRMING_GAP_COUNT
+    is_daily = period >= MINIMUM_DAILY_SECONDS  # A logger that runs during office hours.
+    return period if count >= max(minimum_count, 0.6 * len(periods)) and not is_daily else None
 
 
 def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int]]:

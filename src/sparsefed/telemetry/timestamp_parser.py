@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
 from itertools import islice
@@ -53,17 +54,18 @@ class TimestampParser:
         self._time_zone, self._diagnostics = load_time_zone(options.time_zone), diagnostics
         self._is_date_order_final = options.date_order is not None
         self._has_ranges: bool | None = None
-        self._has_text_times = self._has_earlier_rows = False
+        self._has_text_times = False
         self.has_local_times = False
         """Whether a timestamp had no offset, so that `ReadOptions.time_zone` applied."""
 
-    def parse_cells(
-        self, cells: Sequence[str], line_numbers: Sequence[int], known_time: float
-    ) -> NDArray[np.float64]:
-        """Return Unix times, with NaN for reported, invalid cells.
+    def add_settled_formats(self, options: ReadOptions) -> ReadOptions:
+        """Return `options` with the date order and the numeric format that the cells decided."""
+        date_order = self._date_order if self._is_date_order_final else None
+        numeric_format = None if self._numeric_format == UNIX_TIME else self._numeric_format
+        return replace(options, date_order=date_order, timestamp_format=numeric_format)
 
-        `known_time` is the time of a row before `cells`, or negative infinity.
-        """
+    def parse_cells(self, cells: Sequence[str], line_numbers: Sequence[int]) -> NDArray[np.float64]:
+        """Return Unix times, with NaN for reported, invalid cells."""
         if self._has_ranges is None:
             self._has_ranges = _are_ranges(cells)
         if self._has_ranges:
@@ -77,8 +79,7 @@ class TimestampParser:
                 return times.round(3)
 
         if not self._is_date_order_final:
-            self._infer_date_order(cells, known_time)
-        self._has_earlier_rows = True
+            self._infer_date_order(cells)
         times = np.full(len(cells), np.nan)
         for row, cell in enumerate(cells):
             try:
@@ -96,8 +97,11 @@ class TimestampParser:
                 )
         return times.round(3)
 
-    def _infer_date_order(self, cells: Sequence[str], known_time: float) -> None:
-        if orders := infer_date_orders(cells, _split_date, self._has_earlier_rows, known_time):
+    def _infer_date_order(self, cells: Sequence[str]) -> None:
+        if not any(needs_date_order(_split_date(cell)) for cell in cells[:3]):
+            return
+        written_dates = [(_split_date(cell), _find_hour(cell)) for cell in cells]
+        if orders := infer_date_orders(written_dates, cells[0]):
             self._date_order, self._is_date_order_final = orders[0], len(orders) == 1
         if self._is_date_order_final:
             self._diagnostics.notes.add(f"Dates are read as {self._date_order} (date_order).")
@@ -179,14 +183,22 @@ def _parse_spelled_timestamp(cell: str, date_order: DateOrder | None) -> datetim
     match = _TIME.search(cell)
     if match is None:
         return midnight
-    hour = int(match["hour"])
-    if match["meridiem"]:
-        hour = hour % 12 + 12 * (match["meridiem"].lower() == "p")
+    hour = _parse_hour(match)
     minute, second = int(match["minute"]), float((match["second"] or "0").replace(",", "."))
     elapsed = timedelta(hours=hour, minutes=minute, seconds=second)
     if elapsed > timedelta(days=1) or minute > 59 or second >= 61:  # 24:00 and leap seconds exist.
         raise ValueError("time of day out of range")
     return (midnight + elapsed).replace(tzinfo=_parse_offset(match))
+
+
+def _find_hour(cell: str) -> int | None:
+    match = _TIME.search(cell[:_MAXIMUM_CELL_LENGTH])
+    return _parse_hour(match) if match else None
+
+
+def _parse_hour(match: re.Match[str]) -> int:
+    hour = int(match["hour"])
+    return hour % 12 + 12 * (match["meridiem"].lower() == "p") if match["meridiem"] else hour
 
 
 def _parse_offset(match: re.Match[str]) -> tzinfo | None:
