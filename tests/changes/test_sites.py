@@ -11,11 +11,12 @@ import pytest
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.selection import advance_due_time
 from sparsefed.coordinator.gateway.sites import find_site_exclusion
 from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.records import Clock, Control, DeviceRecord, Head
+from sparsefed.coordinator.state.records import Clock, Control, Head
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -167,7 +168,7 @@ def list_contacts(parameter_count, daily_bytes, site, rank, day_count):
     counts = {128: 4000, 256: 0, 512: 0}
     control = Control(settings, counts, create_plan(manifest, settings, counts), 0.0)
     view = ClusterView(Head(), control, Clock(0), {}, 0.0, sites={"site": site}).select_site("site")
-    record, time, contacts = DeviceRecord("ap", "site", 128, rank), 0.0, []
+    record, time, contacts = DeviceRecord(Enrollment("ap", "site", 128, rank)), 0.0, []
     while time < day_count * 86_400:
         context = RequestContext(manifest, view, time)
         contacts.append(not find_site_exclusion(context, record))

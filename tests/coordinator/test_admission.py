@@ -300,4 +300,4 @@ async def test_concurrent_copies_of_a_check_in_are_separate_repeats(harness):
 
     await asyncio.gather(*(device.request() for _ in range(4)))
 
-    assert (await harness.read_record(device)).ledger.transfer.repeat_count == 3
+    assert (await harness.read_record(device)).progress.transfer.repeat_count == 3

@@ -400,7 +400,7 @@ async def test_gateway_with_a_wrong_clock_schedules_nothing(harness, error_days)
     await harness.context.metadata.transact({}, {CLOCK_KEY: encode_value(clock)})
     with pytest.raises(RetryLaterError, match="not confirmed this node's time"):
         await device.check_in()
-    assert (await harness.read_record(device)).due_time is None
+    assert (await harness.read_record(device)).progress.due_time is None
 
 
 @pytest.mark.parametrize("error_days", [-FIRST_DAY, -0.3, 0.6, 2])

@@ -61,13 +61,15 @@ async def find_highest_score(directory, parameter_count, tier, fleet_telemetry):
     forecasters = [Forecaster(manifest, lambda rows=rows: rows) for rows in fleet_telemetry]
     residuals = np.zeros((DEVICE_COUNT, len(devices[0].lattice)), np.int32)
     records = []
-    while len(records) < 12 * DEVICE_COUNT and not any(record.quarantine for record in records):
+    while len(records) < 12 * DEVICE_COUNT and not any(
+        record.progress.quarantine for record in records
+    ):
         for device, forecaster, residual in zip(devices, forecasters, residuals, strict=True):
             await contribute_update(device, forecaster, residual)
             records.append(await harness.read_record(device))
         await harness.advance_time()
     await harness.context.metadata.close()
-    return max(record.screening.score for record in records if record.screening)
+    return max(record.progress.screening.score for record in records if record.progress.screening)
 
 
 @pytest.mark.parametrize("tier", [128, 512])

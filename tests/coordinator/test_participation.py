@@ -44,7 +44,9 @@ class ScheduledFleet:
         """Let each device first check in in its own slot."""
         schedule = (await self.harness.read_view()).schedule
         for device in self.harness.devices:
-            slot = schedule.find_next_slot(128, (await self.harness.read_record(device)).rank, 0)
+            slot = schedule.find_next_slot(
+                128, (await self.harness.read_record(device)).enrollment.rank, 0
+            )
             self._check_in_times[device] = schedule.get_check_in_time(slot, 0)
 
     async def run_rounds(self, running_count, round_count, uploading_count=DEVICE_COUNT):

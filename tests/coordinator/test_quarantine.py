@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from sparsefed.compression.codec import encode_sparse
+from sparsefed.coordinator.devices.records import Screening
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.quarantine import PROBE_PERIOD_COUNT
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.publisher import Publisher
-from sparsefed.coordinator.state.records import Screening
 from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.operations.quality import Comparison, update_model_health
 from sparsefed.protocol.messages import Verdict, compute_digest
@@ -47,7 +47,10 @@ async def run_round(fleet, is_faulty=True):
 
 
 async def read_quarantines(fleet):
-    return [(await fleet.read_record(device)).quarantine is not None for device in fleet.devices]
+    return [
+        (await fleet.read_record(device)).progress.quarantine is not None
+        for device in fleet.devices
+    ]
 
 
 async def run_until_quarantine(fleet):

@@ -1,13 +1,11 @@
 """What a discarded data directory reveals."""
 
-import asyncio
-
 import pytest
 
 from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY
 from sparsefed.storage.sqlite_store import SqliteStore
-from tests.support.etcd import connect_etcd, create_local_cluster, read_value, write_value
+from tests.support.etcd import connect_etcd, create_local_cluster, write_value
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
@@ -59,10 +57,11 @@ async def test_plain_token_of_an_earlier_release_is_encrypted(tmp_path):
 async def test_no_file_holds_the_token_after_an_upgrade(tmp_path):
     with create_local_cluster(tmp_path) as cluster:
         token = cluster.config.load_operator_token().encode()
-        async with connect_etcd(cluster) as client, asyncio.timeout(60):
+        async with connect_etcd(cluster) as client:
             await write_value(client, OPERATOR_TOKEN_KEY, token)  # Unencrypted, as by 0.3.0.
-            while token in await read_value(client, OPERATOR_TOKEN_KEY):
-                await asyncio.sleep(0.05)
+        cluster.stop()
+        cluster.start()  # It encrypts the value.
+        cluster.wait_until_ready()
 
     paths = [path for node in cluster.nodes.values() for path in node.data_directory.rglob("*")]
     assert [path for path in paths if path.is_file() and token in path.read_bytes()] == []

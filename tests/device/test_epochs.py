@@ -136,7 +136,7 @@ def test_pending_update_is_applied_at_most_once(start_fleet, is_new_epoch, is_in
     fleet.run(1)
     backup = coordinator.copy_metadata()
     pending = upload_without_reply(device)
-    assert coordinator.read_record(0).receipt.sequence == pending.sequence
+    assert coordinator.read_record(0).progress.receipt.sequence == pending.sequence
     coordinator.restore_metadata(
         coordinator.copy_metadata() if is_in_backup else backup, is_new_epoch
     )
@@ -160,14 +160,17 @@ def test_device_never_returns_to_an_epoch_that_it_left(start_fleet):
         device.run_step()
     pending, version = device.agent.updates.pending, device.agent.model.version
     coordinator.restore_metadata(first_epoch, is_new_epoch=False)
-    receipt = coordinator.read_record(0).receipt
+    receipt = coordinator.read_record(0).progress.receipt
     fleet.run(2)
     device.reboot()
     fleet.run(2)
     assert (device.agent.updates.pending, device.agent.model.version) == (pending, version)
     assert isinstance(device.observer.failures[-1], IdentityError)
     record = coordinator.read_record(0)
-    assert (record.receipt, record.contact.reason) == (receipt, Reason.IDENTITY_MISMATCH)
+    assert (record.progress.receipt, record.progress.contact.reason) == (
+        receipt,
+        Reason.IDENTITY_MISMATCH,
+    )
 
     coordinator.restore_metadata(first_epoch)
     fleet.run(4)

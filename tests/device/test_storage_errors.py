@@ -211,7 +211,7 @@ def test_another_model_is_neither_used_nor_trained(device, change_model, has_sto
     assert device.polled_versions == {None}
     assert len(device.observer.exchanges) == exchange_count
     assert "model digest" in str(device.observer.failures[-1])
-    assert device.coordinator.read_record(0).contact.reason is Reason.IDENTITY_MISMATCH
+    assert device.coordinator.read_record(0).progress.contact.reason is Reason.IDENTITY_MISMATCH
 
     (device.directory / "initial_weights.npy").unlink(missing_ok=True)
     (device.directory / "manifest.json").write_text(MANIFEST.to_json())
@@ -230,7 +230,7 @@ def test_short_tcp_info_stops_only_the_training(device, monkeypatch):
     monkeypatch.setattr(socket.socket, "getsockopt", get_truncated_option)
     device.run(1)
     assert "Linux 5.4" in str(device.observer.failures[-1])
-    assert device.coordinator.read_record(0).contact is None
+    assert device.coordinator.read_record(0).progress.contact is None
 
 
 @pytest.mark.parametrize("method_name", ["train", "measure_error_ratio"])

@@ -3,12 +3,12 @@
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
 
 from sparsefed.coordinator.clock.wall_clock import compute_clock
+from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Enrollment
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import ClockReading
-from sparsefed.coordinator.state.records import Clock, Contact, DeviceRecord
+from sparsefed.coordinator.state.records import Clock
 from sparsefed.coordinator.state.view import read_view
 from tests.support.coordinator_harness import CoordinatorHarness
 
@@ -58,7 +58,11 @@ async def assert_activity(tmp_path, leader_seconds, end, due_seconds, activity):
     scan = FleetScan(dataclasses.replace(view, clock=clock, time=view.time + end), 0, 0)
     due_time = view.time + due_seconds
     contact = Contact(due_time - 5, 0, 1, 0, next_check_in=due_time, round_seconds=5)
-    scan.add_device(replace(DeviceRecord("a", "Oslo", 128, 0, enrollment_id=1), contact=contact))
+    scan.add_device(
+        DeviceRecord(Enrollment("a", "Oslo", 128, 0, enrollment_id=1)).replace_progress(
+            contact=contact
+        )
+    )
 
     assert scan.summary.total.activities == {activity: 1}
     assert scan.summary.sites["Oslo"].has_outage == (activity == "unreachable")

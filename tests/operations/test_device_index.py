@@ -1,8 +1,7 @@
-from types import SimpleNamespace
-
 from hypothesis import given
 from hypothesis import strategies as st
 
+from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment
 from sparsefed.coordinator.fleet.activity import Activity, DeviceState
 from sparsefed.coordinator.fleet.index import DeviceIndex
 
@@ -17,7 +16,7 @@ STATES = st.sampled_from([DeviceState.ACTIVE, DeviceState.SILENT])
 def test_index_finds_the_same_devices_as_a_scan(devices, site, condition, text):
     index, expected_numbers = DeviceIndex(), []
     for number, (device_id, device_site, state) in enumerate(devices):
-        record = SimpleNamespace(device_id=device_id, site=device_site, faults=0, revoked=False)
+        record = DeviceRecord(Enrollment(device_id, device_site, 128, number))
         index.add_device(record, state, Activity.IDLE, marks=())
         has_text = text.casefold() in device_id.casefold()
         if has_text and site in ("", device_site) and condition in ("", state):

@@ -5,11 +5,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import encode_record
 from sparsefed.coordinator.fleet import scanner as scanner_module
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
-from sparsefed.coordinator.state.records import encode_value, get_device_key
+from sparsefed.coordinator.state.records import get_device_key
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
@@ -89,7 +90,7 @@ async def test_old_result_of_a_long_scan_is_not_renewed_by_another_scan(context,
 async def test_devices_are_read_in_the_requested_order(context):
     devices = await read_devices(context.metadata, [2, 0, 2])
 
-    assert [(device.number, device.record.device_id) for device in devices] == [
+    assert [(device.number, device.record.enrollment.device_id) for device in devices] == [
         (2, "c"),
         (0, "a"),
         (2, "c"),
@@ -109,12 +110,12 @@ async def test_revocation_keeps_concurrent_changes_to_the_records(context, monke
     async def transact_after_a_gateway(comparisons, puts):
         if conflicting_numbers:
             (device,) = await read_devices(metadata, [conflicting_numbers.pop()])
-            record = replace(device.record, due_time=START_TIME)
-            await transact({}, {get_device_key(device.number): encode_value(record)})
+            record = device.record.replace_progress(due_time=START_TIME)
+            await transact({}, {get_device_key(device.number): encode_record(record)})
         return await transact(comparisons, puts)
 
     monkeypatch.setattr(metadata, "transact", transact_after_a_gateway)
     await Registrar(context).revoke(DEVICE_IDS)
     records = [device.record for device in await read_devices(metadata, range(len(DEVICE_IDS)))]
-    assert all(record.revoked for record in records)
-    assert [record.due_time for record in records] == [START_TIME, None, START_TIME]
+    assert all(record.enrollment.revoked for record in records)
+    assert [record.progress.due_time for record in records] == [START_TIME, None, START_TIME]

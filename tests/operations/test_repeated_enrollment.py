@@ -71,11 +71,11 @@ async def test_site_change_ends_although_gateways_keep_writing_records(tmp_path,
         return await transact(*arguments)
 
     records = [await harness.read_record(device) for device in harness.devices]
-    rows = [InventoryRow(record.device_id, "Lima", 128) for record in records]
+    rows = [InventoryRow(record.enrollment.device_id, "Lima", 128) for record in records]
     monkeypatch.setattr(metadata, "transact", transact_after_a_check_in)
     try:
         secrets = await Registrar(harness.context).enroll(EnrollmentRequest(rows))
-        sites = {(await harness.read_record(device)).site for device in harness.devices}
+        sites = {(await harness.read_record(device)).enrollment.site for device in harness.devices}
     finally:
         await metadata.close()
 

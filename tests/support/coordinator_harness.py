@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_sparse
+from sparsefed.coordinator.devices.records import decode_record, encode_record
 from sparsefed.coordinator.gateway.admission import Admission, Sender
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
@@ -53,6 +54,15 @@ async def store_cluster_secret(metadata):
     await metadata.transact({}, {SECRETS_KEY: encode_value(ClusterSecrets(b"cluster secret"))})
 
 
+def change_fields(record, **changes):
+    """Return the `DeviceRecord` with `changes` in whichever of its parts has each field."""
+    for name in ("enrollment", "agent", "progress"):
+        part = getattr(record, name)
+        own = {key: changes.pop(key) for key in part.__struct_fields__ if key in changes}
+        changes[name] = replace(part, **own)
+    return replace(record, **changes)
+
+
 class CoordinatorHarness:
     @classmethod
     async def create(cls, directory, tiers=(128, 256, 512), settings=AMPLE_SETTINGS, manifest=None):
@@ -88,11 +98,11 @@ class CoordinatorHarness:
 
     async def read_record(self, device):
         [entry] = await self.context.metadata.read([records.get_device_key(device.number)])
-        return records.decode_value(records.DeviceRecord, entry.value)
+        return decode_record(entry.value)
 
     async def change_record(self, device, **changes):
-        record = replace(await self.read_record(device), **changes)
-        puts = {records.get_device_key(device.number): records.encode_value(record)}
+        record = change_fields(await self.read_record(device), **changes)
+        puts = {records.get_device_key(device.number): encode_record(record)}
         await self.context.metadata.transact({}, puts)
 
     async def set_time(self, time):

@@ -39,7 +39,7 @@ DEFECTS = {
         "    return model",
     ),
     "charge_retries": Defect(
-        "check_charges", "coordinator/gateway/ledger.py", "is_repeat = lambda ledger, number: False"
+        "check_charges", "coordinator/gateway/ledger.py", "is_repeat = lambda record, number: False"
     ),
     "undercount_wire_bytes": Defect(
         "check_wire_bytes",

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
+from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.state.records import (
     Control,
-    DeviceRecord,
     Epoch,
     VersionQuality,
     VersionRecord,
@@ -236,10 +236,10 @@ class OperatorClient:
             path = f"/v1/devices/{first_number}?{query}"
             yield from self.request("GET", path, None, list[DeviceStatus])
 
-    def get_device_records(self, device_numbers: Iterable[int]) -> list[DeviceRecord]:
+    def get_device_records(self, device_numbers: Iterable[int]) -> list[FlatRecord]:
         records = []
         for batch in _split_batches(list(device_numbers)):
-            records += self.request("POST", "/v1/devices/records", batch, list[DeviceRecord])
+            records += self.request("POST", "/v1/devices/records", batch, list[FlatRecord])
         return records
 
     def get_manifest(self) -> Manifest:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from sparsefed.coordinator.devices.records import DeviceRecord, Ledger
 from sparsefed.coordinator.fleet.activity import (
     WITHOUT_DATA,
     Activity,
@@ -12,7 +13,6 @@ from sparsefed.coordinator.fleet.activity import (
     get_metered_bytes,
 )
 from sparsefed.coordinator.state.device_lookup import StoredDevice
-from sparsefed.coordinator.state.records import DeviceRecord, Ledger
 from sparsefed.operations.health.activities import (
     ACTIVITIES,
     QUARANTINE_CAUSES,
@@ -78,34 +78,40 @@ class DeviceStatus(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
 def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> DeviceStatus:
     record, view = device.record, classifier.view
-    contact, receipt, quarantine = record.contact, record.receipt, record.quarantine
+    contact, receipt, quarantine = (
+        record.progress.contact,
+        record.progress.receipt,
+        record.progress.quarantine,
+    )
     activity, daily_bytes = classifier.get_activity(record), classifier.get_daily_bytes(record)
     ledger = record.ledger if record.ledger.day == view.clock.day else Ledger()
-    next_check_in = contact.next_check_in if contact and not record.revoked else None
-    faults, diagnosis = record.faults, _diagnose_device(record, activity)
+    next_check_in = contact.next_check_in if contact and not record.enrollment.revoked else None
+    faults, diagnosis = record.agent.faults, _diagnose_device(record, activity)
     if overrun_bytes := classifier.get_overrun_bytes(record):
         diagnosis += f" Its wire meter has exceeded a day's budget by {overrun_bytes:,} bytes."
     if classifier.has_zero_update(record):
         diagnosis += f" Its last update had only zeros. {ZERO_UPDATE_ADVICE}"
-    if is_other_interval(record.interval_seconds, view.control.interval_seconds):
+    if is_other_interval(record.agent.interval_seconds, view.control.interval_seconds):
         faults |= DeviceFault.OTHER_INTERVAL
         diagnosis += (
-            f" Its rows are {record.interval_seconds} s apart, and the fleet writes one"
+            f" Its rows are {record.agent.interval_seconds} s apart, and the fleet writes one"
             f" every {view.control.interval_seconds} s."
         )
     return DeviceStatus(
         time=view.convert_to_utc(view.time),
-        device_id=record.device_id,
+        device_id=record.enrollment.device_id,
         device_number=device.number,
-        site=record.site,
-        tier=record.tier,
+        site=record.enrollment.site,
+        tier=record.enrollment.tier,
         state=classifier.get_state(record),
         activity=activity,
         diagnosis=diagnosis,
         version=get_held_version(record, contact) if contact else None,
         shell_count=contact.shell_count if contact else None,
         head_version=view.head.version,
-        error_percent=record.error_report.percent if record.error_report else None,
+        error_percent=record.progress.error_report.percent
+        if record.progress.error_report
+        else None,
         charged_bytes=ledger.charged_bytes,
         metered_bytes=get_metered_bytes(ledger),
         daily_bytes=daily_bytes,
@@ -115,14 +121,18 @@ def describe_device(device: StoredDevice, classifier: DeviceClassifier) -> Devic
         last_verdict=_get_name(receipt.verdict),
         last_verdict_reason=_get_name(receipt.reason),
         last_verdict_version=receipt.base_version if receipt.verdict else None,
-        regression_percent=record.error_report.regression_percent if record.error_report else None,
+        regression_percent=record.progress.error_report.regression_percent
+        if record.progress.error_report
+        else None,
         faults=list_fault_names(faults),
-        error_version=record.error_report.version if record.error_report else None,
+        error_version=record.progress.error_report.version
+        if record.progress.error_report
+        else None,
         is_over_budget=classifier.is_over_budget(record),
         sent_version=find_sent_version(record, contact) if contact else None,
         overrun_bytes=overrun_bytes,
         used_share=classifier.get_used_share(record),
-        agent_version=format_version_code(record.agent_version) if contact else None,
+        agent_version=format_version_code(record.agent.agent_version) if contact else None,
         quarantine_time=view.convert_to_utc(quarantine.start_time) if quarantine else None,
         quarantine_cause=quarantine.cause if quarantine else None,
         next_probe_time=view.convert_to_utc(quarantine.probe_time) if quarantine else None,
@@ -136,16 +146,20 @@ def _get_name(code: Reason | Verdict | None) -> str | None:
 def _diagnose_device(record: DeviceRecord, activity: Activity) -> str:
     row = ACTIVITIES[activity]
     sentences = [row.diagnosis]
-    if activity in WITHOUT_DATA and record.faults:
-        sentences.append(f"It reports these faults: {', '.join(list_fault_names(record.faults))}.")
+    if activity in WITHOUT_DATA and record.agent.faults:
+        sentences.append(
+            f"It reports these faults: {', '.join(list_fault_names(record.agent.faults))}."
+        )
     if activity is Activity.STATE_LOST:
         size = record.ledger.unmetered_bytes
         sentences.append(f"Its wire meter has forgotten about {size:,} bytes of check-ins.")
     if activity is Activity.UNREACHABLE and record.ledger.unmetered_bytes:
         sentences.append(REPEATED_CHECK_IN_NOTE)
     sentences.append(row.advice)
-    if record.quarantine and not record.revoked:
-        sentences.insert(0, QUARANTINE_CAUSES.get(record.quarantine.cause, "It is quarantined."))
-        if record.quarantine.probe_time is not None:
+    if record.progress.quarantine and not record.enrollment.revoked:
+        sentences.insert(
+            0, QUARANTINE_CAUSES.get(record.progress.quarantine.cause, "It is quarantined.")
+        )
+        if record.progress.quarantine.probe_time is not None:
             sentences.append("Normal probe updates also end its quarantine.")
     return " ".join(sentences).strip()

@@ -9,6 +9,7 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment, encode_record
 from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
@@ -18,7 +19,6 @@ from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
     SECRETS_KEY,
     ClusterSecrets,
-    DeviceRecord,
     encode_value,
     get_device_key,
 )
@@ -237,7 +237,7 @@ class Registrar:
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
         await change_devices(
-            self._context, device_ids, lambda record: replace(record, revoked=True)
+            self._context, device_ids, lambda record: record.replace_enrollment(revoked=True)
         )
 
     async def _try_enroll(
@@ -280,7 +280,9 @@ class Registrar:
             # Gateways keep writing device records, so many of them may never be unchanged at once.
             size = len(rows) // 2 if batch.changed_record_count > 1 else 0
             return _EnrollmentResult({}, [], [rows[:size], rows[size:]] if size else [rows])
-        if replaced_ids := [record.device_id for record in batch.replaced_records.values()]:
+        if replaced_ids := [
+            record.enrollment.device_id for record in batch.replaced_records.values()
+        ]:
             _logger.info("devices_replaced", device_ids=replaced_ids)
         return _EnrollmentResult(batch.secrets, batch.reused_key_ids)
 
@@ -292,13 +294,19 @@ class Registrar:
         ids_by_digest = {digest: name for name, digest in request.factory_key_digests.items()}
         holders = await self._context.device_lookup.find_key_holders(ids_by_digest)
         for _, holder, _ in holders:
-            device_id = ids_by_digest.get(holder.factory_key_digest or b"", holder.device_id)
-            if device_id != holder.device_id and not holder.revoked:
+            device_id = ids_by_digest.get(
+                holder.enrollment.factory_key_digest or b"", holder.enrollment.device_id
+            )
+            if device_id != holder.enrollment.device_id and not holder.enrollment.revoked:
                 raise InputError(
                     f"the factory key of device {device_id!r} belongs to device "
-                    f"{holder.device_id!r}; revoke that one first"
+                    f"{holder.enrollment.device_id!r}; revoke that one first"
                 )
-        return {holder.factory_key_digest for _, holder, _ in holders if holder.revoked}
+        return {
+            holder.enrollment.factory_key_digest
+            for _, holder, _ in holders
+            if holder.enrollment.revoked
+        }
 
 
 class _EnrollmentBatch:
@@ -335,8 +343,10 @@ class _EnrollmentBatch:
         was_revoked_with_key = row.device_id in request.revoked_key_ids
         is_key_revoked = was_revoked_with_key or key_digest in self._revoked_digests
         may_be_revoked_key = key_digest is not None and row.device_id in request.unknown_key_ids
-        record = device.record if device and not device.record.revoked else None
-        if is_key_revoked and (record is None or record.factory_key_digest != key_digest):
+        record = device.record if device and not device.record.enrollment.revoked else None
+        if is_key_revoked and (
+            record is None or record.enrollment.factory_key_digest != key_digest
+        ):
             # Only `replace_units` or a new ID asks for the reuse of a unit. Other rows are old.
             if request.replace_units or (device is None and not was_revoked_with_key):
                 self.reused_key_ids.append(row.device_id)
@@ -344,27 +354,29 @@ class _EnrollmentBatch:
                 # A restore has lost the revoked record, whose ID and site `replace-device` needs.
                 self._add_new_device(row, key_digest, is_revoked=True)
                 return
-            elif record is None or record.factory_key_digest is None:
+            elif record is None or record.enrollment.factory_key_digest is None:
                 return
-        if device is None or device.record.revoked:
+        if device is None or device.record.enrollment.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest)
-            elif key_digest and device.record.factory_key_digest is None:
+            elif key_digest and device.record.enrollment.factory_key_digest is None:
                 # A repeat of the row would otherwise give the unit's key to its replacement.
-                skipped = replace(device.record, factory_key_digest=key_digest)
+                skipped = device.record.replace_enrollment(factory_key_digest=key_digest)
                 self.skipped_records[device.number] = skipped
-        elif request.replace_units and key_digest != device.record.factory_key_digest:
-            self._change_record(device, replace(device.record, revoked=True))
+        elif request.replace_units and key_digest != device.record.enrollment.factory_key_digest:
+            self._change_record(device, device.record.replace_enrollment(revoked=True))
             self._add_new_device(row, key_digest)
             self.replaced_records[device.number] = device.record
-        elif not (may_be_revoked_key and device.record.factory_key_digest is None):
-            self._add_known_device(row, device, key_digest or device.record.factory_key_digest)
+        elif not (may_be_revoked_key and device.record.enrollment.factory_key_digest is None):
+            self._add_known_device(
+                row, device, key_digest or device.record.enrollment.factory_key_digest
+            )
 
     def _add_new_device(
         self, row: InventoryRow, key_digest: bytes | None, is_revoked: bool = False
     ) -> tuple[int, DeviceRecord]:
         number = sum(self.device_counts.values())
-        record = DeviceRecord(
+        enrollment = Enrollment(
             row.device_id,
             row.site,
             row.tier,
@@ -374,8 +386,9 @@ class _EnrollmentBatch:
             factory_key_digest=key_digest,
             secret_generation=self._cluster_secrets.generation,
         )
+        record = DeviceRecord(enrollment)
         self.device_counts[row.tier] += 1
-        self.puts[get_device_key(number)] = encode_value(record)
+        self.puts[get_device_key(number)] = encode_record(record)
         self.indexed_records[number] = record
         if not is_revoked:
             self._issue_secret(number, record)
@@ -384,18 +397,19 @@ class _EnrollmentBatch:
     def _add_known_device(
         self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None
     ) -> None:
-        if row.tier != device.record.tier:
+        if row.tier != device.record.enrollment.tier:
             raise InputError(
-                f"device {row.device_id!r} is enrolled in tier {device.record.tier}, not "
-                f"{row.tier}. To change its tier, revoke it and enroll it with --replace-revoked"
+                f"device {row.device_id!r} is enrolled in tier {device.record.enrollment.tier}, "
+                f"not {row.tier}. To change its tier, revoke it and enroll it with "
+                "--replace-revoked"
             )
-        if device.record.factory_key_digest not in (None, key_digest):
+        if device.record.enrollment.factory_key_digest not in (None, key_digest):
             raise InputError(
                 f"device {row.device_id!r} has another factory key. Correct the inventory, or use "
                 "'sparsefed replace-device' for a new unit"
             )
-        record = replace(device.record, site=row.site, factory_key_digest=key_digest)
-        if key_digest != device.record.factory_key_digest:
+        record = device.record.replace_enrollment(site=row.site, factory_key_digest=key_digest)
+        if key_digest != device.record.enrollment.factory_key_digest:
             self.indexed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
@@ -404,8 +418,10 @@ class _EnrollmentBatch:
         if record != device.record:
             self.changed_record_count += 1
             key = get_device_key(device.number)
-            self.comparisons[key], self.puts[key] = device.revision, encode_value(record)
+            self.comparisons[key], self.puts[key] = device.revision, encode_record(record)
 
     def _issue_secret(self, number: int, record: DeviceRecord) -> None:
-        secret = derive_device_secret(self._cluster_secrets.current, number, record.enrollment_id)
-        self.secrets[record.device_id] = IssuedSecret(number, secret)
+        secret = derive_device_secret(
+            self._cluster_secrets.current, number, record.enrollment.enrollment_id
+        )
+        self.secrets[record.enrollment.device_id] = IssuedSecret(number, secret)

@@ -12,6 +12,7 @@ import structlog
 from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
+from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
@@ -211,7 +212,7 @@ class OperatorHandlers:
     async def get_device_records(self, request: web.Request) -> web.Response:
         numbers = await read_json_body(request, DeviceNumbers)
         devices = await read_devices(self._context.metadata, numbers)
-        return create_json_response([device.record for device in devices])
+        return create_json_response([FlatRecord.from_record(device.record) for device in devices])
 
     async def list_devices(self, request: web.Request) -> web.Response:
         """Return one page, filtered by the optional query parameters `site` and `state`."""
@@ -222,7 +223,7 @@ class OperatorHandlers:
         devices = [
             device
             for device in await read_device_page(self._context.metadata, first_number)
-            if site in (None, device.record.site)
+            if site in (None, device.record.enrollment.site)
             and (not states or classifier.get_state(device.record) in states)
         ]
         devices = await omit_replaced_devices(self._context, devices)

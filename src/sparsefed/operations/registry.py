@@ -3,13 +3,10 @@
 import math
 from collections.abc import Callable, Sequence
 
+from sparsefed.coordinator.devices.records import DeviceRecord, encode_record
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
-from sparsefed.coordinator.state.records import (
-    DeviceRecord,
-    encode_value,
-    get_device_key,
-)
+from sparsefed.coordinator.state.records import get_device_key
 from sparsefed.errors import InputError
 from sparsefed.operations.revocations import create_revocation_puts
 from sparsefed.storage.metadata import MetadataStore
@@ -51,12 +48,18 @@ async def omit_replaced_devices(
     context: CoordinatorContext, devices: Sequence[StoredDevice]
 ) -> list[StoredDevice]:
     """Return `devices` without the revoked ones whose ID has a newer record."""
-    revoked_ids = list({device.record.device_id for device in devices if device.record.revoked})
+    revoked_ids = list(
+        {
+            device.record.enrollment.device_id
+            for device in devices
+            if device.record.enrollment.revoked
+        }
+    )
     current = await context.device_lookup.find_by_ids(revoked_ids) if revoked_ids else {}
     return [
         device
         for device in devices
-        if current.get(device.record.device_id, device).number == device.number
+        if current.get(device.record.enrollment.device_id, device).number == device.number
     ]
 
 
@@ -81,8 +84,8 @@ async def change_devices(
     for device in await require_devices(context, device_ids):
         if (record := change_record(device.record)) != device.record:
             key = get_device_key(device.number)
-            comparisons[key], puts[key] = device.revision, encode_value(record)
-            if record.revoked and not device.record.revoked:
+            comparisons[key], puts[key] = device.revision, encode_record(record)
+            if record.enrollment.revoked and not device.record.enrollment.revoked:
                 revoked_records[device.number] = record
     puts |= create_revocation_puts(revoked_records)
     if puts and not await context.metadata.transact(comparisons, puts):

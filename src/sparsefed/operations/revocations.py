@@ -10,7 +10,7 @@ from typing import Literal, Self
 import msgspec
 import xxhash
 
-from sparsefed.coordinator.state.records import DeviceRecord
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.protocol.credentials import generate_enrollment_id
 from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
 
@@ -31,7 +31,12 @@ class Revocation(msgspec.Struct, frozen=True):
 
     @classmethod
     def from_record(cls, device_number: int, record: DeviceRecord) -> Self:
-        return cls(device_number, record.device_id, record.enrollment_id, record.factory_key_digest)
+        return cls(
+            device_number,
+            record.enrollment.device_id,
+            record.enrollment.enrollment_id,
+            record.enrollment.factory_key_digest,
+        )
 
     @classmethod
     def from_factory_key(cls, device_id: str, factory_key_digest: bytes) -> Self:

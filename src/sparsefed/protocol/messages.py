@@ -24,6 +24,8 @@ from sparsefed.protocol.binary import encode_record
 from sparsefed.protocol.slack import FULL_SEGMENT_BYTES
 from sparsefed.protocol.surges import SurgeCounts
 
+DEFAULT_MODEL_ID = 0
+"""Of the model that a cluster is created with, which is named `default`."""
 DIGEST_BYTES = 16
 RENEWAL_KEY_BYTES = 16
 ERROR_PERCENT_STEP = 5

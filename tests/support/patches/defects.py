@@ -86,8 +86,8 @@ def apply_update_twice():
 def charge_retry_again():
     @wrap_function("coordinator.gateway.check_in", "_repeat_transfer")
     def charge_again(original, context, record, *arguments):
-        ledger = record.ledger
-        charge = sum(part.length for part in ledger.transfer.parts) + ledger.upload_credit
+        ledger, progress = record.ledger, record.progress
+        charge = sum(part.length for part in progress.transfer.parts) + progress.upload_credit
         ledger = replace(ledger, charged_bytes=ledger.charged_bytes + charge)
         return original(context, replace(record, ledger=ledger), *arguments)
 

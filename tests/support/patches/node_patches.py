@@ -60,7 +60,7 @@ def close_rounds_from_rank(first_rank):
     find_exclusion = selection.find_exclusion
 
     def find_exclusion_by_rank(context, record, check_in):
-        is_late = record.rank >= first_rank
+        is_late = record.enrollment.rank >= first_rank
         return Reason.ROUND_CLOSING if is_late else find_exclusion(context, record, check_in)
 
     selection.find_exclusion = find_exclusion_by_rank
@@ -82,7 +82,7 @@ def delay_repeated_check_ins():
 
     async def read_in_open_round(self, sender, clock, is_retry):
         read = await read_after_publish(self, sender, clock, is_retry)
-        while needs_delay(read.context, read.record.contact):
+        while needs_delay(read.context, read.record.progress.contact):
             await asyncio.sleep(0.05)
             read = await read_after_publish(self, sender, clock, is_retry=True)
         return read

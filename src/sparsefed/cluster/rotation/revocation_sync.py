@@ -59,7 +59,9 @@ async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataSto
 async def _record_revoked_devices(metadata: MetadataStore) -> None:
     first_number = 0
     while devices := await read_device_page(metadata, first_number):
-        if records := {item.number: item.record for item in devices if item.record.revoked}:
+        if records := {
+            item.number: item.record for item in devices if item.record.enrollment.revoked
+        }:
             await metadata.transact({}, create_revocation_puts(records))
         first_number += DEVICE_PAGE_SIZE
     await metadata.transact({_SCAN_KEY: 0}, {_SCAN_KEY: b""})

@@ -8,9 +8,9 @@ from enum import StrEnum, auto
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES, compute_payload_expansion
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_limit_bytes
 from sparsefed.coordinator.state.cluster_time import get_day_start
-from sparsefed.coordinator.state.records import Contact, DeviceRecord, Ledger
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
@@ -125,7 +125,7 @@ class DeviceClassifier:
         self._find_site_activity = functools.cache(functools.partial(_find_site_activity, view))
 
     def get_daily_bytes(self, record: DeviceRecord) -> int:
-        site = self.view.sites.get(record.site, DEFAULT_SITE_SETTINGS)
+        site = self.view.sites.get(record.enrollment.site, DEFAULT_SITE_SETTINGS)
         return site.daily_bytes or self.view.control.plan.daily_bytes
 
     def get_used_bytes(self, record: DeviceRecord) -> int:
@@ -134,17 +134,21 @@ class DeviceClassifier:
 
     def get_used_share(self, record: DeviceRecord) -> float:
         """Return `get_used_bytes` as a share of the budget now in force."""
-        return 0.0 if record.revoked else self.get_used_bytes(record) / self.get_daily_bytes(record)
+        return (
+            0.0
+            if record.enrollment.revoked
+            else self.get_used_bytes(record) / self.get_daily_bytes(record)
+        )
 
     def is_over_budget(self, record: DeviceRecord) -> bool:
         """Return whether today's charged bytes exceed the budget now in force."""
-        is_current = record.ledger.day == self.view.clock.day and not record.revoked
+        is_current = record.ledger.day == self.view.clock.day and not record.enrollment.revoked
         return is_current and record.ledger.charged_bytes > self.get_daily_bytes(record)
 
     def get_overrun_bytes(self, record: DeviceRecord) -> int:
         """Return the wire meter's excess over every budget of a day, as it was reported today."""
         ledger = record.ledger
-        if record.revoked or ledger.day != self.view.clock.day:
+        if record.enrollment.revoked or ledger.day != self.view.clock.day:
             return 0
         limit_bytes = get_limit_bytes(ledger)
         is_known = limit_bytes and not _has_lost_state(ledger)
@@ -153,27 +157,27 @@ class DeviceClassifier:
 
     def is_connected(self, record: DeviceRecord) -> bool:
         """Return whether the device keeps to its schedule of check-ins."""
-        if (contact := record.contact) is None or record.revoked:
+        if (contact := record.progress.contact) is None or record.enrollment.revoked:
             return False
         return not self._is_overdue(record, contact, max(contact.next_check_in, contact.time))
 
     def get_state(self, record: DeviceRecord) -> DeviceState:
-        if record.revoked:
+        if record.enrollment.revoked:
             return DeviceState.REVOKED
-        if record.quarantine is not None:
+        if record.progress.quarantine is not None:
             return DeviceState.QUARANTINED
-        if record.contact is None:
+        if record.progress.contact is None:
             return DeviceState.NEVER_SEEN
         if not self.is_connected(record):
             return DeviceState.SILENT
-        if record.contact.reason in _BEHIND_REASONS:
+        if record.progress.contact.reason in _BEHIND_REASONS:
             return DeviceState.BEHIND
-        return DeviceState.BUSY if record.faults & _BUSY_BIT else DeviceState.ACTIVE
+        return DeviceState.BUSY if record.agent.faults & _BUSY_BIT else DeviceState.ACTIVE
 
     def get_activity(self, record: DeviceRecord) -> Activity:
-        if record.revoked:
+        if record.enrollment.revoked:
             return Activity.REVOKED
-        if (contact := record.contact) is None:
+        if (contact := record.progress.contact) is None:
             return Activity.NEVER_SEEN
         if _has_lost_state(record.ledger) and self._is_ledger_current(record, contact):
             return Activity.STATE_LOST
@@ -182,17 +186,17 @@ class DeviceClassifier:
         if activity := self._explain_missed_check_in(record, contact):
             return activity
         # Only 0.1.0 issued credentials without an enrollment ID, and reported no agent version.
-        is_outdated = record.enrollment_id == record.agent_version == 0
+        is_outdated = record.enrollment.enrollment_id == record.agent.agent_version == 0
         return Activity.OUTDATED_AGENT if is_outdated else Activity.UNREACHABLE
 
     def has_zero_update(self, record: DeviceRecord) -> bool:
         """Return whether the device's last update of the current model had only zeros."""
-        receipt = record.receipt
+        receipt = record.progress.receipt
         return (
             receipt.digest == _ZERO_UPDATE_DIGEST
             and receipt.verdict is Verdict.ACKNOWLEDGED
             and receipt.base_version >= self.view.head.model_version
-            and not record.revoked
+            and not record.enrollment.revoked
         )
 
     def _is_ledger_current(self, record: DeviceRecord, contact: Contact) -> bool:
@@ -218,8 +222,8 @@ class DeviceClassifier:
         The meter's count is from before the transfers of the last contact.
         """
         ledger, shells = record.ledger, self.view.control.plan.shells
-        payload_bytes = sum(part.length for part in ledger.transfer.parts)
-        if record.contact and record.contact.reason == Reason.NONE:
+        payload_bytes = sum(part.length for part in record.progress.transfer.parts)
+        if record.progress.contact and record.progress.contact.reason == Reason.NONE:
             payload_bytes += shells[-1].upload_bytes
         wire_bytes = get_metered_bytes(ledger) + 2 * CONTACT_OVERHEAD_BYTES
         wire_bytes += round(compute_payload_expansion(daily_bytes) * payload_bytes)
@@ -233,7 +237,7 @@ class DeviceClassifier:
         return self.view.time > expected_time + self._get_grace_seconds(record, contact)
 
     def _get_grace_seconds(self, record: DeviceRecord, contact: Contact) -> float:
-        is_busy = record.faults & _BUSY_BIT
+        is_busy = record.agent.faults & _BUSY_BIT
         round_count = _BUSY_SILENCE_ROUND_COUNT if is_busy else _SILENCE_ROUND_COUNT
         return round_count * (contact.round_seconds or self.view.control.plan.round_seconds)
 
@@ -249,16 +253,16 @@ class DeviceClassifier:
         return was_due and not self._is_overdue(record, contact, get_backoff_end((start, end)))
 
     def _find_obstacle(self, record: DeviceRecord, contact: Contact) -> Activity | None:
-        if record.quarantine is not None:
+        if record.progress.quarantine is not None:
             return Activity.QUARANTINED
-        if activity := self._find_site_activity(record.site):
+        if activity := self._find_site_activity(record.enrollment.site):
             return activity
-        if record.faults & _BUSY_BIT:
+        if record.agent.faults & _BUSY_BIT:
             return Activity.BUSY
         if contact.reason == Reason.IDENTITY_MISMATCH:
             return Activity.OTHER_MODEL
         if contact.reason == Reason.CANNOT_TRAIN:
-            if is_other_interval(record.interval_seconds, self.view.control.interval_seconds):
+            if is_other_interval(record.agent.interval_seconds, self.view.control.interval_seconds):
                 return Activity.OTHER_INTERVAL
             return _classify_missing_data(record)
         if self.view.time > max(contact.next_check_in, contact.time) + _LATE_SECONDS:
@@ -273,22 +277,22 @@ class DeviceClassifier:
         return _DAILY_ACTIVITIES.get(contact.reason)
 
     def _get_progress(self, record: DeviceRecord, contact: Contact) -> Activity:
-        if record.acknowledged_version == self.view.head.version:
+        if record.progress.acknowledged_version == self.view.head.version:
             return Activity.STAGED
-        if record.selected_version is None:
-            return _RECEIPT_ACTIVITIES.get(record.receipt.reason, Activity.IDLE)
+        if record.progress.selected_version is None:
+            return _RECEIPT_ACTIVITIES.get(record.progress.receipt.reason, Activity.IDLE)
         if contact.has_missed_update or has_missed_update(
             record, self.view.schedule, self.view.time
         ):
             return Activity.NO_UPDATE
-        return _RECEIPT_ACTIVITIES.get(record.receipt.reason, Activity.TRAINING)
+        return _RECEIPT_ACTIVITIES.get(record.progress.receipt.reason, Activity.TRAINING)
 
 
 def has_missed_update(record: DeviceRecord, schedule: Schedule, time: float) -> bool:
     """Return whether the round of the device's assignment has ended without its update."""
-    if record.selected_version is None or record.contact is None:
+    if record.progress.selected_version is None or record.progress.contact is None:
         return False
-    return time >= schedule.get_deadline(record.contact.time)
+    return time >= schedule.get_deadline(record.progress.contact.time)
 
 
 def get_metered_bytes(ledger: Ledger) -> int:
@@ -301,7 +305,11 @@ def get_held_version(record: DeviceRecord, contact: Contact) -> int:
     `contact.version` precedes that contact's download. An update proves its base version.
     """
     was_assigned = contact.reason == Reason.NONE
-    return max(contact.version, record.receipt.base_version) if was_assigned else contact.version
+    return (
+        max(contact.version, record.progress.receipt.base_version)
+        if was_assigned
+        else contact.version
+    )
 
 
 def find_sent_version(record: DeviceRecord, contact: Contact) -> int | None:
@@ -310,7 +318,7 @@ def find_sent_version(record: DeviceRecord, contact: Contact) -> int | None:
         return None
     versions = [
         part.to_version
-        for part in record.ledger.transfer.parts
+        for part in record.progress.transfer.parts
         if part.shell == 0 and part.offset + part.length == part.size
     ]
     return versions[-1] if versions and versions[-1] > get_held_version(record, contact) else None
@@ -324,8 +332,8 @@ def get_backoff_end(outage: tuple[float, float]) -> float:
 
 def _classify_missing_data(record: DeviceRecord) -> Activity:
     """An agent reports its row interval once it has enough rows to train."""
-    is_new = record.acknowledged_version is None and not record.interval_seconds
-    faults = record.faults & ~int(_HARMLESS_FAULTS)
+    is_new = record.progress.acknowledged_version is None and not record.agent.interval_seconds
+    faults = record.agent.faults & ~int(_HARMLESS_FAULTS)
     if is_new and faults in (0, DeviceFault.STALE):
         return Activity.NO_ROWS if faults else Activity.COLLECTING_ROWS
     return Activity.STALE_TELEMETRY if faults & DeviceFault.STALE else Activity.CANNOT_TRAIN

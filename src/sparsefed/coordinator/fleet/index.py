@@ -9,8 +9,8 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
-from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.faults import DeviceFault
 
 WITH_FAULTS = "with_faults"
@@ -49,16 +49,18 @@ class DeviceIndex:
         self, record: DeviceRecord, state: DeviceState, activity: Activity, marks: Iterable[str]
     ) -> None:
         """`marks` are the device's further `CONDITIONS`."""
-        self._sites.append(self._site_numbers.setdefault(record.site, len(self._site_numbers)))
+        self._sites.append(
+            self._site_numbers.setdefault(record.enrollment.site, len(self._site_numbers))
+        )
         bits = _BITS[state] | _ACTIVITY_BITS[activity]
         for mark in marks:
             bits |= _BITS[mark]
         if state is DeviceState.QUARANTINED:
             bits &= ~_BITS[Activity.UNREACHABLE]
-        if record.faults & _FAULT_MASK and not record.revoked:
+        if record.agent.faults & _FAULT_MASK and not record.enrollment.revoked:
             bits |= _BITS[WITH_FAULTS]
         self._conditions.append(bits)
-        self._ids += _encode_text(record.device_id) + _SEPARATOR
+        self._ids += _encode_text(record.enrollment.device_id) + _SEPARATOR
 
     def remove_device(self, number: int) -> None:
         self._conditions[number] = 0

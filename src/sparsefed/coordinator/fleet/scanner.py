@@ -3,10 +3,11 @@
 import asyncio
 import time
 
+from sparsefed.coordinator.devices.records import decode_record
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import DeviceRecord, Head, decode_value, get_device_key
+from sparsefed.coordinator.state.records import Head, get_device_key
 from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView
 
@@ -55,7 +56,7 @@ class FleetScanner:
                 # A limit would not do: etcd visits every key up to the range's end to count them.
                 keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
                 for entry in await self._context.metadata.read_range(*keys):
-                    scan.add_device(decode_value(DeviceRecord, entry.value))
+                    scan.add_device(decode_record(entry.value))
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
 

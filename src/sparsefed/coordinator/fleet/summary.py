@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+from sparsefed.coordinator.devices.records import Contact, DeviceRecord, ErrorReport
 from sparsefed.coordinator.fleet.activity import (
     ABSENT,
     FAILED,
@@ -25,7 +26,7 @@ from sparsefed.coordinator.fleet.activity import (
     get_held_version,
 )
 from sparsefed.coordinator.fleet.index import OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE, DeviceIndex
-from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport, ErrorReports
+from sparsefed.coordinator.state.records import ErrorReports
 from sparsefed.coordinator.state.surges import (
     AlarmSums,
     SurgeTotals,
@@ -218,8 +219,8 @@ class FleetScan:
         """For each version and tier, the devices behind its `reports`."""
 
     def add_device(self, record: DeviceRecord) -> None:
-        view, classifier, contact = self.view, self._classifier, record.contact
-        group = self._groups[record.site, record.tier]
+        view, classifier, contact = self.view, self._classifier, record.progress.contact
+        group = self._groups[record.enrollment.site, record.enrollment.tier]
         state, activity = classifier.get_state(record), classifier.get_activity(record)
         if state is DeviceState.BEHIND:
             group.behind_count += 1
@@ -241,20 +242,27 @@ class FleetScan:
             group.zero_update_count += 1
         if state is DeviceState.QUARANTINED and activity is Activity.UNREACHABLE:
             group.unreachable_quarantined_count += 1
-        self._remove_replaced_device(record.device_id)
-        if record.revoked:
-            self._revoked_devices[record.device_id] = len(self.index), group
+        self._remove_replaced_device(record.enrollment.device_id)
+        if record.enrollment.revoked:
+            self._revoked_devices[record.enrollment.device_id] = len(self.index), group
         self.index.add_device(record, state, activity, marks)
-        if record.secret_generation < self._secret_generation and not record.revoked:
+        if (
+            record.enrollment.secret_generation < self._secret_generation
+            and not record.enrollment.revoked
+        ):
             self._retired_secret_count += 1
-        if contact is None or record.revoked:
+        if contact is None or record.enrollment.revoked:
             return
         group.connected_count += state is DeviceState.ACTIVE or classifier.is_connected(record)
-        version = record.acknowledged_version
-        if version is not None and version >= self._first_version and record.quarantine is None:
+        version = record.progress.acknowledged_version
+        if (
+            version is not None
+            and version >= self._first_version
+            and record.progress.quarantine is None
+        ):
             self._contributor_counts[activity] += 1
             if activity not in ABSENT:
-                self._contributor_times[record.site].append(contact.next_check_in)
+                self._contributor_times[record.enrollment.site].append(contact.next_check_in)
         if activity is Activity.IDLE:
             self._idle_check_in_times.append(contact.next_check_in)
         if contact.version <= self.untrained_version and activity in READY:
@@ -267,23 +275,25 @@ class FleetScan:
         lag = max(view.head.version - get_held_version(record, contact), 0)
         self._current_model_count += lag <= view.head.version - view.head.model_version
         self._lag_counts[bisect.bisect_left(LAG_BOUNDS, lag)] += 1
-        self._version_counts[record.agent_version] += 1
-        is_voting = record.quarantine is None and not _is_removed(contact, view)
-        if record.interval_seconds > 0 and is_voting:
-            self._interval_counts[record.interval_seconds] += 1
-        if record.faults:
-            self._fault_counts.update(list_fault_names(record.faults))
-        group.surges.add_report(record.surge_report, view.clock.day)
-        self.alarm_sums.add_report(record.surge_report, view.clock.day)
-        if (percent := get_regression_percent(record.surge_report, view.clock.day)) is not None:
+        self._version_counts[record.agent.agent_version] += 1
+        is_voting = record.progress.quarantine is None and not _is_removed(contact, view)
+        if record.agent.interval_seconds > 0 and is_voting:
+            self._interval_counts[record.agent.interval_seconds] += 1
+        if record.agent.faults:
+            self._fault_counts.update(list_fault_names(record.agent.faults))
+        group.surges.add_report(record.progress.surge_report, view.clock.day)
+        self.alarm_sums.add_report(record.progress.surge_report, view.clock.day)
+        if (
+            percent := get_regression_percent(record.progress.surge_report, view.clock.day)
+        ) is not None:
             group.forecast_errors.add(percent)
         if state is DeviceState.ACTIVE:
             group.version_lag_sum += lag
         # A faulty device can name a version that has not been published.
-        report = record.error_report
+        report = record.progress.error_report
         if report and view.head.model_version <= report.version <= view.head.version:
-            self.reports[report.version][record.tier].add(report.percent)
-            percents = self.device_percents[report.version, record.tier]
+            self.reports[report.version][record.enrollment.tier].add(report.percent)
+            percents = self.device_percents[report.version, record.enrollment.tier]
             percents.add_report(len(self.index) - 1, report.percent)
             if state is DeviceState.ACTIVE:
                 self._add_active_report(group, report)
@@ -293,7 +303,7 @@ class FleetScan:
         time = contact.next_check_in
         held_version = find_sent_version(record, contact) or get_held_version(record, contact)
         if held_version <= self.untrained_version:
-            time += self.view.schedule.get_period_seconds(record.tier)
+            time += self.view.schedule.get_period_seconds(record.enrollment.tier)
         self._first_report_time = min(time, self._first_report_time or time)
 
     def _remove_replaced_device(self, device_id: str) -> None:

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import structlog
-from msgspec.structs import replace
 
 from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
+from sparsefed.coordinator.devices.records import DeviceRecord, decode_record
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher
@@ -32,8 +32,6 @@ from sparsefed.coordinator.state.records import (
     HEAD_KEY,
     SECRETS_KEY,
     ClusterSecrets,
-    DeviceRecord,
-    decode_value,
     get_device_key,
     get_version_key,
 )
@@ -230,14 +228,19 @@ class Admission:
         is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
         view, cache, entry = await self._reads.submit(sender.device_number, is_urgent)
         record, revision = _decode_enrolled_record(view, sender, entry)
-        if has_new_secret := record.secret_generation < sender.secret_generation:
+        if has_new_secret := record.enrollment.secret_generation < sender.secret_generation:
             # The secret is from `enroll`. Its first use retires the device's earlier ones.
-            record = replace(record, secret_generation=sender.secret_generation, nonce_digest=None)
-        record = replace(record, ledger=ledger.advance_day(record.ledger, view.clock.day))
+            record = record.replace_enrollment(
+                secret_generation=sender.secret_generation, nonce_digest=None
+            )
+        record = ledger.advance_day(record, view.clock.day)
         if (request_time := clock.find_time(view)) is None:
             raise RetryLaterError("the leader has not confirmed this node's time")
         context = RequestContext(
-            self._context.manifest, view.select_site(record.site), request_time, cache.rejected
+            self._context.manifest,
+            view.select_site(record.enrollment.site),
+            request_time,
+            cache.rejected,
         )
         return _Read(context, record, revision, cache, has_new_secret)
 
@@ -273,8 +276,8 @@ def _decode_enrolled_record(
 ) -> tuple[DeviceRecord, int]:
     """Return the record of `sender` and its revision."""
     if entry is not None:
-        record = decode_value(DeviceRecord, entry.value)
-        if record.enrollment_id == sender.enrollment_id:
+        record = decode_record(entry.value)
+        if record.enrollment.enrollment_id == sender.enrollment_id:
             return record, entry.revision
     # The signature proves that this cluster issued the secret, so it has lost the record.
     cause = f"the metadata has lost the enrollment of device {sender.device_number}"
@@ -303,4 +306,8 @@ async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memory
 def _get_scheduled_slot(read: _Read) -> int | None:
     schedule, record = read.context.view.schedule, read.record
     slot = schedule.get_slot(read.context.time)
-    return slot if schedule.is_scheduled(record.tier, record.rank, slot) else None
+    return (
+        slot
+        if schedule.is_scheduled(record.enrollment.tier, record.enrollment.rank, slot)
+        else None
+    )

@@ -9,9 +9,9 @@ from sparsefed.budget.costs import (
     compute_payload_expansion,
     compute_split_overhead_bytes,
 )
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.ledger import get_dated_bytes, get_spent_bytes
-from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import CheckIn
 from sparsefed.protocol.slack import (
     compute_download_slack_bytes,
@@ -76,8 +76,8 @@ def compute_payload_limits(
     plan = context.view.control.plan
     ledger_bytes = plan.daily_bytes - record.ledger.charged_bytes
     period_seconds = plan.tiers[
-        record.tier
-    ].later_period_seconds or context.view.schedule.get_period_seconds(record.tier)
+        record.enrollment.tier
+    ].later_period_seconds or context.view.schedule.get_period_seconds(record.enrollment.tier)
     seconds_left = min(context.day_end - context.get_next_check_in(record), SECONDS_PER_DAY)
     later_contact_count = max(0, math.ceil(seconds_left / period_seconds))
     reserves = [
@@ -96,7 +96,7 @@ def _estimate_contact_bytes(
 ) -> float:
     plan = context.view.control.plan
     shells = plan.shells[:shell_count]
-    version_count = plan.tiers[record.tier].period_slots
+    version_count = plan.tiers[record.enrollment.tier].period_slots
     upload_bytes = compute_mean_upload_bytes(
         shells[0].upload_bytes, shells[-1].upload_bytes, plan.wide_round_share
     )

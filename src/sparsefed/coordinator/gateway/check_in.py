@@ -4,6 +4,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import AgentReport, Contact, DeviceRecord, ErrorReport
 from sparsefed.coordinator.downloads.catch_up import (
     DifferenceReader,
     count_leading_shells,
@@ -16,7 +17,6 @@ from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.verdicts import decide_query
-from sparsefed.coordinator.state.records import Contact, DeviceRecord, ErrorReport
 from sparsefed.coordinator.state.surges import compute_threshold, update_surge_report
 from sparsefed.protocol.addresses import compute_address_checksum
 from sparsefed.protocol.faults import DeviceFault, is_other_interval
@@ -45,9 +45,11 @@ async def decide_check_in(
     if is_other_interval(check_in.interval_seconds, context.view.control.interval_seconds):
         faults = check_in.faults | DeviceFault.OTHER_INTERVAL.value
         check_in = dataclasses.replace(check_in, can_train=False, faults=faults)
-    metered = replace(record, ledger=ledger.record_meter(record.ledger, check_in, context.view))
-    report = update_surge_report(record.surge_report, check_in.surge_counts, context.view.clock.day)
-    metered = selection.rebook_turn(context, replace(metered, surge_report=report))
+    metered = replace(record, ledger=ledger.record_meter(record, check_in, context.view))
+    report = update_surge_report(
+        record.progress.surge_report, check_in.surge_counts, context.view.clock.day
+    )
+    metered = selection.rebook_turn(context, metered.replace_progress(surge_report=report))
     if 0 < record.ledger.daily_bytes < metered.ledger.daily_bytes:
         # The lower budget may have deferred the device to the next day.
         metered = selection.cancel_deferral(context, metered)
@@ -63,7 +65,7 @@ async def decide_check_in(
     decision = decision._replace(reply=reply)
     has_lost_meter = metered.ledger.unmetered_bytes > record.ledger.unmetered_bytes
     has_lost_meter |= metered.ledger.may_reset_meter and not record.ledger.may_reset_meter
-    if decision.record is None and (has_lost_meter or report != record.surge_report):
+    if decision.record is None and (has_lost_meter or report != record.progress.surge_report):
         decision = decision._replace(record=metered)
     return decision
 
@@ -74,13 +76,15 @@ def register_renewal_key(
     """Add the key of a check-in to any decision, also for a device that cannot train."""
     if digest is None or len(digest) != DIGEST_BYTES:
         return decision
-    if digest != record.renewal_key_digest:
-        serial = max(record.renewal_key_serial + 1, int(time))
-        record = replace(
-            decision.record or record, renewal_key_digest=digest, renewal_key_serial=serial
+    if digest != record.enrollment.renewal_key_digest:
+        serial = max(record.enrollment.renewal_key_serial + 1, int(time))
+        record = (decision.record or record).replace_enrollment(
+            renewal_key_digest=digest, renewal_key_serial=serial
         )
         decision = decision._replace(record=record)
-    tag = record.renewal_key_serial.to_bytes(KEY_SERIAL_BYTES)  # `add_renewal_key_tag` signs it.
+    tag = record.enrollment.renewal_key_serial.to_bytes(
+        KEY_SERIAL_BYTES
+    )  # `add_renewal_key_tag` signs it.
     reply = dataclasses.replace(decision.reply, has_renewal_key=True, renewal_key_tag=tag)
     return decision._replace(reply=reply)
 
@@ -94,7 +98,7 @@ def _add_announcements(
     if check_in.address_checksum != compute_address_checksum(addresses):
         reply = dataclasses.replace(reply, addresses=addresses)
     if threshold := compute_threshold(
-        control.alarm_curve, control.alarm_limit, record.surge_report
+        control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):
         reply = dataclasses.replace(reply, surge_threshold=threshold)
     return reply
@@ -107,7 +111,7 @@ async def _decide_reply(
     read_difference: DifferenceReader,
 ) -> Decision:
     if check_in.pending is None:
-        is_superseded = check_in.sequence < record.receipt.sequence
+        is_superseded = check_in.sequence < record.progress.receipt.sequence
         verdict = Verdict.SUPERSEDED if is_superseded else None
         query = Decision(context.create_reply(record, verdict=verdict))
     else:
@@ -115,7 +119,7 @@ async def _decide_reply(
         query = decide_query(context, record, check_in.pending, has_base)
         record = query.record or record
         # The device has just synchronized, unless its verdict has waited for a whole period.
-        is_repeat = ledger.is_repeat(record.ledger, check_in.transfer_number)
+        is_repeat = ledger.is_repeat(record, check_in.transfer_number)
         is_rolled_back = check_in.shells[0].version in context.rejected
         needs_transfer = is_repeat or is_rolled_back or selection.is_due(context, record)
         if query.reply.action == Action.UPLOAD or not needs_transfer:
@@ -128,17 +132,14 @@ async def _decide_reply(
     if changed_record is None:
         return Decision(reply)
     contact = _create_contact(context, record, check_in, reply)
-    error_report = record.error_report
+    error_report = record.progress.error_report
     if check_in.error_percent is not None and 0 <= check_in.error_percent <= MAXIMUM_ERROR_PERCENT:
         is_valid = 0 <= (check_in.regression_percent or 0) <= MAXIMUM_ERROR_PERCENT
         regression_percent = check_in.regression_percent if is_valid else None
         error_report = ErrorReport(contact.version, check_in.error_percent, regression_percent)
-    changed_record = replace(
-        _record_contact(changed_record, check_in, contact),
-        error_report=error_report,
-        interval_seconds=check_in.interval_seconds,
-    )
-    return Decision(reply, changed_record)
+    agent = AgentReport(check_in.agent_version, check_in.faults, check_in.interval_seconds)
+    progress = replace(changed_record.progress, contact=contact, error_report=error_report)
+    return Decision(reply, replace(changed_record, agent=agent, progress=progress))
 
 
 def _has_base_weights(check_in: CheckIn, pending: UpdateHeader) -> bool:
@@ -161,23 +162,22 @@ def refuse_identity(
     reply = context.create_reply(
         record,
         action=Action.CHECK_IN,
-        reason=Reason.REVOKED if record.revoked else Reason.IDENTITY_MISMATCH,
+        reason=Reason.REVOKED if record.enrollment.revoked else Reason.IDENTITY_MISMATCH,
         identity=identity,
-        is_sequence_acknowledged=record.receipt.verdict is Verdict.ACKNOWLEDGED,
+        is_sequence_acknowledged=record.progress.receipt.verdict is Verdict.ACKNOWLEDGED,
     )
     if isinstance(message, UpdateHeader):
         return Decision(reply)
     reply = _add_announcements(context, record, message, reply)
     contact = replace(_create_contact(context, record, message, reply), version=0)
-    if identity.epoch_id and not record.revoked:  # A restore can change the model too.
+    if identity.epoch_id and not record.enrollment.revoked:  # A restore can change the model too.
         reply = dataclasses.replace(reply, model_offer=_create_offer(context, record, message))
     return Decision(reply, _record_contact(record, message, contact))
 
 
 def _record_contact(record: DeviceRecord, check_in: CheckIn, contact: Contact) -> DeviceRecord:
-    return replace(
-        record, contact=contact, faults=check_in.faults, agent_version=check_in.agent_version
-    )
+    agent = replace(record.agent, agent_version=check_in.agent_version, faults=check_in.faults)
+    return replace(record, agent=agent, progress=replace(record.progress, contact=contact))
 
 
 def _create_offer(
@@ -213,23 +213,23 @@ async def _decide_transfer(
     check_in: CheckIn,
     read_difference: DifferenceReader,
 ) -> Decision:
-    if record.revoked:
+    if record.enrollment.revoked:
         record = selection.advance_due_time(context, record, context.day_end)
         return Decision(context.create_reply(record, reason=Reason.REVOKED), record)
-    if check_in.transfer_number < record.ledger.transfer.number:
+    if check_in.transfer_number < record.progress.transfer.number:
         reason = Reason.STALE_TRANSFER
         return Decision(context.create_reply(record, action=Action.CHECK_IN, reason=reason))
-    if ledger.is_expired(record.ledger, check_in.transfer_number):
+    if ledger.is_expired(record, check_in.transfer_number):
         # Only the device knows whether it still needs the transfer. If so, it uses a new number.
         return Decision(context.create_reply(record, action=Action.CHECK_IN))
     exclusion = selection.find_exclusion(context, record, check_in)
-    if ledger.is_repeat(record.ledger, check_in.transfer_number):
+    if ledger.is_repeat(record, check_in.transfer_number):
         return _repeat_transfer(context, record, check_in, exclusion)
     if exclusion == Reason.ROUND_CLOSING:
         # The device stays due. A download now would be out of date in the next round.
         # The empty transfer keeps a delayed duplicate of this check-in from being charged.
-        closed = ledger.charge_download(record.ledger, check_in.transfer_number, ())
-        record = replace(record, due_time=context.time, ledger=closed)
+        record = ledger.charge_download(record, check_in.transfer_number, ())
+        record = record.replace_progress(due_time=context.time)
         reply = context.create_reply(record, reason=exclusion)
         if retry_time := selection.find_retry_time(context):
             reply = dataclasses.replace(
@@ -257,12 +257,11 @@ async def _start_transfer(
         min(limit - (0 if exclusion else shell.upload_bytes), response_limit)
         for limit, shell in zip(payload_limits, plan.shells, strict=False)
     ]
-    period_slots = plan.tiers[record.tier].period_slots
+    period_slots = plan.tiers[record.enrollment.tier].period_slots
     parts, current_count = await plan_download(
         head, context.rejected, shells, period_slots, download_limits, read_difference
     )
-    charged = ledger.charge_download(record.ledger, check_in.transfer_number, parts)
-    record = replace(record, ledger=charged)
+    record = ledger.charge_download(record, check_in.transfer_number, parts)
     download_bytes = sum(part.length for part in parts)
     shell_count = sum(download_bytes <= limit for limit in download_limits[:current_count])
     if shell_count == 0:
@@ -271,8 +270,8 @@ async def _start_transfer(
     if exclusion:
         return Decision(context.create_reply(record, reason=exclusion, parts=parts), record)
     assignment = selection.create_assignment(context, shell_count)
-    charged = ledger.charge_upload(charged, assignment.upload_bytes)
-    record = replace(record, selected_version=head.version, ledger=charged)
+    record = ledger.charge_upload(record, assignment.upload_bytes)
+    record = record.replace_progress(selected_version=head.version)
     reply = context.create_reply(record, action=Action.TRAIN, parts=parts, assignment=assignment)
     return Decision(reply, record)
 
@@ -282,7 +281,7 @@ def _repeat_transfer(
 ) -> Decision:
     """Serve the rest of a charged transfer, and its assignment if that is still valid."""
     head, plan = context.view.head, context.view.control.plan
-    transfer = record.ledger.transfer
+    transfer = record.progress.transfer
     if transfer.repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
         return Decision(context.create_reply(record, reason=Reason.TOO_MANY_REPEATS), record)
     shells = check_in.shells[: context.get_shell_count(record)]
@@ -292,7 +291,7 @@ def _repeat_transfer(
     rejected = context.rejected
     parts, current_count = resume_download(head, rejected, shells, transfer.parts, response_limit)
     if parts:
-        record = replace(record, ledger=ledger.count_download_repeat(record.ledger))
+        record = ledger.count_download_repeat(record)
     if parts != resume_download(head, rejected, shells, transfer.parts, plan.daily_bytes).parts:
         record = selection.advance_due_time(context, record, context.day_end)
         return Decision(
@@ -303,9 +302,9 @@ def _repeat_transfer(
         reason = Reason.VERSION_CLOSED
         reply = context.create_reply(record, action=Action.CHECK_IN, reason=reason, parts=parts)
         return Decision(reply, record)
-    upload_limit = min(record.ledger.upload_credit, wire_limit - sum(p.length for p in parts))
+    upload_limit = min(record.progress.upload_credit, wire_limit - sum(p.length for p in parts))
     shell_count = sum(shell.upload_bytes <= upload_limit for shell in plan.shells[:current_count])
-    if not exclusion and shell_count and record.selected_version == head.version:
+    if not exclusion and shell_count and record.progress.selected_version == head.version:
         assignment = selection.create_assignment(context, shell_count)
         reply = context.create_reply(
             record, action=Action.TRAIN, parts=parts, assignment=assignment

@@ -11,8 +11,8 @@ from functools import partial
 from typing import NamedTuple, NoReturn
 
 import structlog
-from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import DeviceRecord, decode_record, encode_record
 from sparsefed.coordinator.state.cluster_secrets import (
     MAXIMUM_CACHE_SECONDS,
     decode_secrets,
@@ -26,9 +26,6 @@ from sparsefed.coordinator.state.records import (
     RESTORE_KEY,
     SECRETS_KEY,
     ClusterSecrets,
-    DeviceRecord,
-    decode_value,
-    encode_value,
     get_device_key,
 )
 from sparsefed.coordinator.state.shared_read import SharedRead
@@ -54,7 +51,7 @@ from sparsefed.protocol.messages import (
 from sparsefed.storage.metadata import MetadataUnavailableError
 
 KEY_SERIAL_BYTES = 5
-"""A `Reply.renewal_key_tag` starts with the key's `DeviceRecord.renewal_key_serial`."""
+"""A `Reply.renewal_key_tag` starts with the key's `Enrollment.renewal_key_serial`."""
 _KEY_SIGNATURE_BYTES = 8
 
 _logger = structlog.get_logger()
@@ -110,7 +107,7 @@ class DeviceCredentials:
     async def exchange_secret(self, signed: SignedMessage, nonce: bytes) -> IssuedCredential:
         while True:
             read = await self._read_signer(signed.prefix)
-            if read.record.nonce_digest == compute_digest(nonce):
+            if read.record.enrollment.nonce_digest == compute_digest(nonce):
                 return _create_credential(read, read.record)
             _check_exchange(read, signed)
             if not read.view.has_exact_time:  # After a restore, the time is first the backup's.
@@ -125,30 +122,33 @@ class DeviceCredentials:
     ) -> tuple[IssuedCredential, str]:
         """Return a secret that invalidates all earlier ones of the unit, and its factory key."""
         factory_key, holders = await self._verify_factory_key(request, channel_binding)
-        holder = min(holders, key=lambda device: device.record.revoked)
+        holder = min(holders, key=lambda device: device.record.enrollment.revoked)
         keys = [EPOCH_KEY, RESTORE_KEY, get_device_key(old_number)]
         epoch_entry, restore_entry, old_entry = await self._context.metadata.read(keys)
         epoch = decode_epoch(epoch_entry)
         while True:
             read = await self._read_device(holder.number)
-            if read.record.nonce_digest == compute_digest(request.nonce):
+            if read.record.enrollment.nonce_digest == compute_digest(request.nonce):
                 credential = _create_credential(read, read.record)
                 break
-            record = replace(read.record, enrollment_id=generate_enrollment_id())
+            record = read.record.replace_enrollment(enrollment_id=generate_enrollment_id())
             if issued := await self._issue_secret(read, record, request.nonce):
-                is_repeat = record.contact is not None
-                _logger.info("factory_key_used", device_id=record.device_id, is_repeat=is_repeat)
+                is_repeat = record.progress.contact is not None
+                _logger.info(
+                    "factory_key_used", device_id=record.enrollment.device_id, is_repeat=is_repeat
+                )
                 credential = issued
                 break
-        is_first_contact = epoch.epoch_id == 0 and read.record.contact is None
+        is_first_contact = epoch.epoch_id == 0 and read.record.progress.contact is None
         candidates = [*holders, decode_device(old_entry)] if old_entry else holders
         is_renumbered = (
             old_number != read.number
             # A cluster that was rebuilt without a backup has neither.
-            and (restore_entry is not None or read.record.contact is not None)
+            and (restore_entry is not None or read.record.progress.contact is not None)
             # An earlier enrollment may have acknowledged an update that the unit still has.
             and not any(
-                device.number != read.number and device.record.device_id == read.record.device_id
+                device.number != read.number
+                and device.record.enrollment.device_id == read.record.enrollment.device_id
                 for device in candidates
             )
         )
@@ -169,7 +169,7 @@ class DeviceCredentials:
             _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
         if isinstance(request, FactoryEnrollment):
             return request.factory_key, holders
-        digest = holders[0].record.factory_key_digest or b""
+        digest = holders[0].record.enrollment.factory_key_digest or b""
         factory_key = apply_key_mask(request.masked_key, digest, channel_binding).decode("latin-1")
         if not hmac.compare_digest(compute_factory_key_digest(factory_key), digest):
             message = f"the proof of the factory key of device {holders[0].number} is invalid"
@@ -178,7 +178,7 @@ class DeviceCredentials:
 
     async def _read_signer(self, prefix: RequestPrefix) -> _Read:
         read = await self._read_device(prefix.device_number)
-        if read.record.enrollment_id != prefix.enrollment_id:
+        if read.record.enrollment.enrollment_id != prefix.enrollment_id:
             raise AuthenticationError(f"device {read.number} has another enrollment")
         return read
 
@@ -187,8 +187,8 @@ class DeviceCredentials:
         view, (secrets_entry, entry) = await read_view_with(self._context, keys)
         if entry is None:
             _refuse_unknown_device(view, Rejection.INVALID_SECRET)
-        record = decode_value(DeviceRecord, entry.value)
-        if record.revoked:
+        record = decode_record(entry.value)
+        if record.enrollment.revoked:
             raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)
         secrets = decode_secrets(secrets_entry)
         return _Read(number, record, entry.revision, secrets, view)
@@ -197,11 +197,13 @@ class DeviceCredentials:
         self, read: _Read, record: DeviceRecord, nonce: bytes
     ) -> IssuedCredential | None:
         """Return None if the record has changed since `read`."""
-        record = replace(
-            record, secret_generation=read.secrets.generation, nonce_digest=compute_digest(nonce)
+        record = record.replace_enrollment(
+            secret_generation=read.secrets.generation, nonce_digest=compute_digest(nonce)
         )
         key = get_device_key(read.number)
-        if await self._context.metadata.transact({key: read.revision}, {key: encode_value(record)}):
+        if await self._context.metadata.transact(
+            {key: read.revision}, {key: encode_record(record)}
+        ):
             return _create_credential(read, record)
         return None
 
@@ -241,8 +243,13 @@ def _may_precede_exchange(record: DeviceRecord, signed: SignedMessage) -> bool:
     an exchange with its own nonce, which proves the reuse.
     """
     message = signed.message
-    is_other_agent = isinstance(message, CheckIn) and message.agent_version < record.agent_version
-    is_exchanged = record.nonce_digest is not None and signed.generation < record.secret_generation
+    is_other_agent = (
+        isinstance(message, CheckIn) and message.agent_version < record.agent.agent_version
+    )
+    is_exchanged = (
+        record.enrollment.nonce_digest is not None
+        and signed.generation < record.enrollment.secret_generation
+    )
     return is_exchanged and not is_other_agent
 
 
@@ -257,8 +264,11 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
     is_exposed = any(item.is_exposed for item in retired)
     if not is_restored and not is_exposed:
         return False
-    if record.renewal_key_digest is None:
-        if any(item.requires_key for item in retired) or record.factory_key_digest is not None:
+    if record.enrollment.renewal_key_digest is None:
+        if (
+            any(item.requires_key for item in retired)
+            or record.enrollment.factory_key_digest is not None
+        ):
             return True
         # After a restore, the device may have a tag for a key that the backup lacks.
         if not (is_restored and read.secrets.restore_requires_key):
@@ -266,14 +276,14 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
     if not isinstance(message, SecretExchange):
         return False
     digest = compute_digest(message.renewal_key[:RENEWAL_KEY_BYTES])
-    if digest == record.renewal_key_digest:
+    if digest == record.enrollment.renewal_key_digest:
         return False
     # Whoever has the cluster secret can compute a tag, so it only replaces a missing factory key.
-    if is_exposed or record.factory_key_digest is not None:
+    if is_exposed or record.enrollment.factory_key_digest is not None:
         return True
     tag = message.renewal_key[RENEWAL_KEY_BYTES:]
     serial = tag[:KEY_SERIAL_BYTES]
-    return int.from_bytes(serial) <= record.renewal_key_serial or not any(
+    return int.from_bytes(serial) <= record.enrollment.renewal_key_serial or not any(
         hmac.compare_digest(tag, _compute_key_tag(cluster_secret, signed.prefix, digest, serial))
         for cluster_secret in read.secrets.list_secrets()[: signed.generation + 1]
     )
@@ -282,7 +292,7 @@ def _lacks_key(read: _Read, signed: SignedMessage) -> bool:
 def _check_exchange(read: _Read, signed: SignedMessage) -> None:
     """Raise AuthenticationError unless the secret of `signed` can be exchanged."""
     unix_time = read.view.convert_to_utc(read.view.time)
-    if signed.generation < read.record.secret_generation:
+    if signed.generation < read.record.enrollment.secret_generation:
         rejection = Rejection.REUSED_SECRET
     elif _lacks_key(read, signed) or any(
         item.expiry_time <= unix_time for item in read.secrets.retired[signed.generation :]
@@ -290,7 +300,9 @@ def _check_exchange(read: _Read, signed: SignedMessage) -> None:
         rejection = Rejection.EXPIRED_SECRET
     else:
         return
-    _logger.error("device_secret_rejected", device_id=read.record.device_id, reason=rejection)
+    _logger.error(
+        "device_secret_rejected", device_id=read.record.enrollment.device_id, reason=rejection
+    )
     raise AuthenticationError(f"device {read.number} has a retired secret", rejection)
 
 
@@ -301,7 +313,9 @@ def _refuse_unknown_device(view: ClusterView, rejection: Rejection) -> NoReturn:
 
 
 def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
-    cluster_secret = read.secrets.list_secrets()[record.secret_generation]
-    secret = derive_device_secret(cluster_secret, read.number, record.enrollment_id)
-    location = compute_location_digest(record.device_id, record.site)
-    return IssuedCredential(record.device_id, read.number, record.tier, secret, None, location)
+    cluster_secret = read.secrets.list_secrets()[record.enrollment.secret_generation]
+    secret = derive_device_secret(cluster_secret, read.number, record.enrollment.enrollment_id)
+    location = compute_location_digest(record.enrollment.device_id, record.enrollment.site)
+    return IssuedCredential(
+        record.enrollment.device_id, read.number, record.enrollment.tier, secret, None, location
+    )

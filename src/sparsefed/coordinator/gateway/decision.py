@@ -3,9 +3,9 @@
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVersions
 from sparsefed.coordinator.state.cluster_time import get_day_end
-from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import Reply
@@ -41,15 +41,15 @@ class RequestContext:
     def get_shell_count(self, record: DeviceRecord) -> int:
         """Return the widest slice that the device may download and train."""
         limit = self.view.control.plan.maximum_shell_count
-        return min(get_shell_count(record.tier, self.manifest), limit)
+        return min(get_shell_count(record.enrollment.tier, self.manifest), limit)
 
     def get_next_check_in(self, record: DeviceRecord) -> float:
         """Return the device's check-in time in the first later round in which it is due."""
         schedule = self.view.schedule
         slot = schedule.get_slot(self.time) + 1
-        if record.due_time is not None:
-            slot = max(slot, schedule.get_first_slot_from(record.due_time))
-        return schedule.get_check_in_time(slot, record.rank)
+        if record.progress.due_time is not None:
+            slot = max(slot, schedule.get_first_slot_from(record.progress.due_time))
+        return schedule.get_check_in_time(slot, record.enrollment.rank)
 
     def create_reply(self, record: DeviceRecord, **fields: Any) -> Reply:
         plan, clock = self.view.control.plan, self.view.clock
@@ -60,8 +60,8 @@ class RequestContext:
             daily_bytes=plan.daily_bytes,
             charged_bytes=record.ledger.charged_bytes,
             head_version=self.view.head.version,
-            sequence=record.receipt.sequence,
-            transfer_number=record.ledger.transfer.number,
+            sequence=record.progress.receipt.sequence,
+            transfer_number=record.progress.transfer.number,
             next_check_in=self.view.convert_to_utc(self.get_next_check_in(record)),
             round_seconds=plan.round_seconds,
             **fields,

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
-from sparsefed.coordinator.state.records import Ledger, Transfer
+from sparsefed.coordinator.devices.records import DeviceRecord, Ledger, ModelProgress, Transfer
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.protocol.messages import CheckIn, Part
 from sparsefed.protocol.slack import compute_segment_bytes
@@ -16,17 +16,25 @@ _MAXIMUM_RESERVE_SHARE = 0.125
 _MINIMUM_ATTEMPT_BYTES = 1_000
 
 
-def advance_day(ledger: Ledger, day: int) -> Ledger:
-    """Return the ledger of `day`. Charges, credit and the transfer expire with their day."""
-    if day <= ledger.day:
-        return ledger
+def advance_day(record: DeviceRecord, day: int) -> DeviceRecord:
+    """Return the record of `day`. Charges, and each model's credit and transfer, expire."""
+    if day <= (ledger := record.ledger).day:
+        return record
     # A device with lost state sets its meter to the budget, and then adds its last exchange.
     is_reliable = not (ledger.is_meter_lost or ledger.unmetered_bytes or ledger.may_reset_meter)
-    return Ledger(
-        day,
-        transfer=Transfer(ledger.transfer.number),
-        daily_bytes=ledger.daily_bytes,
-        previous_limit_bytes=get_limit_bytes(ledger) if is_reliable else 0,
+    limit_bytes = get_limit_bytes(ledger) if is_reliable else 0
+    return replace(
+        record,
+        ledger=Ledger(day, daily_bytes=ledger.daily_bytes, previous_limit_bytes=limit_bytes),
+        progress=_expire_charges(record.progress),
+        other_progress={key: _expire_charges(item) for key, item in record.other_progress.items()},
+    )
+
+
+def _expire_charges(progress: ModelProgress) -> ModelProgress:
+    transfer = Transfer(progress.transfer.number)
+    return replace(
+        progress, transfer=transfer, transfer_day=-1, upload_credit=0, upload_repeat_count=0
     )
 
 
@@ -35,13 +43,19 @@ def get_limit_bytes(ledger: Ledger) -> int:
     return max(ledger.daily_bytes, ledger.earlier_daily_bytes)
 
 
-def is_repeat(ledger: Ledger, transfer_number: int) -> bool:
-    return transfer_number == ledger.transfer.number and ledger.transfer_day == ledger.day
+def is_repeat(record: DeviceRecord, transfer_number: int) -> bool:
+    progress = record.progress
+    return (
+        transfer_number == progress.transfer.number and progress.transfer_day == record.ledger.day
+    )
 
 
-def is_expired(ledger: Ledger, transfer_number: int) -> bool:
+def is_expired(record: DeviceRecord, transfer_number: int) -> bool:
     """Return whether the transfer was charged on an earlier day."""
-    return transfer_number == ledger.transfer.number and ledger.transfer_day != ledger.day
+    progress = record.progress
+    return (
+        transfer_number == progress.transfer.number and progress.transfer_day != record.ledger.day
+    )
 
 
 def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
@@ -50,19 +64,20 @@ def get_spent_bytes(ledger: Ledger, check_in: CheckIn) -> int:
     return check_in.carried_bytes if has_day_ended else check_in.spent_bytes
 
 
-def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger:
+def record_meter(record: DeviceRecord, check_in: CheckIn, view: ClusterView) -> Ledger:
     """Keep the meter's highest count, and estimate the check-ins that the meter has not counted."""
+    ledger, transfer = record.ledger, record.progress.transfer
     daily_bytes = view.control.plan.daily_bytes
     spent_bytes = get_spent_bytes(ledger, check_in)
-    is_lost = _is_meter_lost(ledger, check_in, view)
+    is_lost = _is_meter_lost(transfer, check_in, view)
     if get_limit_bytes(ledger) > daily_bytes:
         ledger = replace(ledger, earlier_daily_bytes=get_limit_bytes(ledger))
     if check_in.day < ledger.day and ledger.previous_limit_bytes:
         # A meter above the budget permits no contact, so only the next day's first one reports it.
         excess_bytes = check_in.spent_bytes - check_in.carried_bytes - ledger.previous_limit_bytes
         ledger = replace(ledger, previous_overrun_bytes=max(excess_bytes, 0))
-    if _is_replay(ledger, check_in):
-        download_bytes = sum(part.length for part in ledger.transfer.parts)
+    if _is_replay(record, check_in):
+        download_bytes = sum(part.length for part in transfer.parts)
         ledger = replace(ledger, replayed_bytes=ledger.replayed_bytes + download_bytes)
     counted = replace(
         ledger,
@@ -71,14 +86,14 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
         unmetered_bytes=0,
         daily_bytes=daily_bytes,
         may_reset_meter=check_in.spent_bytes == check_in.carried_bytes > 0
-        or check_in.transfer_number < ledger.transfer.number,
+        or check_in.transfer_number < transfer.number,
     )
     # An intact meter grows with every exchange, so growth shows that earlier check-ins without it
     # were duplicates or were reordered. A client without a meter reports 0.
     has_grown = spent_bytes > ledger.metered_bytes or (
         get_dated_bytes(counted) > get_dated_bytes(ledger)
     )
-    is_new_transfer = check_in.transfer_number > ledger.transfer.number
+    is_new_transfer = check_in.transfer_number > transfer.number
     if not is_lost and (has_grown or is_new_transfer or spent_bytes == 0):
         return counted
     return replace(
@@ -88,12 +103,13 @@ def record_meter(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> Ledger
     )
 
 
-def _is_replay(ledger: Ledger, check_in: CheckIn) -> bool:
+def _is_replay(record: DeviceRecord, check_in: CheckIn) -> bool:
     """Return whether a transfer is repeated by a meter that has not counted its last attempt.
 
     A delayed duplicate looks the same, so this limits downloads but is no proof of a lost state.
     """
-    if not is_repeat(ledger, check_in.transfer_number) or not ledger.metered_bytes:
+    ledger = record.ledger
+    if not is_repeat(record, check_in.transfer_number) or not ledger.metered_bytes:
         return False
     spent_bytes = get_spent_bytes(ledger, check_in)
     dated_growth = spent_bytes - check_in.carried_bytes - get_dated_bytes(ledger)
@@ -118,43 +134,44 @@ def has_outdated_reserve(previous: Ledger, metered: Ledger, check_in: CheckIn) -
     )
 
 
-def _is_meter_lost(ledger: Ledger, check_in: CheckIn, view: ClusterView) -> bool:
+def _is_meter_lost(transfer: Transfer, check_in: CheckIn, view: ClusterView) -> bool:
     """A lost meter reports the budget of the device's credential as both of its counts."""
     if check_in.spent_bytes != check_in.carried_bytes:
         return False
     daily_bytes = view.control.plan.daily_bytes
     is_budget = check_in.spent_bytes in (daily_bytes, round(daily_bytes / view.budget_share))
-    is_stale = check_in.transfer_number < ledger.transfer.number
+    is_stale = check_in.transfer_number < transfer.number
     return is_budget or (is_stale and check_in.spent_bytes > daily_bytes)
 
 
-def charge_download(ledger: Ledger, transfer_number: int, parts: tuple[Part, ...]) -> Ledger:
-    return replace(
-        ledger,
-        charged_bytes=ledger.charged_bytes + sum(part.length for part in parts),
-        transfer_day=ledger.day,
-        transfer=Transfer(transfer_number, parts),
-    )
+def charge_download(
+    record: DeviceRecord, transfer_number: int, parts: tuple[Part, ...]
+) -> DeviceRecord:
+    transfer, size = Transfer(transfer_number, parts), sum(part.length for part in parts)
+    return _add_charge(record, size, transfer=transfer, transfer_day=record.ledger.day)
 
 
-def charge_upload(ledger: Ledger, size: int) -> Ledger:
+def charge_upload(record: DeviceRecord, size: int) -> DeviceRecord:
     """Charge the part of an upload of `size` bytes that an earlier attempt has not paid for."""
-    charge = max(0, size - ledger.upload_credit)
-    return replace(
-        ledger,
-        charged_bytes=ledger.charged_bytes + charge,
-        upload_credit=ledger.upload_credit + charge,
+    credit = record.progress.upload_credit
+    return _add_charge(record, size - credit, upload_credit=size) if size > credit else record
+
+
+def _add_charge(record: DeviceRecord, size: int, **progress_changes: object) -> DeviceRecord:
+    ledger = replace(record.ledger, charged_bytes=record.ledger.charged_bytes + size)
+    return replace(record, ledger=ledger, progress=replace(record.progress, **progress_changes))
+
+
+def close_upload(record: DeviceRecord) -> DeviceRecord:
+    return record.replace_progress(upload_credit=0, upload_repeat_count=0)
+
+
+def count_download_repeat(record: DeviceRecord) -> DeviceRecord:
+    transfer = record.progress.transfer
+    return record.replace_progress(
+        transfer=replace(transfer, repeat_count=transfer.repeat_count + 1)
     )
 
 
-def close_upload(ledger: Ledger) -> Ledger:
-    return replace(ledger, upload_credit=0, upload_repeat_count=0)
-
-
-def count_download_repeat(ledger: Ledger) -> Ledger:
-    transfer = replace(ledger.transfer, repeat_count=ledger.transfer.repeat_count + 1)
-    return replace(ledger, transfer=transfer)
-
-
-def count_upload_repeat(ledger: Ledger) -> Ledger:
-    return replace(ledger, upload_repeat_count=ledger.upload_repeat_count + 1)
+def count_upload_repeat(record: DeviceRecord) -> DeviceRecord:
+    return record.replace_progress(upload_repeat_count=record.progress.upload_repeat_count + 1)

@@ -10,8 +10,8 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.aggregation.screening import UpdateScreen
+from sparsefed.coordinator.devices.records import DeviceRecord, Quarantine, Screening
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.state.records import DeviceRecord, Quarantine, Screening
 
 OPERATOR_CAUSE = "operator"
 QUARANTINE_SCORE = 3
@@ -25,7 +25,7 @@ _logger = structlog.get_logger()
 
 def is_excluded(record: DeviceRecord, time: float) -> bool:
     """Return whether the device is in quarantine, and is not due for a probe update."""
-    if (quarantine := record.quarantine) is None:
+    if (quarantine := record.progress.quarantine) is None:
         return False
     is_early = quarantine.probe_time is None or time < quarantine.probe_time
     return is_early or quarantine.remaining_turn_count > 0
@@ -33,10 +33,10 @@ def is_excluded(record: DeviceRecord, time: float) -> bool:
 
 def count_turn(record: DeviceRecord) -> DeviceRecord:
     """Return `record` after one of the device's turns has passed."""
-    if (quarantine := record.quarantine) is None or quarantine.remaining_turn_count == 0:
+    if (quarantine := record.progress.quarantine) is None or quarantine.remaining_turn_count == 0:
         return record
     quarantine = replace(quarantine, remaining_turn_count=quarantine.remaining_turn_count - 1)
-    return replace(record, quarantine=quarantine)
+    return record.replace_progress(quarantine=quarantine)
 
 
 def screen_update(
@@ -47,10 +47,10 @@ def screen_update(
     norm_share: float,
 ) -> DeviceRecord:
     """Return `record` after the valid update `payload`, whose norm is `norm_share` of the bound."""
-    screening, quarantine = record.screening or Screening(), record.quarantine
+    screening, quarantine = record.progress.screening or Screening(), record.progress.quarantine
     sampling_interval = math.ceil(context.view.control.plan.cohort_size / _SAMPLED_UPDATE_COUNT)
     tiers = context.view.control.plan.tiers
-    relative_period = tiers[record.tier].period_slots / tiers[min(tiers)].period_slots
+    relative_period = tiers[record.enrollment.tier].period_slots / tiers[min(tiers)].period_slots
     assessment = screen.assess_update(
         payload, norm_share, screening.sketch, max(sampling_interval, 1), relative_period
     )
@@ -61,7 +61,7 @@ def screen_update(
         quarantine = quarantine if score else None
     else:
         score = min(screening.score + 1, QUARANTINE_SCORE)
-        period_seconds = context.view.schedule.get_period_seconds(record.tier)
+        period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
         probe_time = context.time + PROBE_PERIOD_COUNT * period_seconds
         if quarantine is None and score == QUARANTINE_SCORE:
             quarantine = Quarantine(context.time, assessment.anomaly, probe_time)
@@ -69,23 +69,23 @@ def screen_update(
             turn_count = PROBE_PERIOD_COUNT - 1
             quarantine = replace(quarantine, probe_time=probe_time, remaining_turn_count=turn_count)
     screening = replace(screening, score=score, sketch=assessment.sketch)
-    return replace(record, screening=screening, quarantine=quarantine)
+    return record.replace_progress(screening=screening, quarantine=quarantine)
 
 
 def start_quarantine(record: DeviceRecord, time: float) -> DeviceRecord:
     """Return `record` in a quarantine that only `end_quarantine` ends, without an assignment."""
-    start_time = record.quarantine.start_time if record.quarantine else time
+    start_time = record.progress.quarantine.start_time if record.progress.quarantine else time
     quarantine = Quarantine(start_time, OPERATOR_CAUSE, probe_time=None)
-    return replace(record, quarantine=quarantine, selected_version=None)
+    return record.replace_progress(quarantine=quarantine, selected_version=None)
 
 
 def end_quarantine(record: DeviceRecord, is_exempt: bool) -> DeviceRecord:
-    return replace(record, quarantine=None, screening=Screening(is_exempt=is_exempt))
+    return record.replace_progress(quarantine=None, screening=Screening(is_exempt=is_exempt))
 
 
 def log_transition(previous: DeviceRecord, committed: DeviceRecord) -> None:
-    if committed.quarantine and not previous.quarantine:
-        cause = committed.quarantine.cause
-        _logger.warning("device_quarantined", device_id=committed.device_id, cause=cause)
-    elif previous.quarantine and not committed.quarantine:
-        _logger.info("device_recovered", device_id=committed.device_id)
+    if committed.progress.quarantine and not previous.progress.quarantine:
+        cause = committed.progress.quarantine.cause
+        _logger.warning("device_quarantined", device_id=committed.enrollment.device_id, cause=cause)
+    elif previous.progress.quarantine and not committed.progress.quarantine:
+        _logger.info("device_recovered", device_id=committed.enrollment.device_id)

@@ -1,7 +1,6 @@
 """Decides whether a device that checks in trains now, and when it is due next."""
 
-from msgspec.structs import replace
-
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.quarantine import count_turn, is_excluded
 from sparsefed.coordinator.gateway.sites import (
@@ -9,7 +8,6 @@ from sparsefed.coordinator.gateway.sites import (
     find_site_exclusion,
     move_into_training_hours,
 )
-from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import Assignment, CheckIn, Reason
 
 # A late device waits for the next round if less than the smaller of these is left of this one.
@@ -29,13 +27,15 @@ _IMMEDIATE_RANK_COUNT = 4
 
 def is_due(context: RequestContext, record: DeviceRecord) -> bool:
     """Return whether the device's slot has come. It can make up for a missed one in any round."""
-    if record.selected_version is not None:
+    if record.progress.selected_version is not None:
         return True
-    if record.due_time is not None:
-        return context.time >= record.due_time
+    if record.progress.due_time is not None:
+        return context.time >= record.progress.due_time
     schedule = context.view.schedule
-    is_scheduled = schedule.is_scheduled(record.tier, record.rank, schedule.get_slot(context.time))
-    return is_scheduled or record.rank < _IMMEDIATE_RANK_COUNT
+    is_scheduled = schedule.is_scheduled(
+        record.enrollment.tier, record.enrollment.rank, schedule.get_slot(context.time)
+    )
+    return is_scheduled or record.enrollment.rank < _IMMEDIATE_RANK_COUNT
 
 
 def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: CheckIn) -> Reason:
@@ -49,9 +49,9 @@ def find_exclusion(context: RequestContext, record: DeviceRecord, check_in: Chec
         return reason
     if not check_in.can_train:
         return Reason.CANNOT_TRAIN
-    if record.acknowledged_version == view.head.version:
+    if record.progress.acknowledged_version == view.head.version:
         return Reason.ROUND_CLOSING if context.is_version_closing else Reason.ALREADY_CONTRIBUTED
-    contact, get_slot = record.contact, view.schedule.get_slot
+    contact, get_slot = record.progress.contact, view.schedule.get_slot
     is_retry = contact and get_slot(contact.time) == get_slot(contact.next_check_in) == get_slot(
         context.time
     )
@@ -81,10 +81,12 @@ def _get_last_assignment_time(context: RequestContext, is_retry: bool) -> float:
 
 def find_backoff_time(context: RequestContext, record: DeviceRecord, exclusion: Reason) -> float:
     """Return the earliest next contact. A device that is excluded twice leaves the fast pace."""
-    period_seconds = context.view.control.plan.tiers[record.tier].later_period_seconds
+    period_seconds = context.view.control.plan.tiers[record.enrollment.tier].later_period_seconds
     if period_seconds is None or exclusion in (Reason.NONE, Reason.NOT_SELECTED):
         return 0.0
-    is_repeated = record.contact is not None and record.contact.reason == exclusion
+    is_repeated = (
+        record.progress.contact is not None and record.progress.contact.reason == exclusion
+    )
     return context.time + period_seconds if is_repeated else 0.0
 
 
@@ -93,48 +95,50 @@ def advance_due_time(
 ) -> DeviceRecord:
     """Make the device due in its next regular slot that does not start before `earliest_time`."""
     schedule = context.view.schedule
-    if is_due(context, record) and record.selected_version is None:
+    if is_due(context, record) and record.progress.selected_version is None:
         record = count_turn(record)
     if is_due(context, record) and not _is_joining_new_schedule(context, record):
         # A device that made up for a missed slot skips a regular one that follows too closely.
         gap_seconds = compute_gap_seconds(context, record)
         slot_start = schedule.get_slot_start(schedule.get_slot(context.time))
         earliest_time = max(earliest_time, slot_start + gap_seconds)
-    elif record.due_time is not None:
-        earliest_time = max(earliest_time, record.due_time)
+    elif record.progress.due_time is not None:
+        earliest_time = max(earliest_time, record.progress.due_time)
     first_slot = max(
         schedule.get_slot(context.time) + 1, schedule.get_first_slot_from(earliest_time)
     )
-    slot = schedule.find_next_slot(record.tier, record.rank, first_slot)
+    slot = schedule.find_next_slot(record.enrollment.tier, record.enrollment.rank, first_slot)
     slot = move_into_training_hours(context, record, first_slot, slot)
-    return replace(record, due_time=schedule.get_slot_start(slot), selected_version=None)
+    return record.replace_progress(due_time=schedule.get_slot_start(slot), selected_version=None)
 
 
 def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Move a turn that was booked with longer rounds to when the current schedule would give it."""
-    contact, plan = record.contact, context.view.control.plan
+    contact, plan = record.progress.contact, context.view.control.plan
     if (
-        record.due_time is None
+        record.progress.due_time is None
         or contact is None
         or contact.round_seconds <= round(plan.round_seconds)
     ):
         return record
     due_time = contact.time + compute_gap_seconds(context, record)
-    return replace(record, due_time=min(record.due_time, due_time))
+    return record.replace_progress(due_time=min(record.progress.due_time, due_time))
 
 
 def cancel_deferral(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
     """Make the device due no later than a regular contact at this time would."""
-    if record.due_time is None or record.due_time < context.day_end:
+    if record.progress.due_time is None or record.progress.due_time < context.day_end:
         return record
-    regular_time = advance_due_time(context, replace(record, due_time=context.time)).due_time
+    regular_time = advance_due_time(
+        context, record.replace_progress(due_time=context.time)
+    ).progress.due_time
     assert regular_time is not None
-    return replace(record, due_time=min(record.due_time, regular_time))
+    return record.replace_progress(due_time=min(record.progress.due_time, regular_time))
 
 
 def _is_joining_new_schedule(context: RequestContext, record: DeviceRecord) -> bool:
     """If all such devices skipped a slot, the rounds would lack a quorum for half a period."""
-    view, contact = context.view, record.contact
+    view, contact = context.view, record.progress.contact
     if contact is None or contact.time >= view.schedule.origin or view.budget_share < 1:
         return False
     return context.time < contact.next_check_in + view.control.plan.round_seconds

@@ -1,7 +1,7 @@
 """How a site's own settings change the selection of its devices."""
 
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.coordinator.gateway.decision import RequestContext
-from sparsefed.coordinator.state.records import DeviceRecord
 from sparsefed.protocol.messages import Reason
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -10,14 +10,14 @@ def find_pause(context: RequestContext, record: DeviceRecord) -> Reason:
     """Return whether the whole fleet or the site of `record` is paused, as a reason."""
     if context.view.control.settings.paused:
         return Reason.PAUSED
-    site = context.view.sites.get(record.site)
+    site = context.view.sites.get(record.enrollment.site)
     return Reason.SITE_PAUSED if site and site.paused else Reason.NONE
 
 
 def find_site_exclusion(context: RequestContext, record: DeviceRecord) -> Reason:
     if reason := find_pause(context, record):
         return reason
-    if (site := context.view.sites.get(record.site)) is None:
+    if (site := context.view.sites.get(record.enrollment.site)) is None:
         return Reason.NONE
     is_within_hours = site.is_within_hours(context.view.convert_to_utc(context.time))
     return Reason.NONE if is_within_hours else Reason.OUTSIDE_TRAINING_HOURS
@@ -25,7 +25,7 @@ def find_site_exclusion(context: RequestContext, record: DeviceRecord) -> Reason
 
 def compute_gap_seconds(context: RequestContext, record: DeviceRecord) -> float:
     """Return the shortest time until the device's next slot. A smaller budget skips slots."""
-    period_seconds = context.view.schedule.get_period_seconds(record.tier)
+    period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
     return _compute_interval_seconds(context, record) - period_seconds / 2
 
 
@@ -34,11 +34,11 @@ def move_into_training_hours(
 ) -> int:
     """Return `regular_slot`, or one nearby in training hours that regular slots could all miss."""
     view, schedule = context.view, context.view.schedule
-    if (site := view.sites.get(record.site)) is None:
+    if (site := view.sites.get(record.enrollment.site)) is None:
         return regular_slot
     window = site.find_training_window(view.convert_to_utc(schedule.get_slot_start(first_slot)))
     start, end = (time - view.clock.utc_offset for time in window)
-    regular_time = schedule.get_check_in_time(regular_slot, record.rank)
+    regular_time = schedule.get_check_in_time(regular_slot, record.enrollment.rank)
     if (
         end - start >= _compute_interval_seconds(context, record)
         or start <= regular_time < end
@@ -46,10 +46,10 @@ def move_into_training_hours(
     ):
         return regular_slot
     slots = range(max(schedule.get_first_slot_from(start), first_slot), schedule.get_slot(end))
-    return slots[record.rank % len(slots)] if slots else slots.start
+    return slots[record.enrollment.rank % len(slots)] if slots else slots.start
 
 
 def _compute_interval_seconds(context: RequestContext, record: DeviceRecord) -> float:
-    period_seconds = context.view.schedule.get_period_seconds(record.tier)
+    period_seconds = context.view.schedule.get_period_seconds(record.enrollment.tier)
     # Unused bytes do not carry over, so more than a day would save nothing.
     return max(period_seconds, min(period_seconds / context.view.budget_share, SECONDS_PER_DAY))

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.aggregation.validation_kernel import compute_update_norm
 from sparsefed.compression.codec import CodecError
+from sparsefed.coordinator.devices.records import DeviceRecord, Receipt
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.quarantine import screen_update
 from sparsefed.coordinator.gateway.sites import find_pause
-from sparsefed.coordinator.state.records import DeviceRecord, Receipt
 from sparsefed.protocol.messages import Action, Reason, Reply, UpdateHeader, Verdict
 
 
@@ -33,11 +33,8 @@ def decide_upload(
     if norm > norm_bound:
         return _record_verdict(context, record, header, Verdict.REFUSED, Reason.NORM_EXCEEDED)
     record = screen_update(context, screen, record, payload, norm / max(norm_bound, 1))
-    record = replace(
-        record,
-        acknowledged_version=header.base_version,
-        ledger=ledger.charge_upload(record.ledger, header.size),
-    )
+    record = ledger.charge_upload(record, header.size)
+    record = record.replace_progress(acknowledged_version=header.base_version)
     decision = _record_verdict(context, record, header, Verdict.ACKNOWLEDGED, Reason.NONE)
     return decision._replace(stages_update=True)
 
@@ -54,20 +51,19 @@ def decide_query(
     reason = _find_refusal(context, record, header)
     if not reason and not has_base_weights:
         reason = Reason.IDENTITY_MISMATCH
-    if not reason and record.ledger.upload_repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
+    if not reason and record.progress.upload_repeat_count >= ledger.MAXIMUM_REPEAT_COUNT:
         reason = Reason.TOO_MANY_REPEATS
     if reason:
         # Recording the refusal keeps a delayed copy of the upload from being accepted later.
         return _record_verdict(context, record, header, Verdict.REFUSED, reason)
-    charged = ledger.count_upload_repeat(ledger.charge_upload(record.ledger, header.size))
-    record = replace(record, ledger=charged)
+    record = ledger.count_upload_repeat(ledger.charge_upload(record, header.size))
     return Decision(context.create_reply(record, action=Action.UPLOAD), record)
 
 
 def _find_recorded_verdict(
     context: RequestContext, record: DeviceRecord, header: UpdateHeader
 ) -> Decision | None:
-    receipt = record.receipt
+    receipt = record.progress.receipt
     if header.sequence > receipt.sequence:
         return None
     identity = (header.sequence, header.digest, header.base_version)
@@ -78,13 +74,13 @@ def _find_recorded_verdict(
 
 def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateHeader) -> Reason:
     head, plan = context.view.head, context.view.control.plan
-    if record.revoked:
+    if record.enrollment.revoked:
         return Reason.REVOKED
     if head.sealed or header.base_version != head.version:
         return Reason.VERSION_CLOSED
-    if record.acknowledged_version == head.version:
+    if record.progress.acknowledged_version == head.version:
         return Reason.ALREADY_CONTRIBUTED
-    if record.selected_version != head.version:
+    if record.progress.selected_version != head.version:
         return Reason.NOT_SELECTED
     # A paused cluster keeps its version open, so an assignment would otherwise never expire.
     if reason := find_pause(context, record):
@@ -93,7 +89,7 @@ def _find_refusal(context: RequestContext, record: DeviceRecord, header: UpdateH
         return Reason.INVALID_PAYLOAD
     if header.size > plan.shells[header.shell_count - 1].upload_bytes:
         return Reason.INVALID_PAYLOAD
-    if ledger.charge_upload(record.ledger, header.size).charged_bytes > plan.daily_bytes:
+    if ledger.charge_upload(record, header.size).ledger.charged_bytes > plan.daily_bytes:
         return Reason.OVER_BUDGET
     return Reason.NONE
 
@@ -105,18 +101,18 @@ def _record_verdict(
     verdict: Verdict,
     reason: Reason,
 ) -> Decision:
-    record = replace(
-        record,
+    record = ledger.close_upload(record).replace_progress(
         receipt=Receipt(header.sequence, header.digest, header.base_version, verdict, reason),
         selected_version=None,
-        ledger=ledger.close_upload(record.ledger),
     )
     daily_bytes = context.view.control.plan.daily_bytes
-    if record.contact and daily_bytes != record.ledger.daily_bytes:
-        record = replace(record, contact=replace(record.contact, verdict_daily_bytes=daily_bytes))
+    if record.progress.contact and daily_bytes != record.ledger.daily_bytes:
+        record = record.replace_progress(
+            contact=replace(record.progress.contact, verdict_daily_bytes=daily_bytes)
+        )
     return Decision(_create_verdict_reply(context, record), record)
 
 
 def _create_verdict_reply(context: RequestContext, record: DeviceRecord) -> Reply:
-    receipt = record.receipt
+    receipt = record.progress.receipt
     return context.create_reply(record, verdict=receipt.verdict, verdict_reason=receipt.reason)

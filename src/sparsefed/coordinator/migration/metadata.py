@@ -20,8 +20,10 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import encode_record
+from sparsefed.coordinator.migration.devices import convert_record
 from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.device_lookup import create_page_puts, decode_device
+from sparsefed.coordinator.state.device_lookup import create_page_puts
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     FORMAT_KEY,
@@ -123,8 +125,14 @@ async def _run_step(
     start, end = map(records.get_device_key, (first_number, first_number + _BATCH_SIZE))
     comparisons, delete_ranges = {FORMAT_KEY: entry.revision}, list[KeyRange]()
     if entries := await metadata.read_range(start, end):
-        devices = {device.number: device.record for device in map(decode_device, entries)}
+        devices = {
+            int(item.key.removeprefix(records.DEVICE_PREFIX)): convert_record(item.value)
+            for item in entries
+        }
         puts = create_page_puts(batch_index, devices)
+        for item, record in zip(entries, devices.values(), strict=True):
+            # A request that a node of an earlier release has begun may still commit.
+            comparisons[item.key], puts[item.key] = item.revision, encode_record(record)
         puts[FORMAT_KEY] = encode_value(replace(progress, batch_index=batch_index + 1))
     else:
         puts = {FORMAT_KEY: encode_value(MetadataFormat(METADATA_FORMAT))}

@@ -4,11 +4,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from sparsefed.coordinator.devices.records import DeviceRecord, encode_record
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import (
     HEAD_KEY,
     Control,
-    DeviceRecord,
     Segment,
     StagedUpdate,
     encode_value,
@@ -166,4 +166,4 @@ def _get_comparisons(writes: Sequence[RecordWrite]) -> dict[str, int]:
 
 
 def _get_puts(writes: Sequence[RecordWrite]) -> dict[str, bytes]:
-    return {get_device_key(write.device_number): encode_value(write.record) for write in writes}
+    return {get_device_key(write.device_number): encode_record(write.record) for write in writes}

@@ -12,8 +12,9 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from sparsefed.coordinator.devices.records import DeviceRecord, LookupPage, decode_record
 from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.records import LookupPage, decode_value, encode_value
+from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.protocol.factory_proof import compute_key_selector
 from sparsefed.storage.metadata import (
@@ -30,7 +31,7 @@ _PAGES_PER_READ = 128
 
 class StoredDevice(NamedTuple):
     number: int
-    record: records.DeviceRecord
+    record: DeviceRecord
     revision: int
 
 
@@ -43,18 +44,18 @@ class _Table(NamedTuple):
 
 def decode_device(entry: Entry) -> StoredDevice:
     number = int(entry.key.removeprefix(records.DEVICE_PREFIX))
-    return StoredDevice(number, decode_value(records.DeviceRecord, entry.value), entry.revision)
+    return StoredDevice(number, decode_record(entry.value), entry.revision)
 
 
-def create_page_puts(
-    page_index: int, devices: Mapping[int, records.DeviceRecord]
-) -> dict[str, bytes]:
+def create_page_puts(page_index: int, devices: Mapping[int, DeviceRecord]) -> dict[str, bytes]:
     """Return the page that finds `devices`, which are by number."""
-    items = [(_get_id_name(record.device_id), number) for number, record in devices.items()]
+    items = [
+        (_get_id_name(record.enrollment.device_id), number) for number, record in devices.items()
+    ]
     items += [
-        (_get_factory_key_name(compute_key_selector(record.factory_key_digest)), number)
+        (_get_factory_key_name(compute_key_selector(record.enrollment.factory_key_digest)), number)
         for number, record in devices.items()
-        if record.factory_key_digest
+        if record.enrollment.factory_key_digest
     ]
     hashes = _hash_names([name for name, _ in items])
     values = hashes | np.array([number for _, number in items], np.uint64)
@@ -73,7 +74,9 @@ class DeviceLookup:
         expected_ids = set(device_ids)
         devices = await self._read_candidates(list(map(_get_id_name, device_ids)))
         return {
-            item.record.device_id: item for item in devices if item.record.device_id in expected_ids
+            item.record.enrollment.device_id: item
+            for item in devices
+            if item.record.enrollment.device_id in expected_ids
         }
 
     async def find_key_holders(self, digests: Collection[bytes]) -> list[StoredDevice]:
@@ -86,17 +89,17 @@ class DeviceLookup:
         return [
             device
             for device in devices
-            if (digest := device.record.factory_key_digest)
+            if (digest := device.record.enrollment.factory_key_digest)
             and compute_key_selector(digest) in selectors
         ]
 
     async def find_id_holders(self, device_id: str) -> list[StoredDevice]:
         """Return every device that has had `device_id`, ordered by number."""
         devices = await self._read_candidates([_get_id_name(device_id)])
-        return [device for device in devices if device.record.device_id == device_id]
+        return [device for device in devices if device.record.enrollment.device_id == device_id]
 
     def create_writes(
-        self, devices: Mapping[int, records.DeviceRecord]
+        self, devices: Mapping[int, DeviceRecord]
     ) -> tuple[dict[str, int], dict[str, bytes]]:
         """Return the comparisons and puts that add `devices` after the pages of the last search."""
         puts = create_page_puts(self._table.page_count, devices)

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from sparsefed.coordinator.devices.records import LookupPage, StoredRecord
 from sparsefed.coordinator.state import records
 from sparsefed.storage.blobs import BlobPointer
 
@@ -60,8 +61,8 @@ SCHEMA = {
     records.ARCHIVE_PREFIX: KeySchema(records.VersionArchive, group=SnapshotGroup.VERSIONS),
     records.SNAPSHOT_PREFIX: KeySchema(records.Snapshot, group=SnapshotGroup.VERSIONS),
     records.QUALITY_PREFIX: KeySchema(records.StoredQuality, group=SnapshotGroup.VERSIONS),
-    records.DEVICE_PREFIX: KeySchema(records.DeviceRecord, BackupPolicy.PAGED, None),
-    records.LOOKUP_PREFIX: KeySchema(records.LookupPage, BackupPolicy.DERIVED, None),
+    records.DEVICE_PREFIX: KeySchema(StoredRecord, BackupPolicy.PAGED, None),
+    records.LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
     records.LEASE_KEY: _exclude_key(records.Lease),
     records.RESTORE_KEY: _exclude_key(records.Restore),

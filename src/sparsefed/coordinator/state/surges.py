@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.state.records import SurgeReport
+from sparsefed.coordinator.devices.records import SurgeReport
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import LEVEL_LOGITS, REPORT_DAY_COUNT, SurgeCounts, encode_threshold
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY

@@ -6,15 +6,8 @@ record after a restore, unless it lacks the acknowledgement of an update that th
 
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
-from sparsefed.coordinator.state.records import (
-    DEVICE_PREFIX,
-    DeviceRecord,
-    Receipt,
-    decode_value,
-    encode_value,
-)
+from sparsefed.coordinator.devices.records import Receipt, decode_record, encode_record
+from sparsefed.coordinator.state.records import DEVICE_PREFIX
 
 
 def create_device_entries(
@@ -23,8 +16,12 @@ def create_device_entries(
     """Return the records `values` with `receipts`."""
     entries = dict(values)
     for key, value in values.items():
-        number, record = int(key.removeprefix(DEVICE_PREFIX)), decode_value(DeviceRecord, value)
-        if (receipt := receipts.get(number)) and receipt.sequence > record.receipt.sequence:
-            record = replace(record, receipt=receipt, selected_version=None)
-            entries[key] = encode_value(replace(record, acknowledged_version=receipt.base_version))
+        number, record = int(key.removeprefix(DEVICE_PREFIX)), decode_record(value)
+        if (
+            receipt := receipts.get(number)
+        ) and receipt.sequence > record.progress.receipt.sequence:
+            record = record.replace_progress(
+                receipt=receipt, selected_version=None, acknowledged_version=receipt.base_version
+            )
+            entries[key] = encode_record(record)
     return entries

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from sparsefed.coordinator.devices.records import Receipt
 from sparsefed.coordinator.state import records
 from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobPointer
 
@@ -44,7 +45,7 @@ class BackupContents(msgspec.Struct, frozen=True):
     header: BackupHeader
     values: dict[str, bytes]
     pointers: list[BlobPointer]
-    receipts: dict[int, records.Receipt]
+    receipts: dict[int, Receipt]
     """Each device's last acknowledgement since the backup began, by device number."""
 
 

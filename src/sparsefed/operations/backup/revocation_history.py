@@ -8,7 +8,7 @@ revocation, so they count only for the revocations that the backup's cluster did
 from collections.abc import Iterable
 from functools import cached_property
 
-from sparsefed.coordinator.state.records import DeviceRecord, decode_value
+from sparsefed.coordinator.devices.records import DeviceRecord
 from sparsefed.operations.revocations import Revocation, decode_pages
 
 
@@ -53,9 +53,9 @@ class RevocationHistory:
         self.revocations |= items
         self._later -= items
 
-    def add_record(self, number: int, value: bytes) -> None:
+    def add_record(self, number: int, record: DeviceRecord) -> None:
         if number in self._numbers:
-            device = Revocation.from_record(number, decode_value(DeviceRecord, value))
+            device = Revocation.from_record(number, record)
             self._devices[device.enrollment] = device
 
     def decide_revocation(self, device: Revocation, was_revoked: bool, is_named: bool) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import Receipt
 from sparsefed.coordinator.leader.retention import (
     compute_watermarks,
     list_live_blobs,
@@ -71,9 +72,7 @@ async def read_contents(
         },
         list({item.key: item for item in list_required_blobs(values, watermarks)}.values()),
         {
-            item.device_number: records.Receipt(
-                item.sequence, item.digest, version, Verdict.ACKNOWLEDGED
-            )
+            item.device_number: Receipt(item.sequence, item.digest, version, Verdict.ACKNOWLEDGED)
             for version, items in updates.items()
             for item in items
         },

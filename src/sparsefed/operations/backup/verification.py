@@ -5,11 +5,15 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.records import (
+    encode_record,
+)
 from sparsefed.coordinator.leader.retention import (
     MOVES_KIND,
     compute_watermarks,
     list_required_blobs,
 )
+from sparsefed.coordinator.migration.devices import convert_record
 from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.commits import SEGMENT_KIND
@@ -73,15 +77,16 @@ class BackupIndex:
         for key, value in batch.values.items():
             if key.startswith(records.DEVICE_PREFIX):
                 number = int(key.removeprefix(records.DEVICE_PREFIX))
-                record = devices[number] = decode_value(records.DeviceRecord, value)
+                record = devices[number] = convert_record(value)
                 # A record may have been read before the transaction that replaced its device.
-                is_replaced = number != self.device_numbers[record.device_id]
+                is_replaced = number != self.device_numbers[record.enrollment.device_id]
                 if self.revocation_history.decide_revocation(
                     Revocation.from_record(number, record),
-                    was_revoked=record.revoked or is_replaced,
-                    is_named=record.device_id in revoked_ids,
+                    was_revoked=record.enrollment.revoked or is_replaced,
+                    is_named=record.enrollment.device_id in revoked_ids,
                 ):
-                    values[key] = encode_value(replace(record, revoked=True))
+                    record = record.replace_enrollment(revoked=True)
+                values[key] = encode_record(record)
         if devices:
             values |= create_page_puts(self._page_count, devices)
             self._page_count += 1
@@ -95,9 +100,10 @@ class BackupIndex:
         if key.startswith(records.DEVICE_PREFIX):
             self._record_count += 1
             number = int(key.removeprefix(records.DEVICE_PREFIX))
-            self.revocation_history.add_record(number, value)
+            record = convert_record(value)
+            self.revocation_history.add_record(number, record)
             # The replacement of a revoked device has the same ID and a higher number.
-            device_id = decode_value(records.DeviceRecord, value).device_id
+            device_id = record.enrollment.device_id
             self.device_numbers[device_id] = max(number, self.device_numbers.get(device_id, 0))
         elif key.startswith(PAGE_PREFIX):
             self.revocation_history.add_page(value)

@@ -1,0 +1,226 @@
+"""The record of a device: its enrollment, its ledger, and its progress with each model.
+
+One value holds all parts, so a charge and its verdict commit together. A record changes only by
+compare-and-swap, and is never deleted. It is decoded for one model, so a decision about that model
+cannot read another's receipt or transfer.
+"""
+
+from typing import Any, ClassVar, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from sparsefed.coordinator.state.records import Record, decode_value, encode_value
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Part, Reason, Verdict
+
+
+class Enrollment(Record, frozen=True):
+    """Who the device is, and which secrets are its own."""
+
+    device_id: str
+    site: str
+    tier: int
+    rank: int
+    """The device's index in its tier's round-robin order."""
+    revoked: bool = False
+    enrollment_id: int = 0
+    """Random, and part of the device's secret: after a restore, the number can be issued again."""
+    factory_key_digest: bytes | None = None
+    secret_generation: int = 0
+    """The earliest generation of the cluster secret from which the device may have its secret."""
+    nonce_digest: bytes | None = None
+    """Identifies the request for which a gateway last issued a secret."""
+    renewal_key_digest: bytes | None = None
+    """The last `CheckIn.renewal_key_digest`."""
+    renewal_key_serial: int = 0
+    """Increases with each new digest. It is at least the cluster time, to do so across restores."""
+
+
+class Ledger(Record, frozen=True):
+    """One device's charges on `day`, for all models."""
+
+    day: int = 0
+    charged_bytes: int = 0
+    metered_bytes: int = 0
+    """The highest count that the device's wire meter has reported."""
+    unmetered_bytes: int = 0
+    """An estimate of the wire bytes that a lost or restored meter no longer counts."""
+    reserved_bytes: int = 0
+    """The part of `metered_bytes` that is the meter's reserve, or may belong to another day."""
+    daily_bytes: int = 0
+    """The budget in the last reply to a check-in, or 0 if it is unknown."""
+    is_meter_lost: bool = False
+    earlier_daily_bytes: int = 0
+    """The largest budget that the device had on `day` before a lower one, or 0."""
+    previous_limit_bytes: int = 0
+    """The largest budget of the device's previous day. 0 if its meter's count was unreliable."""
+    previous_overrun_bytes: int = 0
+    """The excess of the wire meter's final count for that day over `previous_limit_bytes`."""
+    may_reset_meter: bool = False
+    """Whether the last counted check-in may be of a lost or restored meter, which the reply sets
+    to the budget. The coordinator cannot recognize every such meter."""
+    replayed_bytes: int = 0
+    """Download bytes that the device may have received before its meter was restored."""
+
+
+class AgentReport(Record, frozen=True):
+    """The fields of the last `CheckIn` that describe the device, whichever model it was for."""
+
+    agent_version: int = 0
+    faults: int = 0
+    interval_seconds: int = 0
+
+
+class Transfer(Record, frozen=True):
+    number: int = 0
+    parts: tuple[Part, ...] = ()
+    repeat_count: int = 0
+
+
+class Receipt(Record, frozen=True):
+    """The final verdict on a device's latest update."""
+
+    sequence: int = 0
+    digest: bytes = b""
+    base_version: int = 0
+    verdict: Verdict | None = None
+    reason: Reason = Reason.NONE
+
+
+class Contact(Record, frozen=True):
+    """What a device last reported and was told."""
+
+    time: float
+    version: int
+    shell_count: int
+    spent_bytes: int
+    reason: Reason = Reason.NONE
+    next_check_in: float = 0.0
+    round_seconds: int = 0
+    """The interval at which the device repeats a missed check-in, or 0 if it is unknown."""
+    has_missed_update: bool = False
+    """Whether an assignment of an earlier round had ended without an update."""
+    verdict_daily_bytes: int = 0
+    """The budget in the reply with a later verdict, if the check-in's reply had another one."""
+
+
+class ErrorReport(Record, frozen=True):
+    """A device's error with `version`, in percent of persistence's."""
+
+    version: int
+    percent: int
+    regression_percent: int | None = None
+    """The same error in percent of that of the device's own regression."""
+
+
+class SurgeReport(Record, frozen=True):
+    """A device's `SurgeCounts`, after the ledger's day on which they first arrived."""
+
+    arrival_day: int
+    last_day: int
+    minute_count: int
+    onset_count: int
+    flagged_onset_count: int
+    false_alarm_count: int
+    false_alarms_per_day: float = 2.0
+    level_counts: tuple[int, ...] = ()
+    regression_percent: int | None = None
+
+
+class Screening(Record, frozen=True):
+    """What the gateways have concluded from a device's recent updates."""
+
+    score: int = 0
+    sketch: bytes = b""
+    is_exempt: bool = False
+    """Whether an operator has turned automatic quarantine off for the device."""
+
+
+class Quarantine(Record, frozen=True):
+    """A device gets downloads, but no assignment before `probe_time`."""
+
+    start_time: float
+    cause: str
+    """An `aggregation.screening.Anomaly`, or "operator"."""
+    probe_time: float | None
+    """None if only an operator ends the quarantine."""
+    remaining_turn_count: int = 0
+    """The turns to skip in any case. A site's settings or a slower pace make turns rarer."""
+
+
+class ModelProgress(Record, frozen=True):
+    """A device's part in the training of one model."""
+
+    due_time: float | None = None
+    """From this time on, a check-in selects the device. None before the first check-in."""
+    selected_version: int | None = None
+    """The base version of an assignment whose update has no verdict yet."""
+    acknowledged_version: int | None = None
+    receipt: Receipt = Receipt()
+    transfer: Transfer = Transfer()
+    transfer_day: int = -1
+    """The `Ledger.day` on which `transfer` was charged, or -1 once that day has ended."""
+    upload_credit: int = 0
+    """Bytes that the ledger has charged on its day for an upload that has no verdict yet."""
+    upload_repeat_count: int = 0
+    contact: Contact | None = None
+    error_report: ErrorReport | None = None
+    """The latest one. Most check-ins carry none."""
+    surge_report: SurgeReport | None = None
+    screening: Screening | None = None
+    quarantine: Quarantine | None = None
+
+
+_NO_PROGRESS = ModelProgress()
+
+
+class DeviceRecord(msgspec.Struct, frozen=True):
+    """A device's record, with the progress of `model_id` selected."""
+
+    enrollment: Enrollment
+    ledger: Ledger = Ledger()
+    agent: AgentReport = AgentReport()
+    progress: ModelProgress = _NO_PROGRESS
+    model_id: int = DEFAULT_MODEL_ID
+    other_progress: dict[int, ModelProgress] = {}
+    """By model ID."""
+
+    def replace_enrollment(self, **changes: Any) -> Self:
+        return replace(self, enrollment=replace(self.enrollment, **changes))
+
+    def replace_progress(self, **changes: Any) -> Self:
+        return replace(self, progress=replace(self.progress, **changes))
+
+
+class StoredRecord(Record, frozen=True):
+    FORMAT_VERSION: ClassVar[bytes] = b"\x02"
+
+    enrollment: Enrollment
+    ledger: Ledger
+    agent: AgentReport
+    models: dict[int, ModelProgress]
+    """By model ID. A model is absent until the device has progress with it."""
+
+
+class LookupPage(Record, frozen=True):
+    """The devices of one enrollment, or of one batch of a migration or restore. It is immutable."""
+
+    FORMAT_VERSION: ClassVar[bytes] = b"\x02"
+
+    items: bytes
+    """Little-endian uint64: the XXH32 of an ID or a factory key, and below it a device number."""
+
+
+def encode_record(record: DeviceRecord) -> bytes:
+    models = record.other_progress
+    if record.progress != _NO_PROGRESS:
+        models = {**models, record.model_id: record.progress}
+    return encode_value(StoredRecord(record.enrollment, record.ledger, record.agent, models))
+
+
+def decode_record(value: bytes, model_id: int = DEFAULT_MODEL_ID) -> DeviceRecord:
+    stored = decode_value(StoredRecord, value)
+    progress = stored.models.pop(model_id, _NO_PROGRESS)
+    return DeviceRecord(
+        stored.enrollment, stored.ledger, stored.agent, progress, model_id, stored.models
+    )
