@@ -99,7 +99,8 @@ def test_lasting_change_of_unit_converts_the_earlier_rows(factor, day_count):
     telemetry.values[-day_count * ROWS_PER_DAY :, 0] *= factor
     cleaned = clean_telemetry(telemetry)
     np.testing.assert_allclose(cleaned.telemetry.values, expected, rtol=1e-5)
-    assert [fault.kind for fault in cleaned.faults] == [DeviceFault.UNIT_CHANGE]
+    expected_kinds = [DeviceFault.UNIT_CHANGE] if factor in (1e-6, 1e6) else []
+    assert [fault.kind for fault in cleaned.faults] == expected_kinds
 
 
 def test_newest_rows_are_an_overflow_until_three_of_them_confirm_the_level():
@@ -162,6 +163,19 @@ def test_overflow_on_an_idle_link_is_removed_but_its_first_traffic_is_not():
     assert values[900, 0] == np.nanmax(values) == 5e6
 
 
+@pytest.mark.parametrize("run_length", [1, 4])
+@pytest.mark.parametrize("period_row_count", [50, 247, ROWS_PER_DAY])
+def test_underflows_are_removed_however_often_they_recur(period_row_count, run_length):
+    telemetry, expected = create_telemetry(0, 7), create_telemetry(0, 7).values
+    is_underflow = np.arange(telemetry.row_count) % period_row_count < run_length
+    is_underflow[:10] = is_underflow[-10:] = False
+    telemetry.values[is_underflow, 0] = 4.9e11
+    cleaned = clean_telemetry(telemetry)
+    assert {fault.kind for fault in cleaned.faults} == {DeviceFault.SPIKE}
+    assert cleaned.telemetry.values[:, 0].max() <= expected[:, 0].max()
+    np.testing.assert_array_equal(cleaned.telemetry.values[~is_underflow], expected[~is_underflow])
+
+
 def test_idle_nights_and_weekends_are_no_fault():
     days = np.arange(21 * ROWS_PER_DAY) / ROWS_PER_DAY
     is_open = (days % 1 > 0.25) & (days % 1 < 0.9) & (days % 7 < 5)
@@ -209,7 +223,6 @@ def test_mixture_of_faults_leaves_few_wrong_values_and_the_newest_day_intact(ind
     assert np.mean((values == expected)[faulty_values == expected]) > 0.9
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-weekend-in-another-unit.md")
 def test_two_busy_days_in_bits_are_removed():
     telemetry, expected = create_telemetry(91, 28), create_telemetry(91, 28).values
     for start in (5_460, 6_554):

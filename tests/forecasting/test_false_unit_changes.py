@@ -12,7 +12,6 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.protocol.credentials import Credential
-from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
 from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
 
@@ -37,6 +36,11 @@ def create_opening(open_row_count, day_count=11):
     return telemetry
 
 
+def assert_first_row_is_scaled(telemetry, factor):
+    value = clean_telemetry(telemetry).telemetry.values[0, 0]
+    assert value == pytest.approx(factor * telemetry.values[0, 0])
+
+
 @pytest.mark.parametrize("hour_count", [0.25, 1, 3, 6, 11])
 def test_first_hours_of_a_holiday_are_forecast_at_its_level(hour_count):
     telemetry, row = create_holiday(False), HOLIDAY_ROW + int(12 * hour_count)
@@ -44,33 +48,36 @@ def test_first_hours_of_a_holiday_are_forecast_at_its_level(hour_count):
     assert line.forecast < 2 * telemetry.values[row - 3 : row + 4, 0].max()
 
 
-@pytest.mark.parametrize(
-    "has_fewer_clients",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="a new unit gives the same rows")
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_fewer_clients", [True, False])
 def test_holiday_is_no_change_of_unit(has_fewer_clients):
     assert clean_telemetry(create_holiday(has_fewer_clients)).faults == ()
+
+
+@pytest.mark.parametrize("divisor", [300, 1_000, 20_000])
+@pytest.mark.parametrize("first_day", [0, 8])
+def test_holiday_is_no_fault_on_any_day_of_it_or_after_it(first_day, divisor):
+    telemetry = generate_office(1, 16, 2, 20)
+    telemetry.values[first_day * ROWS_PER_DAY : (first_day + 4) * ROWS_PER_DAY, 0] /= divisor
+    for row_count in range(1, telemetry.row_count, 47):
+        rows = telemetry.select_rows_until(telemetry.timestamps[row_count])
+        assert clean_telemetry(rows).faults == ()
 
 
 def test_new_unit_on_a_weekend_is_converted():
     telemetry = generate_office(1, 14, 2, 20)
     telemetry.values[12 * ROWS_PER_DAY :, 0] /= 1_000
-    assert [fault.kind for fault in clean_telemetry(telemetry).faults] == [DeviceFault.UNIT_CHANGE]
+    assert_first_row_is_scaled(telemetry, 1e-3)
 
 
 def test_job_that_keeps_its_size_refutes_a_change_of_unit():
-    assert clean_telemetry(create_opening(ROWS_PER_DAY + 12)).faults == ()
+    assert_first_row_is_scaled(create_opening(ROWS_PER_DAY + 12), 1)
 
 
 def test_false_change_of_unit_keeps_the_bounds_of_the_recorded_rows():
     telemetry = create_opening(ROWS_PER_DAY - 24)  # The job has not run since.
     [line], faults = replay_rows(MANIFEST, telemetry, [telemetry.row_count - 1])
-    assert faults == {DeviceFault.UNIT_CHANGE}
+    assert not faults
+    assert clean_telemetry(telemetry).telemetry.recorded_ranges
     limit = 3.0001 * telemetry.values[:, 0].max()
     assert max(line.forecast, line.upper_forecast, line.regression_forecast) <= limit
 
@@ -91,4 +98,4 @@ def test_smallest_tier_keeps_the_bound_for_the_rows_of_its_schedule(tmp_path):
 def test_new_unit_in_a_busier_week_is_converted(factor, client_factor):
     telemetry = generate_office(1, 11, 2, 20)
     telemetry.values[HOLIDAY_ROW:] *= [factor, client_factor]
-    assert [fault.kind for fault in clean_telemetry(telemetry).faults] == [DeviceFault.UNIT_CHANGE]
+    assert_first_row_is_scaled(telemetry, factor)

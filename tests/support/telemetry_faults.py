@@ -20,9 +20,9 @@ FAULTS = {
     "wrapped_difference": (None, set_last_rows(114_532)),  # A download can have this ratio.
     "twelve_spikes": (DeviceFault.SPIKE, set_last_rows(2.0**64 - 1, 12)),
     "negative_spike": (DeviceFault.SPIKE, set_last_rows(-(2.0**31))),
-    "kilobits": (DeviceFault.UNIT_CHANGE, lambda span: span * 1e3),
+    "kilobits": (None, lambda span: span * 1e3),  # A holiday can have this ratio.
     "bits": (DeviceFault.UNIT_CHANGE, lambda span: span * 1e6),
-    "gigabits": (DeviceFault.UNIT_CHANGE, lambda span: span / 1e3),
+    "gigabits": (None, lambda span: span / 1e3),
     "counter": (DeviceFault.COUNTER, accumulate_bytes),
     "counter_with_resets": (
         DeviceFault.COUNTER,

@@ -259,6 +259,11 @@ def _build_grid(file: ImportedFile, interval: float) -> None:
         if is_counter[index]:
             times = rows["time"][is_observed]
             increases = counters.compute_increases(times, values, is_restart[is_observed])
+            if sum(is_counter) == 1 and (increases[np.diff(values) < 0] >= 0).any():
+                file.notes.add(
+                    f"A decrease of {columns[index]} is read as a wrap if the rate then fits its "
+                    "neighbors. To rule out reboots, also read the uptime (counter_columns)."
+                )
             increases[counters.find_shortened_gaps(times, interval)] = np.nan
             # A logger that drifts skips a grid row without missing a sample.
             is_known = (np.diff(grid_rows) <= 1) | (np.diff(times) < 1.5 * interval)

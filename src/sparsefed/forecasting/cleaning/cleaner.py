@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from sparsefed.forecasting.cleaning.load_changes import is_load_change
 from sparsefed.forecasting.cleaning.outliers import CREDIBLE_FACTOR, bound_outliers
 from sparsefed.forecasting.cleaning.runs import (
+    MAXIMUM_LEVEL_RATIO,
     OVERFLOW_RATIO,
     Span,
     find_counter_runs,
@@ -21,6 +22,7 @@ from sparsefed.forecasting.cleaning.runs import (
     find_rising_runs,
     get_minimum_run_length,
     list_runs,
+    select_quantiles,
 )
 from sparsefed.forecasting.cleaning.unit_changes import find_unit_change
 from sparsefed.forecasting.features import Floats, Rows
@@ -36,7 +38,8 @@ _UNCONFIRMED_ROW_COUNT = 2
 # With longer intervals, a "day" is this many rows.
 _MINIMUM_ROWS_PER_DAY = 24
 
-_Findings = Iterator[tuple[DeviceFault, Rows]]
+_Findings = Iterator[tuple[DeviceFault | None, Rows]]
+"""The kind is `None` for rescaled rows whose level a change of load explains too."""
 _RunsByKind = dict[DeviceFault, list[Span]]
 
 
@@ -64,7 +67,7 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
     """
     interval = telemetry.interval_seconds
     rows_per_day = max(round(SECONDS_PER_DAY / interval), _MINIMUM_ROWS_PER_DAY)
-    values, faults = telemetry.values, []
+    values, faults, converted = telemetry.values, [], set()
     frozen_rows = find_frozen_rows(values, rows_per_day)
     for index, name in enumerate(telemetry.columns):
         column = values[:, index].copy()
@@ -75,14 +78,16 @@ def clean_telemetry(telemetry: Telemetry) -> CleanedTelemetry:
         }
         features = [other for i, other in enumerate(telemetry.values.T) if i != index]
         for kind, rows in _clean_column(column, constant_runs, features, rows_per_day):
-            start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
-            faults.append(ValueFault(kind, name, start_time, end_time))
+            if kind in (None, DeviceFault.UNIT_CHANGE):
+                converted.add(name)
+            if kind is not None:
+                start_time, end_time = (telemetry.start_time + interval * rows[[0, -1]]).tolist()
+                faults.append(ValueFault(kind, name, start_time, end_time))
         if not np.array_equal(column, values[:, index], equal_nan=True):
             values = values.copy() if values is telemetry.values else values
             values[:, index] = column
     if values is telemetry.values:
         return CleanedTelemetry(telemetry, tuple(faults))
-    converted = {fault.column for fault in faults if fault.kind is DeviceFault.UNIT_CHANGE}
     ranges = tuple(
         (name, float(np.nanmin(column, initial=0)), float(np.nanmax(column, initial=0)))
         for name, column in zip(telemetry.columns, telemetry.values.T, strict=True)
@@ -114,6 +119,7 @@ def _clean_column(
     yield from _remove_constant_runs(column, constant_runs)
     yield from _remove_counter_runs(column, features, rows_per_day)
     yield from _convert_units(column, features, rows_per_day)
+    yield from _replace_short_overflows(column, rows_per_day)
     for rows in bound_outliers(column, rows_per_day):
         yield DeviceFault.SPIKE, rows
 
@@ -126,7 +132,23 @@ def _replace_overflows(column: Floats) -> _Findings:
     earlier, newest = np.split(column, [-_UNCONFIRMED_ROW_COUNT])
     if _is_dense(earlier):
         is_overflow[len(earlier) :] |= newest / OVERFLOW_RATIO > np.fmax.reduce(earlier)
-    for start, stop in list_runs(is_overflow):
+    yield from _repeat_previous_values(column, list_runs(is_overflow))
+
+
+def _replace_short_overflows(column: Floats, rows_per_day: int) -> _Findings:
+    """Replace the short, finished runs far above all other values, however often they recur."""
+    values, minimum_length = column[column > 0], get_minimum_run_length(rows_per_day)
+    if len(values) < minimum_length or values.max() / OVERFLOW_RATIO <= values.min():
+        return
+    [median] = select_quantiles(values, [0.5])
+    peak = values[values / OVERFLOW_RATIO <= median].max()
+    runs = list_runs(column / OVERFLOW_RATIO > peak)
+    runs = [run for run in runs if run[1] - run[0] < minimum_length and run[1] < len(column)]
+    yield from _repeat_previous_values(column, runs)
+
+
+def _repeat_previous_values(column: Floats, runs: list[Span]) -> _Findings:
+    for start, stop in runs:
         column[start:stop] = column[start - 1] if start else np.nan
         yield DeviceFault.SPIKE, np.arange(start, stop)
 
@@ -159,7 +181,11 @@ def _remove_counter_runs(column: Floats, features: list[Floats], rows_per_day: i
 
 
 def _convert_units(column: Floats, features: list[Floats], rows_per_day: int) -> _Findings:
-    """Convert the rows before a lasting change of unit, and remove those of a temporary one."""
+    """Convert the rows before a lasting change of unit, and remove those of a temporary one.
+
+    A holiday has the rows of a unit that is 1,000 times larger, and needs the same treatment. So
+    only a factor beyond any change of load is a fault.
+    """
     is_dense = _is_dense(column)
     for _ in range(_MAXIMUM_UNIT_CHANGE_COUNT):
         rows, values = _select_nonzero(column)
@@ -168,13 +194,14 @@ def _convert_units(column: Floats, features: list[Floats], rows_per_day: int) ->
         (start, stop), factor = change
         if is_load_change(column, features, rows[start:stop], factor, rows_per_day):
             return
+        is_fault = max(factor, 1 / factor) > MAXIMUM_LEVEL_RATIO
         if stop == len(rows):
             rows = rows[:start]
         else:
             rows, factor = rows[start:stop], np.nan if start else 1 / factor
         products = column[rows] * np.float64(factor)
         column[rows] = np.where(np.abs(products) < np.finfo(np.float32).max, products, np.nan)
-        yield DeviceFault.UNIT_CHANGE, rows
+        yield DeviceFault.UNIT_CHANGE if is_fault else None, rows
 
 
 def _is_dense(column: Floats) -> bool:

@@ -6,13 +6,17 @@ episode keeps its onset, and counts fully while it lasts and once such episodes 
 
 import numpy as np
 
-from sparsefed.forecasting.cleaning.runs import OVERFLOW_RATIO
+from sparsefed.forecasting.cleaning.runs import (
+    MAXIMUM_LEVEL_RATIO,
+    OVERFLOW_RATIO,
+    select_quantiles,
+)
 from sparsefed.forecasting.features import Floats, Rows
 
 CREDIBLE_FACTOR = 20.0
 """Above the other rows' peak, for one episode. Each further episode multiplies it by itself."""
 _MAXIMUM_EPISODE_COUNT = 4.5  # A factor of about a million is never traffic, however often.
-_MAXIMUM_DAY_COUNT = 1.5  # Longer episodes are the usual load of a link that is often idle.
+_MAXIMUM_DAY_COUNT = 1.5  # Longer episodes can be the usual load of a link that is often idle.
 _SEPARATION_DAY_SHARE = 0.8  # Longer than a night, and shorter than the gap between nightly jobs.
 _BOUND_FACTOR = 3.0  # Enough for a surge onset after any other row.
 _ONSET_ROW_COUNT = 3
@@ -48,7 +52,6 @@ def _find_highest_episodes(
     """Return the episodes that are not credible beside the other rows, and the others' peak."""
     block_length = min(rows_per_day, len(magnitudes) // 8 + 1)
     peaks = np.sort(np.maximum.reduceat(magnitudes, np.arange(0, len(magnitudes), block_length)))
-    maximum_length = min(_MAXIMUM_DAY_COUNT * rows_per_day, len(magnitudes) / 4)
     for peak in np.maximum(peaks[len(peaks) // 2 :], minimum_peak)[::-1].tolist():
         if not 0 < peak < peaks[-1] / CREDIBLE_FACTOR:
             continue
@@ -61,9 +64,19 @@ def _find_highest_episodes(
         limit = peak * CREDIBLE_FACTOR ** min(max(count, 1), _MAXIMUM_EPISODE_COUNT)
         limit *= max(7 * rows_per_day / len(magnitudes), 1)  # Few rows prove little.
         is_outlying = all(float(magnitudes[episode].max()) > limit for episode in episodes)
-        if is_outlying and sum(np.ptp(episode) for episode in episodes) <= maximum_length:
+        length = sum(np.ptp(episode) for episode in episodes)
+        if not is_outlying or length > len(magnitudes) / 4:
+            continue
+        if length <= _MAXIMUM_DAY_COUNT * rows_per_day or _has_absurd_level(magnitudes, rows):
             return episodes, peak
     return None
+
+
+def _has_absurd_level(magnitudes: Floats, rows: Rows) -> bool:
+    """Return whether even the low values of `rows` are beyond any multiple of the usual load."""
+    [level] = select_quantiles(magnitudes[rows], [0.1])
+    [usual_level] = select_quantiles(magnitudes[magnitudes > 0], [0.5])
+    return bool(level / MAXIMUM_LEVEL_RATIO > usual_level)
 
 
 def _is_scheduled(episodes: list[Rows], rows_per_day: int) -> bool:

@@ -17,6 +17,8 @@ Span = tuple[int, int]
 
 OVERFLOW_RATIO = 3e6
 """No link rises by more above its peak: this is from 1 kbit/s to 3 Gbit/s."""
+MAXIMUM_LEVEL_RATIO = 1e5
+"""No load keeps a level for days that is further from its other days. A holiday can reach 1,000."""
 
 _MINIMUM_RUN_HOURS = 3
 _MINIMUM_RUN_LENGTH = 12
