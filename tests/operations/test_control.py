@@ -145,5 +145,5 @@ def test_configure_rounds_planned_values_but_not_fixed_ones(cluster):
     output = cluster.read_output("configure", "--daily-bytes", 30_000, "--round-seconds", 61.25)
     cohort_size = cluster.client.get_status().plan.cohort_size
     assert cohort_size != round(cohort_size, 1)
-    assert f"cohort_size = {round(cohort_size, 1):g} (auto)" in output
+    assert f"cohort_size = {round(cohort_size)} (auto)" in output
     assert "round_seconds = 61.25 (fixed)" in output

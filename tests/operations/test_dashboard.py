@@ -279,3 +279,24 @@ def test_axis_covers_its_range_with_few_ticks(low, length):
     axis = create_axis(low, low + length, minimum_step=1)
     assert 0 <= axis.get_position(low) <= axis.get_position(low + length) <= 100
     assert 2 <= len(axis.ticks) <= 6
+
+
+def test_names_that_differ_only_in_spaces_look_different(cluster, page):
+    names = ["New  York", "New York"]
+    cluster.enroll([(name, name, 128) for name in names])
+    wait_for_text(page, "#sites", "York")
+    assert list_row_names(page, "#sites") == names
+    search_text(page, "york")
+    assert list_row_names(page, "#devices") == names
+
+
+def test_links_are_large_enough_for_a_finger(cluster, devices):
+    with open_dashboard(cluster, PHONE_WIDTH) as page:
+        links = page.locator("header nav a, #conditions a").all()
+        assert min(link.bounding_box()["height"] for link in links) >= 44
+
+
+def test_version_tile_has_more_updates_than_the_quorum(cluster, devices, page):
+    for device in devices:
+        device.contribute()
+    wait_for_text(page, "#summary", "next: 3 updates, quorum 2")

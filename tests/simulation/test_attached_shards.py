@@ -78,7 +78,7 @@ def test_run_survives_a_dead_shard_and_one_that_falls_behind(tmp_path, cluster, 
     assert "shards have no shard.json" in report["audit_gaps"][-1]
     shutil.copy(next(output_directory.rglob("shard.json")), output_directory)
     assert main(["report", str(output_directory), f"--audit-directory={output_directory}"]) == 1
-    assert "2 files shard.json are of shard" in capsys.readouterr().err
+    assert "the directories hold several runs" in capsys.readouterr().err
 
     assert main(list_arguments(tmp_path, 0)) == 1
     assert "shard 0 has already run" in capsys.readouterr().err

@@ -105,6 +105,14 @@ class LoggingObserver(Observer):
     def record_dropped_change(self, cause: str) -> None:
         _logger.warning("dropped a local change: %s", cause)
 
+    def record_update(self, header: UpdateHeader, payload: bytes) -> None:
+        if not payload:  # The codec omits zeros.
+            _logger.warning(
+                "update %d is zero, so the model learns nothing from it: 'train' must change "
+                "'weights' in place, and the initial weights need nonzero gradients",
+                header.sequence,
+            )
+
     def record_late_acknowledgement(self, sequence: int) -> None:
         _log_acknowledgement(sequence)
 

@@ -54,9 +54,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         return 0
     with connect_operator(arguments) as client:
         state = client.update_settings(**changes) if changes else client.get_status()
-    for name in SETTING_OPTIONS:
+    for name, (parse_number, _) in SETTING_OPTIONS.items():
         source = _AUTOMATIC if getattr(state.settings, name) is None else "fixed"
-        print(f"{name} = {_format_value(getattr(state.plan, name), source)} ({source})")
+        value = _format_value(getattr(state.plan, name), source, is_count=parse_number is int)
+        print(f"{name} = {value} ({source})")
     if addresses := state.settings.device_addresses:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
     device_count = sum(tier.device_count for tier in state.plan.tiers.values())
@@ -65,8 +66,10 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _format_value(value: float, source: str) -> str:
+def _format_value(value: float, source: str, is_count: bool) -> str:
     """Round only what the planner has computed. The result is valid as an option's value."""
+    if is_count:  # The plan has the mean cohort size.
+        return str(max(round(value), 1))
     return f"{round(value, 1) if source == _AUTOMATIC and value >= 1 else value:.15g}"
 
 

@@ -53,8 +53,9 @@ def find_etcd() -> Path:
     executable = shutil.which("etcd", path=search_path)
     if executable is None:
         raise InputError(
-            f"a cluster of several nodes needs etcd, beside {sys.executable} or on PATH "
-            "('make install' provides it)"
+            f"a cluster of several nodes needs etcd, beside {sys.executable} or on PATH: "
+            "install your distribution's package (Debian's is etcd-server) with its service "
+            "disabled, or a release from https://etcd.io"
         )
     return Path(executable)
 

@@ -37,8 +37,9 @@ ACTIVITIES = {
     Activity.NEVER_SEEN: ActivityRow(
         "never checked in",
         "It has never checked in.",
-        "Check that the agent runs and can reach the device port. In its log, status 401 means "
-        "another cluster's credential, and 426 that the agent needs an upgrade.",
+        "An agent that starts with its busy signal set waits for up to 2 minutes. Otherwise check "
+        "that it runs and can reach the device port. In its log, status 401 means another "
+        "cluster's credential, and 426 that the agent needs an upgrade.",
     ),
     Activity.STATE_LOST: ActivityRow(
         "with lost state",

@@ -43,7 +43,13 @@ def write_report(
         raise InputError("the shards differ in seed, days or preset: they are not of one run")
     for index, count in Counter(s.shard_index for s in shards if s.shard_count).items():
         if count > 1:
-            raise InputError(f"{count} files {results.RESULT_FILE_NAME} are of shard {index}")
+            paths = [
+                str(p) for p, s in zip(finished, shards, strict=True) if s.shard_index == index
+            ]
+            raise InputError(
+                f"the directories hold several runs, or copies of one: {' and '.join(paths)} "
+                f"each have shard {index}. Name only the directories of one run"
+            )
     report = _create_report(shards, audit or audit_histories(shard_directories))
     output_directory.mkdir(parents=True, exist_ok=True)
     text = json.dumps(report, indent=2, allow_nan=False) + "\n"
