@@ -256,11 +256,13 @@ def test_slow_node_serves_again_when_another_fails(cluster):
 
 def test_certificates_rotate_beside_a_distant_node(cluster):
     delay_node(cluster, "node2")
-    lines = []
 
-    rotate_certificates(cluster.config, lines.append, is_preparation=True)
+    def stop_after_first_step(line):
+        if line.startswith("node2"):
+            raise InterruptedError(line)
 
-    assert lines[-1] == "node2 trusts the old and the new authorities."
+    with pytest.raises(InterruptedError, match="node2 trusts the old and the new authorities"):
+        rotate_certificates(cluster.config, stop_after_first_step)
 
 
 def restart_with_delay(cluster, has_baselines):

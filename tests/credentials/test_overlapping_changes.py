@@ -2,8 +2,9 @@
 
 import shutil
 from contextlib import aclosing
+from functools import partial
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
@@ -36,16 +37,17 @@ def copy_configuration(source, target):
     return load_config(shutil.copytree(source, target, ignore=ignore, dirs_exist_ok=True))
 
 
+def patch_progress(expected_line, callback):
+    """Return a context in which a rotation calls `callback` whenever it reports that line."""
+
+    def rotate_with_callback(config, _report_progress, *options):
+        rotate_certificates(config, lambda line: line == expected_line and callback(), *options)
+
+    return patch.object(rotate, "rotate_certificates", rotate_with_callback)
+
+
 def run_until_progress(cluster, last_line, *arguments):
-    def report_progress(line):
-        if line == last_line:
-            raise TimeoutError("interrupted")
-
-    def rotate_until_line(config, _report_progress, *options, **keywords):
-        rotate_certificates(config, report_progress, *options, **keywords)
-
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(rotate, "rotate_certificates", rotate_until_line)
+    with patch_progress(last_line, Mock(side_effect=TimeoutError("interrupted"))):
         assert "interrupted" in cluster.read_error(*arguments)
 
 
@@ -61,9 +63,10 @@ def test_interrupted_removal_after_a_preparation_revokes_all_files_of_the_node(c
     removed, node = load_config(tmp_path / "node3"), cluster.cluster.nodes["node0"]
     removal = "cluster", "remove-node", "node3"
     run_until_progress(cluster, "node0 uses its new certificates.", *removal)
-    unfinished = copy_configuration(tmp_path / "node0", tmp_path / "unfinished")
+    copy_unfinished = partial(copy_configuration, tmp_path / "node0", tmp_path / "unfinished")
 
-    cluster.read_output(*removal)
+    with patch_progress("node0 uses its new certificates.", copy_unfinished):
+        cluster.read_output(*removal)
 
     cluster.config = load_config(cluster.config.directory)
     assert "already removed" in cluster.read_output(*removal)
@@ -75,7 +78,7 @@ def test_interrupted_removal_after_a_preparation_revokes_all_files_of_the_node(c
     shutil.copy(cluster.config.operator_token_path, original.operator_token_path)
     for command in (["rotate", "certificates"], ["cluster", "add-node"]):
         _, _, errors = run_sparsefed(*command, "--config", original.directory)
-        assert "lacks the certificates of generation 1" in errors
+        assert "lacks the certificates of generation 2" in errors
 
     node.kill()
     copy_configuration(original.directory, tmp_path / "node0")
@@ -83,7 +86,7 @@ def test_interrupted_removal_after_a_preparation_revokes_all_files_of_the_node(c
     wait_for_reason(cluster.cluster, "node0", "certificates of node0 are from before a rotation")
 
     node.kill()
-    copy_configuration(unfinished.directory, tmp_path / "node0")
+    copy_configuration(tmp_path / "unfinished", tmp_path / "node0")
     node.start()
     cluster.cluster.wait_until_ready(names=["node0"])
     for service in PeerService:
@@ -116,8 +119,10 @@ def test_node_that_is_added_during_a_rotation_joins(tmp_path):
         cluster.cluster.wait_until_ready()
 
         output = cluster.read_output("rotate", "certificates")
-        assert "spare trusts only the new authorities" in output
-        assert "the old and the new" not in output
+        resumed, following = output.split("The interrupted rotation is finished.")
+        assert "spare trusts only the new authorities" in resumed
+        assert "the old and the new" not in resumed
+        assert "spare trusts only the new authorities" in following
 
 
 def test_health_check_of_the_shipped_load_balancer_needs_no_authority():
@@ -151,12 +156,11 @@ def test_deferred_rotation_of_a_removal_needs_no_file_of_the_node(cluster):
     assert "already removed" in cluster.read_output(*removal)
 
 
-def test_removal_continues_after_an_interruption_of_its_token_rotation(cluster, monkeypatch):
+def test_removal_continues_after_an_interruption_of_its_token_rotation(cluster):
     removal, old_secret = ("cluster", "remove-node", "node3"), cluster.config.load_secret()
     for path in cluster.config.directory.glob("nodes/node3/*.pem"):
         path.unlink()
-    with monkeypatch.context() as patch:
-        patch.setattr(shared_secrets, "write_output", Mock(side_effect=TimeoutError("interrupted")))
+    with patch.object(shared_secrets, "write_output", side_effect=TimeoutError("interrupted")):
         assert "interrupted" in cluster.read_error(*removal)
 
     cluster.read_output(*removal)

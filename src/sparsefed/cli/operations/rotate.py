@@ -11,7 +11,7 @@ from functools import partial
 from sparsefed.cli.options import add_config_argument
 from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE, ClusterConfig
 from sparsefed.cluster.etcd.administration import lock_config, lock_current_config
-from sparsefed.cluster.rotation.certificates import rotate_certificates
+from sparsefed.cluster.rotation.certificates import prepare_rotation, rotate_certificates
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret, rotate_operator_token
 from sparsefed.errors import InputError
 from sparsefed.operations.access.messages import MAXIMUM_OVERLAP_DAYS, SecretRotation
@@ -144,7 +144,10 @@ def _apply_secret_rotation(
 
 def _rotate_certificates(config: ClusterConfig, arguments: argparse.Namespace) -> None:
     """Replace all authorities and certificates. The nodes restart, one at a time."""
-    rotate_certificates(config, print_progress, is_preparation=arguments.prepare)
+    if arguments.prepare:
+        prepare_rotation(config, print_progress)
+    else:
+        rotate_certificates(config, print_progress)
     path = config.get_authority_path("operator")
     print(f"Copy {path} to Prometheus and the other operators.")
     if arguments.prepare:

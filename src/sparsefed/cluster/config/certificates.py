@@ -3,6 +3,7 @@
 The three authorities are separate, so that a certificate for one listener opens no other.
 """
 
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import cast, get_args
@@ -43,9 +44,11 @@ AUTHORITY_KEY_USAGE = x509.KeyUsage(
 )
 
 
-def create_authorities(config: ClusterConfig, generation: int = 0) -> None:
+def create_authorities(
+    config: ClusterConfig, generation: int = 0, listeners: Iterable[Listener] = get_args(Listener)
+) -> None:
     """Write each authority's certificate and private key. `generation` counts the rotations."""
-    for listener in get_args(Listener):
+    for listener in listeners:
         key = _generate_key(listener)
         if listener == "device":  # Every contact pays for the bytes of this name.
             name = _create_name("ca")

@@ -35,6 +35,9 @@ _POLL_SECONDS = 0.2
 _READINESS_TIMEOUT_SECONDS = 10.0
 _UPDATE_TIMEOUT_SECONDS = 25.0
 _RESTART_TIMEOUT_SECONDS = 600.0
+_KEPT_OPERATOR_KEYS_NOTICE = """\
+The nodes' operator certificates are from the interrupted command, because clients trust only their
+prepared authority. If a node's files have leaked since, prepare and rotate again afterwards."""
 _STEP_RESULTS = {
     RotationStep.WIDENING: "trusts the old and the new authorities",
     RotationStep.REPLACEMENT: "uses its new certificates",
@@ -46,30 +49,23 @@ def rotate_certificates(
     config: ClusterConfig,
     report_progress: Callable[[str], None],
     host_listeners: Sequence[Listener] = ("operator", "peer"),
-    is_preparation: bool = False,
 ) -> None:
-    """Replace the device authority and those of `host_listeners` by ones no removed node has used.
-
-    An unfinished rotation is continued. With `is_preparation`, stop after the first step.
-    """
-    check_authority_keys(config)
-    _repeat_widening(config)
-    _wait_until_ready(config, _READINESS_TIMEOUT_SECONDS)
+    """Replace the device authority and those of `host_listeners` by new ones."""
     listeners: set[Listener] = {"device", *host_listeners}
     rotation = StagedRotation(config)
-    if rotation.exists:
-        staged_listeners, is_exposed = (
-            set(rotation.list_listeners()),
-            rotation.includes_removed_node(),
-        )
-        if register_authorities(config).step > RotationStep.WIDENING:
-            _run_steps(config, rotation, report_progress)  # Devices may have the new authority.
-            if listeners <= staged_listeners and not is_exposed:
-                return
-        elif is_exposed or not staged_listeners <= listeners:
-            rotation.abandon_keys()
+    is_prepared = rotation.is_prepared()
+    # The clients that have prepared for one operator authority would refuse a second.
+    if _end_interrupted_rotation(config, report_progress) and is_prepared:
+        listeners.discard("operator")
+        report_progress(_KEPT_OPERATOR_KEYS_NOTICE)
     rotation.add_listeners(listeners)
-    _run_steps(config, rotation, report_progress, is_preparation)
+    _run_steps(config, rotation, report_progress)
+
+
+def prepare_rotation(config: ClusterConfig, report_progress: Callable[[str], None]) -> None:
+    """Add the next rotation's operator authority to the directory. No node gets a key yet."""
+    _end_interrupted_rotation(config, report_progress)
+    StagedRotation(config).prepare_operator_authority()
 
 
 def register_authorities(config: ClusterConfig) -> RotationProgress:
@@ -92,6 +88,26 @@ def issue_current_certificates(config: ClusterConfig, node: NodeConfig) -> None:
         save_update(config, node.name, rotation.create_update(node, step))
 
 
+def _end_interrupted_rotation(
+    config: ClusterConfig, report_progress: Callable[[str], None]
+) -> bool:
+    """Abandon or finish it, once every node is ready. Return whether one was finished.
+
+    It never counts as the requested rotation, because its keys may have leaked since.
+    """
+    check_authority_keys(config)
+    _repeat_widening(config)
+    _wait_until_ready(config, _READINESS_TIMEOUT_SECONDS)
+    if not (rotation := StagedRotation(config)).exists:
+        return False
+    if register_authorities(config).step is RotationStep.WIDENING:
+        rotation.abandon_keys()
+        return False
+    _run_steps(config, rotation, report_progress)  # Devices may have the new authority.
+    report_progress("The interrupted rotation is finished.")
+    return True
+
+
 def _repeat_widening(config: ClusterConfig) -> None:
     """A node that has returned with an old directory cannot reach those with new certificates."""
     rotation = StagedRotation(config)
@@ -112,10 +128,7 @@ def _repeat_widening(config: ClusterConfig) -> None:
 
 
 def _run_steps(
-    config: ClusterConfig,
-    rotation: StagedRotation,
-    report_progress: Callable[[str], None],
-    is_preparation: bool = False,
+    config: ClusterConfig, rotation: StagedRotation, report_progress: Callable[[str], None]
 ) -> None:
     for step, result in _STEP_RESULTS.items():
         current_step = _record_progress(config, rotation.get_progress(step)).step
@@ -127,18 +140,13 @@ def _run_steps(
             save_update(config, node.name, update)
             _install_update(config, node, update)
             report_progress(f"{node.name} {result}.")
-        if is_preparation:
-            return
     _record_progress(config, rotation.get_progress(RotationStep.FINISHED))
     rotation.adopt_keys()
 
 
 def _record_progress(config: ClusterConfig, progress: RotationProgress) -> RotationProgress:
-    try:
-        with create_operator_client(config) as client:
-            return client.request("PUT", PROGRESS_PATH, progress, RotationProgress)
-    except UnknownRouteError:
-        return progress
+    with create_operator_client(config) as client:
+        return client.request("PUT", PROGRESS_PATH, progress, RotationProgress)
 
 
 def _install_update(config: ClusterConfig, node: NodeConfig, update: CertificateUpdate) -> None:

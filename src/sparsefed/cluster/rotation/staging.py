@@ -1,4 +1,8 @@
-"""The old and the new authorities of a rotation, which stay in authority_keys/ until its end."""
+"""The old and the new authorities of a rotation, which stay in authority_keys/ until its end.
+
+next/ holds the keys of one command. postponed/ holds a prepared operator authority, which clients
+trust in advance, so it is the only key that a rotation takes over from an earlier command.
+"""
 
 import shutil
 from collections.abc import Collection
@@ -18,6 +22,8 @@ from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
 from sparsefed.files import sync_directory, write_with_cleanup
 from sparsefed.protocol.credentials import get_authority_generation
 
+_UNPREPARED_FILE_NAME = "unprepared"
+
 
 class StagedRotation:
     def __init__(self, config: ClusterConfig) -> None:
@@ -35,10 +41,23 @@ class StagedRotation:
         """Return the listeners whose authorities this rotation replaces."""
         return [kind for kind in get_args(Listener) if self._old.get_authority_path(kind).exists()]
 
-    def includes_removed_node(self) -> bool:
-        """Such a node may hold keys of the new authorities."""
-        names = {path.name for path in self._new.directory.glob("nodes/*")}
-        return not names <= {node.name for node in self._config.nodes}
+    def is_prepared(self) -> bool:
+        """Return whether the new operator authority is one that clients may trust already."""
+        is_unprepared = (self._new.directory / _UNPREPARED_FILE_NAME).exists()
+        return "operator" in self.list_listeners() and not is_unprepared
+
+    def prepare_operator_authority(self) -> None:
+        """Create that of the next rotation, and add it to the directory's trusted ones."""
+        config, postponed = self._config, self._postponed
+        authorities = config.load_authority("operator")
+        if postponed.directory.exists():
+            authorities = authorities.replace(postponed.load_authority("operator"), "")
+        _delete_directory(postponed.directory)
+        new = self._create_authorities(["operator"])
+        authorities += new.load_authority("operator")
+        _rename_directory(new.directory, postponed.directory)
+        path = config.get_authority_path("operator")
+        write_with_cleanup(path, [authorities.encode()], 0o644, keeps_owner=True)
 
     def get_progress(self, step: RotationStep = RotationStep.WIDENING) -> RotationProgress:
         """Return `step`, or a later one if the directory's files prove that it has begun."""
@@ -93,8 +112,9 @@ class StagedRotation:
         }
 
     def abandon_keys(self) -> None:
-        """Keep only the operator authority, for the next rotation: clients may already trust it."""
-        if "operator" in self.list_listeners():
+        """Delete the staged keys, except for a prepared operator authority."""
+        # A preparation by release 0.3.1 or earlier has it only in next/.
+        if self.is_prepared():
             _delete_directory(self._postponed.directory)
             self._new.directory.rename(self._postponed.directory)
         _delete_directory(self._new.directory)
@@ -109,12 +129,10 @@ class StagedRotation:
         _delete_directory(self._new.directory)
 
     def _create_directory(self) -> None:
-        config, directory, postponed = self._config, self._new.directory, self._postponed
-        new = replace(config, directory=directory.with_suffix(".tmp"))
+        config, postponed = self._config, self._postponed
+        new = self._create_authorities(get_args(Listener))
         old = replace(config, directory=new.directory / "old")
-        shutil.rmtree(new.directory, ignore_errors=True)
-        old.directory.mkdir(parents=True)
-        create_authorities(new, get_authority_generation(config.load_authority("device")) + 1)
+        old.directory.mkdir()
         _copy_file(config.get_authority_path("device"), old.get_authority_path("device"))
         if postponed.directory.exists():
             for get_path in (
@@ -122,11 +140,21 @@ class StagedRotation:
                 ClusterConfig.get_authority_key_path,
             ):
                 _copy_file(get_path(postponed, "operator"), get_path(new, "operator"))
+        else:
+            write_with_cleanup(new.directory / _UNPREPARED_FILE_NAME, [])
         for issuer, target in ((config, old), (new, new)):
             identity = issue_certificate(issuer, config.nodes[0], "device")
             write_with_cleanup(_get_gateway_path(target), [identity])
-        new.directory.rename(directory)
-        sync_directory(directory.parent)
+        _rename_directory(new.directory, self._new.directory)
+
+    def _create_authorities(self, listeners: Collection[Listener]) -> ClusterConfig:
+        """Return a temporary directory with authorities of the next generation."""
+        new = replace(self._config, directory=self._new.directory.with_suffix(".tmp"))
+        shutil.rmtree(new.directory, ignore_errors=True)
+        new.directory.mkdir(parents=True)
+        generation = get_authority_generation(self._config.load_authority("device")) + 1
+        create_authorities(new, generation, listeners)
+        return new
 
 
 def _get_gateway_path(staging: ClusterConfig) -> Path:
@@ -135,6 +163,11 @@ def _get_gateway_path(staging: ClusterConfig) -> Path:
 
 def _copy_file(source: Path, target: Path) -> None:
     write_with_cleanup(target, [source.read_bytes()], keeps_owner=True)
+
+
+def _rename_directory(source: Path, target: Path) -> None:
+    source.rename(target)
+    sync_directory(target.parent)
 
 
 def _delete_directory(directory: Path) -> None:
