@@ -104,6 +104,7 @@ async def test_rotation_refuses_at_once_while_a_removal_is_unfinished(cluster, t
     error = cluster.read_error("rotate", "certificates")
 
     assert "run 'sparsefed cluster remove-node node0' first" in error
+    assert "The removal of node0 is unfinished" in cluster.read_output("status")
     assert read_gateway_keys(load_config(tmp_path / "node0")) == []
 
 

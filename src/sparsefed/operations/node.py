@@ -25,6 +25,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     software_version: str | None = None
     scrub_count: int = 0
     """The complete checks of its metadata since the node started."""
+    is_leaving: bool = False
+    """Whether `remove-node` has begun to remove it, and is still running or was interrupted."""
 
     @property
     def is_ready(self) -> bool:

@@ -78,6 +78,7 @@ async def list_nodes(node: Node, stores: Stores) -> list[NodeStatus]:
             disk_free_bytes=status.disk_free_bytes if status else None,
             software_version=status.software_version if status else None,
             scrub_count=status.scrub_count if status else 0,
+            is_leaving=member.name in membership.leaving_names,
         )
 
     try:

@@ -255,6 +255,13 @@ CONDITIONS = (
         alert="",
     ),
     Condition(
+        "node_leaving",
+        WARNING,
+        lambda facts: [node for node in facts.status.nodes if node.is_leaving],
+        "The removal of {value.name} is unfinished, and its credentials are still valid.",
+        "Unless it is running, repeat 'sparsefed cluster remove-node {value.name}'.",
+    ),
+    Condition(
         "disk_low",
         WARNING,
         lambda facts: [
