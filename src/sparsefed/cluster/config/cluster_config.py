@@ -148,6 +148,15 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         """Return the file with the certificate and private key that all gateways present."""
         return self.get_device_authority_path(generation).with_suffix(".gateway.pem")
 
+    def get_storage_key_path(self, generation: int) -> Path:
+        """Return the file with the key that encrypts the credentials in the metadata."""
+        return self.get_device_authority_path(generation).with_suffix(".storage.key")
+
+    def list_storage_key_generations(self) -> list[int]:
+        """Each rotation of the certificates adds one, except those of release 0.3.1 or earlier."""
+        generations = self.list_device_generations()
+        return [item for item in generations if self.get_storage_key_path(item).exists()]
+
     def get_identity_path(self, node_name: str, listener: Listener) -> Path:
         """Return the file with the node's certificate and private key."""
         return self.directory / "nodes" / node_name / f"{listener}.pem"

@@ -67,8 +67,7 @@ def create_cluster(
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")
-    generations = credential_source.list_device_generations() if credential_source else []
-    credentials = _read_credentials(credential_source, generations) if credential_source else []
+    credentials = _read_credentials(credential_source) if credential_source else []
     revocation_pages = load_pages(credential_source) if credential_source else []
     directory.mkdir(parents=True, exist_ok=True)
     save_pages(config, revocation_pages)
@@ -77,8 +76,8 @@ def create_cluster(
         content = io.BytesIO()
         np.save(content, initial_weights.astype("<f4", copy=False))
         write_with_cleanup(directory / INITIAL_WEIGHTS_FILE_NAME, [content.getbuffer()])
-    if credentials:
-        paths = _list_credential_paths(config, generations)
+    if credential_source:
+        paths = _list_credential_paths(config, credential_source)
         for path, credential in zip(paths, credentials, strict=True):
             path.parent.mkdir(mode=0o700, exist_ok=True)
             is_public = path.suffix == ".pem" and b"PRIVATE KEY" not in credential
@@ -93,14 +92,16 @@ def create_cluster(
     return config
 
 
-def _read_credentials(source: ClusterConfig, device_generations: list[int]) -> list[bytes]:
+def _read_credentials(source: ClusterConfig) -> list[bytes]:
     """New nodes have no old certificates, so they can skip the rest of an interrupted rotation."""
     final_paths = StagedRotation(source).map_final_files()
-    paths = _list_credential_paths(source, device_generations)
+    paths = _list_credential_paths(source, source)
     return [final_paths.get(path, path).read_bytes() for path in paths]
 
 
-def _list_credential_paths(config: ClusterConfig, device_generations: list[int]) -> list[Path]:
+def _list_credential_paths(config: ClusterConfig, source: ClusterConfig) -> list[Path]:
+    """Return the paths in `config` of the credentials that `source` has."""
+    device_generations = source.list_device_generations()
     return [
         config.operator_token_path,
         config.secret_path,
@@ -108,6 +109,7 @@ def _list_credential_paths(config: ClusterConfig, device_generations: list[int])
         *map(config.get_authority_key_path, get_args(Listener)),
         *map(config.get_device_authority_path, device_generations),
         *map(config.get_gateway_identity_path, device_generations),
+        *map(config.get_storage_key_path, source.list_storage_key_generations()),
     ]
 
 

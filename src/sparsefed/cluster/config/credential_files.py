@@ -10,6 +10,7 @@ from sparsefed.documents import read_text
 from sparsefed.errors import InputError
 
 MAXIMUM_FILE_BYTES = 2**16
+STORAGE_KEY_BYTES = 32
 # Above the largest metadata value, so that every stored history of secrets can be read.
 _MAXIMUM_SECRETS_BYTES = 2**24
 _SECRET_FLAGS = ("is_exposed", "is_chained", "requires_key")
@@ -32,6 +33,13 @@ def read_token(path: Path) -> str:
         if not token or not token.isprintable():
             raise ValueError("not one line of text")
         return token
+
+
+def read_storage_key(path: Path) -> bytes:
+    with report_corruption(path):
+        if len(key := bytes.fromhex(read_text(path, MAXIMUM_FILE_BYTES))) != STORAGE_KEY_BYTES:
+            raise ValueError("wrong size")
+        return key
 
 
 def read_secrets(path: Path) -> ClusterSecrets:

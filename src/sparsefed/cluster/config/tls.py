@@ -91,6 +91,7 @@ def compute_certificate_digest(config: ClusterConfig, node_name: str) -> bytes:
         *map(config.get_authority_path, get_args(Listener)),
         *(config.get_identity_path(node_name, listener) for listener in get_args(Listener)),
         *map(config.get_gateway_identity_path, config.list_device_generations()),
+        *map(config.get_storage_key_path, config.list_device_generations()),
     ]
     return hashlib.sha256(b"".join(path.read_bytes() for path in paths if path.is_file())).digest()
 

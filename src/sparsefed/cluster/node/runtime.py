@@ -14,6 +14,7 @@ from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig, PeerService
 from sparsefed.cluster.config.tls import compute_certificate_digest, create_server_context
+from sparsefed.cluster.node.encrypted_credentials import StorageKeys
 from sparsefed.cluster.node.life_cycle import Event, LifeCycle, Phase
 from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.cluster.node.peers import (
@@ -106,6 +107,11 @@ class Node:
     def first_secret(self) -> bytes:
         """The supervisor reads it, so an edit of cluster.secret changes no running node."""
         return self.cluster_config.load_secrets().list_secrets()[0]
+
+    @cached_property
+    def storage_keys(self) -> StorageKeys:
+        """The supervisor reads them too."""
+        return StorageKeys.from_config(self.cluster_config)
 
     @property
     def runs_etcd(self) -> bool:

@@ -3,6 +3,7 @@
 import contextlib
 from itertools import dropwhile
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 from cryptography import x509
@@ -10,6 +11,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
+from sparsefed.cluster.config.credential_files import STORAGE_KEY_BYTES
 from sparsefed.cluster.rotation.progress import RotationProgress
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, sync_directory, write_with_cleanup
@@ -17,20 +19,29 @@ from sparsefed.protocol.credentials import get_authority_generation
 
 _PARSE_ERRORS = (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm)
 
+_StorageKey = Annotated[
+    bytes, msgspec.Meta(min_length=STORAGE_KEY_BYTES, max_length=STORAGE_KEY_BYTES)
+]
+
 
 class CertificateUpdate(msgspec.Struct, frozen=True):
-    """All values are PEM. An identity is a certificate and its private key."""
+    """Authorities and identities are PEM. An identity is a certificate and its private key."""
 
     authorities: dict[Listener, str]
     identities: dict[Listener, str] = {}
     gateway_identities: dict[str, str] = {}
     """By device authority."""
     progress: RotationProgress | None = None
+    storage_key: _StorageKey | None = None
+    """Of the generation of `progress`."""
 
 
 def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate) -> None:
     """Write the files of `update`, or none if the node could not start with them."""
     files: dict[Path, tuple[str, int]] = {}
+    if update.storage_key and update.progress:
+        path = config.get_storage_key_path(update.progress.generation)
+        files[path] = update.storage_key.hex(), 0o600
     for authority, identity in update.gateway_identities.items():
         _check_identity("device", identity, authority)
         generation = get_authority_generation(authority)

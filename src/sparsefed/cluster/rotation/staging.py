@@ -4,6 +4,7 @@ next/ holds the keys of one command. postponed/ holds a prepared operator author
 trust in advance, so it is the only key that a rotation takes over from an earlier command.
 """
 
+import secrets
 import shutil
 from collections.abc import Collection
 from pathlib import Path
@@ -17,11 +18,13 @@ from sparsefed.cluster.config.certificates import (
     issue_node_certificates,
 )
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig
+from sparsefed.cluster.config.credential_files import STORAGE_KEY_BYTES, read_storage_key
 from sparsefed.cluster.rotation.certificate_update import CertificateUpdate
 from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
 from sparsefed.files import sync_directory, write_with_cleanup
 from sparsefed.protocol.credentials import get_authority_generation
 
+_STORAGE_KEY_FILE_NAME = "storage.key"
 _UNPREPARED_FILE_NAME = "unprepared"
 
 
@@ -97,8 +100,10 @@ class StagedRotation:
             issuer.load_authority("device"): _get_gateway_path(issuer).read_text("ascii")
             for issuer in (old, new)
         }
+        key_path = new.directory / _STORAGE_KEY_FILE_NAME  # Release 0.3.1 has staged none.
+        storage_key = read_storage_key(key_path) if key_path.exists() else None
         return CertificateUpdate(
-            authorities, identities, gateway_identities, self.get_progress(step)
+            authorities, identities, gateway_identities, self.get_progress(step), storage_key
         )
 
     def map_final_files(self) -> dict[Path, Path]:
@@ -145,6 +150,8 @@ class StagedRotation:
         for issuer, target in ((config, old), (new, new)):
             identity = issue_certificate(issuer, config.nodes[0], "device")
             write_with_cleanup(_get_gateway_path(target), [identity])
+        storage_key = secrets.token_hex(STORAGE_KEY_BYTES).encode()
+        write_with_cleanup(new.directory / _STORAGE_KEY_FILE_NAME, [storage_key])
         _rename_directory(new.directory, self._new.directory)
 
     def _create_authorities(self, listeners: Collection[Listener]) -> ClusterConfig:

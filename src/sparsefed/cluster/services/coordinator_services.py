@@ -195,7 +195,7 @@ def _create_clock_driver(
 
 
 def _encrypt_credentials(node: Node, metadata: MetadataStore) -> EncryptedCredentials:
-    return EncryptedCredentials(metadata, node.first_secret)
+    return EncryptedCredentials(metadata, node.first_secret, node.storage_keys)
 
 
 def _create_context(node: Node, stores: Stores) -> CoordinatorContext:

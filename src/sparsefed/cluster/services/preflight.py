@@ -57,11 +57,13 @@ def _check_credentials(node: Node) -> None:
     config = node.cluster_config
     identity_paths = [config.get_identity_path(node.name, kind) for kind in get_args(Listener)]
     gateway_paths = list(map(config.get_gateway_identity_path, config.list_device_generations()))
-    for path in [config.operator_token_path, config.secret_path, *identity_paths, *gateway_paths]:
+    key_paths = map(config.get_storage_key_path, config.list_storage_key_generations())
+    shared_paths = [config.operator_token_path, config.secret_path, *gateway_paths, *key_paths]
+    for path in [*shared_paths, *identity_paths]:
         if (mode := stat.S_IMODE(path.stat().st_mode)) & (stat.S_IRWXG | stat.S_IRWXO):
             raise InputError(f"{path} holds a secret but has mode {mode:o}; it must be 600")
     config.load_operator_token()
-    _ = node.first_secret  # The node's processes inherit it.
+    _ = node.first_secret, node.storage_keys  # The node's processes inherit them.
     config.load_authority("device")
     config.load_authority("peer")
     for listener in get_args(Listener):

@@ -11,7 +11,11 @@ from typing import NamedTuple, NoReturn
 from aiohttp import web
 
 from sparsefed.cluster.config.cluster_config import NodeConfig, PeerService
-from sparsefed.cluster.node.encrypted_credentials import EncryptedCredentials, ForeignSecretError
+from sparsefed.cluster.node.encrypted_credentials import (
+    EncryptedCredentials,
+    ForeignSecretError,
+    StorageKeyError,
+)
 from sparsefed.cluster.node.peers import CONNECTION_TIMEOUT_SECONDS, call_peer, create_peer_session
 from sparsefed.cluster.node.runtime import FatalNodeError, Node
 from sparsefed.coordinator.state.cluster_secrets import have_same_history, merge_secrets
@@ -62,6 +66,11 @@ async def check_secret(node: Node, metadata: EncryptedCredentials) -> None:
             )
         except ForeignSecretError:
             _refuse_secret(node)
+        except StorageKeyError as error:
+            raise FatalNodeError(
+                f"{node.cluster_config.get_storage_key_path(error.generation)} is missing or not "
+                "the cluster's; copy the current configuration directory to this node"
+            ) from error
         if digest and digest.value != _compute_secret_digest(own.secrets):
             _refuse_secret(node)
         first = own if token and secrets else await _fetch_newest_credentials(node, own)
