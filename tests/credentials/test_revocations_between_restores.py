@@ -10,11 +10,8 @@ from tests.credentials.test_revocations import (
     replace_unit,
     restore_backup,
 )
+from tests.support.backups import call_after_request
 from tests.support.operated_cluster import run_operated_cluster
-
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-revocation-between-restores.md"
-)
 
 
 @pytest.fixture
@@ -29,8 +26,32 @@ def cluster(tmp_path):
         yield cluster
 
 
-@pytest.mark.parametrize("options", [pytest.param([], marks=KNOWN_ISSUE), ["--revoke=a"]])
+@pytest.mark.parametrize("options", [[], ["--revoke=a"]])
 def test_revoked_device_stays_revoked_in_a_newer_backup(cluster, tmp_path, options):
     restore_backup(cluster, tmp_path / "newer", *options)
 
     assert list_valid_devices(cluster) == {}
+
+
+def test_successor_of_the_revoked_device_stays_valid(cluster, tmp_path):
+    replace_unit(cluster, "a", SPARE_KEY)
+    cluster.read_output("backup", "--output", path := tmp_path / "newest")
+    restore_backup(cluster, tmp_path / "older")
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster) == {"a": SPARE_KEY}
+
+
+def test_successor_that_is_enrolled_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch):
+    def replace_device():
+        cluster.read_output("revoke", "--device=b")
+        cluster.client.enroll_devices([("b", "Oslo", 128)], replace_revoked=True)
+
+    cluster.enroll([("b", "Oslo", 128)])
+    call_after_request(monkeypatch, "/devices/0", replace_device)
+    cluster.read_output("backup", "--output", path := tmp_path / "newest")
+
+    restore_backup(cluster, path)
+
+    assert list_valid_devices(cluster) == {"b": None}

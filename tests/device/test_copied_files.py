@@ -222,18 +222,17 @@ def starts_with_history(directory):
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-@pytest.mark.parametrize("site", ["site", "other"])
-def test_history_is_deleted_only_by_a_new_enrollment_at_another_site(
-    cluster, tmp_path, site, is_revoked
-):
+@pytest.mark.parametrize("site", ["site", "other", "renamed"])
+def test_history_is_deleted_only_by_a_move(cluster, tmp_path, site, is_revoked):
     name = f"{site}-{is_revoked}"
     command = ["enroll", f"--device={name}", "--tier=128", f"--output-directory={tmp_path}"]
     cluster.read_output(*command, "--site=site")
     store_history(tmp_path)
     if is_revoked:
         cluster.read_output("revoke", f"--device={name}")
-    cluster.read_output(*command, f"--site={site}", "--replace-revoked")
-    assert starts_with_history(tmp_path) == (site == "site" or not is_revoked)
+    options = ["--rename-sites"] if site == "renamed" else []
+    cluster.read_output(*command, f"--site={site}", "--replace-revoked", *options)
+    assert starts_with_history(tmp_path) == (site != "other")
 
 
 def test_unit_that_repeats_its_first_boot_keeps_its_history(cluster, tmp_path):

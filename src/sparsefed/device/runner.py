@@ -138,6 +138,8 @@ class Runner:
         if self._renewal is not None:
             self._renewal.renew_credential(self.meter, self._host)
         reply: Reply | None = self._send_check_in()
+        if self._renewal is not None:
+            self._renewal.check_location()
         for _ in range(_MAXIMUM_EXCHANGE_COUNT):
             if reply is None or reply.action is Action.WAIT:
                 break

@@ -169,12 +169,15 @@ class OperatorClient:
         rows: Iterable[tuple[str, str, int]],
         replace_revoked: bool = False,
         revoked_ids: frozenset[str] = frozenset(),
+        rename_sites: bool = False,
+        report_moves: Callable[[list[str]], object] = len,
     ) -> list[Credential]:
         """Enroll (device_id, site, tier) rows, and return their credentials in the same order.
 
         A known device gets its existing credential. A revoked one is omitted, unless
         `replace_revoked` gives it a new device number and secret. `revoked_ids` include those
-        whose record a restore has lost.
+        whose record a restore has lost. A known device with another site has moved, and its ID goes
+        to `report_moves`, unless `rename_sites` is set.
         """
         inventory = deduplicate_inventory(map(InventoryRow._make, rows))
         credentials = {}
@@ -184,12 +187,15 @@ class OperatorClient:
                 batch,
                 replace_revoked,
                 revoked_ids=revoked_ids.intersection(row.device_id for row in batch),
+                rename_sites=rename_sites,
             )
             for batch in batches
         ]
         self.check_enrollments(requests)
         for request in requests:
-            credentials.update(self._enroll_batch(request))
+            response = self.send_enrollment(request)
+            credentials.update(_create_credentials(request, response))
+            report_moves(response.moved_ids)
         return [credentials[row.device_id] for row in inventory if row.device_id in credentials]
 
     def check_enrollments(self, requests: Sequence[EnrollmentRequest]) -> None:
@@ -313,24 +319,27 @@ class OperatorClient:
     def _download(self, path: str) -> bytes:
         return self._connection.send("GET", path, None, _LONG_TIMEOUT_SECONDS)
 
-    def _enroll_batch(self, body: EnrollmentRequest) -> dict[str, Credential]:
-        response = self.send_enrollment(body)
-        return {
-            row.device_id: Credential(
-                device_id=row.device_id,
-                device_number=issued.device_number,
-                tier=row.tier,
-                secret=issued.secret,
-                addresses=response.addresses,
-                authority_certificate=response.authority_certificate,
-                day=response.day,
-                daily_bytes=response.site_daily_bytes.get(row.site, response.daily_bytes),
-                location_digest=compute_location_digest(row.device_id, row.site),
-                retired_secret_digests=response.retired_secret_digests.get(row.device_id, ()),
-            )
-            for row in body.devices
-            if (issued := response.secrets.get(row.device_id))
-        }
+
+def _create_credentials(
+    request: EnrollmentRequest, response: EnrollmentResponse
+) -> dict[str, Credential]:
+    return {
+        row.device_id: Credential(
+            device_id=row.device_id,
+            device_number=issued.device_number,
+            tier=row.tier,
+            secret=issued.secret,
+            addresses=response.addresses,
+            authority_certificate=response.authority_certificate,
+            day=response.day,
+            daily_bytes=response.site_daily_bytes.get(row.site, response.daily_bytes),
+            location_digest=response.location_digests.get(row.device_id)
+            or compute_location_digest(row.device_id, row.site),
+            retired_secret_digests=response.retired_secret_digests.get(row.device_id, ()),
+        )
+        for row in request.devices
+        if (issued := response.secrets.get(row.device_id))
+    }
 
 
 def _split_batches(items: list[ItemT]) -> Iterator[list[ItemT]]:

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
@@ -14,6 +16,7 @@ from sparsefed.coordinator.state.cluster_secrets import decode_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import replan_control
 from sparsefed.coordinator.state.device_lookup import StoredDevice
+from sparsefed.coordinator.state.epochs import read_epoch
 from sparsefed.coordinator.state.records import (
     CONTROL_KEY,
     EPOCH_KEY,
@@ -37,8 +40,10 @@ from sparsefed.operations.revocations import (
     read_pages,
 )
 from sparsefed.protocol.credentials import (
+    compute_location_digest,
     derive_device_secret,
     generate_enrollment_id,
+    generate_unit_id,
     is_of_first_release,
 )
 from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
@@ -82,6 +87,8 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
     """The devices that count as revoked if they have no record, which a restore may have lost."""
     unknown_key_ids: Annotated[frozenset[str], _BATCH_LIMIT] = frozenset()
     """The devices whose key of this request may be that of a unit that a restore has revoked."""
+    rename_sites: bool = False
+    """Whether a row with another site only renames it. Otherwise the unit deletes its telemetry."""
 
     def __post_init__(self) -> None:
         digests = self.factory_key_digests
@@ -109,7 +116,7 @@ class EnrollmentRequest(msgspec.Struct, frozen=True):
 
     def describe_devices(self) -> dict[str, object]:
         """Return what the request changes, by device ID."""
-        options = self.replace_revoked, self.replace_units
+        options = self.replace_revoked, self.replace_units, self.rename_sites
         return {
             row.device_id: (row, self.factory_key_digests.get(row.device_id), options)
             for row in self.devices
@@ -136,11 +143,29 @@ class EnrollmentResponse(msgspec.Struct, frozen=True):
     """The devices that the request gives the factory key of a revoked one."""
     retired_secret_digests: dict[str, tuple[bytes, ...]] = {}
     """`Credential.retired_secret_digests` of the devices that 0.1.0 has enrolled."""
+    location_digests: dict[str, bytes] = {}
+    """Those that are not `compute_location_digest` of the device's row."""
+    moved_ids: list[str] = []
+    """The devices that the request has moved to another site."""
+
+
+@dataclass
+class EnrollmentReport:
+    """Collects the fields of `EnrollmentResponse` that have these names."""
+
+    reused_key_ids: list[str] = field(default_factory=list)
+    location_digests: dict[str, bytes] = field(default_factory=dict)
+    moved_ids: list[str] = field(default_factory=list)
+
+    def merge(self, other: Self) -> None:
+        self.reused_key_ids += other.reused_key_ids
+        self.location_digests |= other.location_digests
+        self.moved_ids += other.moved_ids
 
 
 class _EnrollmentResult(NamedTuple):
     secrets: dict[str, IssuedSecret]
-    reused_key_ids: list[str]
+    report: EnrollmentReport
     remaining_batches: Sequence[Sequence[InventoryRow]] = ()
     """The rows to try again, after a conflict with another transaction."""
 
@@ -215,12 +240,11 @@ class Registrar:
         self,
         request: EnrollmentRequest,
         metadata: MetadataStore | None = None,
-        report_reused_key: Callable[[str], object] = str,
+        report: EnrollmentReport | None = None,
     ) -> dict[str, IssuedSecret]:
         """Enroll unknown devices, update the site of known ones, and return their secrets.
 
-        `metadata` replaces the context's store for the transaction. `report_reused_key` gets the ID
-        of each device that now has the factory key of a revoked one.
+        `metadata` replaces the context's store for the transaction. `report` gets the details.
         """
         metadata = metadata or self._context.metadata
         batches: list[Sequence[InventoryRow]] = [deduplicate_inventory(request.devices)]
@@ -230,14 +254,18 @@ class Registrar:
                 result = await self._try_enroll(batches.pop(0), request, metadata)
                 batches[:0] = result.remaining_batches
                 secrets |= result.secrets
-                for device_id in result.reused_key_ids:
-                    report_reused_key(device_id)
+                if report is not None:
+                    report.merge(result.report)
         return secrets
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
+        epoch_id = (await read_epoch(self._context.metadata)).epoch_id
         await change_devices(
-            self._context, device_ids, lambda record: record.replace_enrollment(revoked=True)
+            self._context,
+            device_ids,
+            lambda record: record.replace_enrollment(revoked=True),
+            partial(_record_revocations, epoch_id),
         )
 
     async def _try_enroll(
@@ -261,7 +289,7 @@ class Registrar:
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
         if request.is_dry_run:
-            return _EnrollmentResult({}, batch.reused_key_ids)
+            return _EnrollmentResult({}, batch.report)
         batch.puts |= create_revocation_puts(batch.replaced_records | batch.skipped_records)
         if batch.indexed_records:
             comparisons, puts = lookup.create_writes(batch.indexed_records)
@@ -279,12 +307,13 @@ class Registrar:
         if batch.puts and not await metadata.transact(batch.comparisons, batch.puts):
             # Gateways keep writing device records, so many of them may never be unchanged at once.
             size = len(rows) // 2 if batch.changed_record_count > 1 else 0
-            return _EnrollmentResult({}, [], [rows[:size], rows[size:]] if size else [rows])
+            remaining = [rows[:size], rows[size:]] if size else [rows]
+            return _EnrollmentResult({}, EnrollmentReport(), remaining)
         if replaced_ids := [
             record.enrollment.device_id for record in batch.replaced_records.values()
         ]:
             _logger.info("devices_replaced", device_ids=replaced_ids)
-        return _EnrollmentResult(batch.secrets, batch.reused_key_ids)
+        return _EnrollmentResult(batch.secrets, batch.report)
 
     async def _check_key_holders(self, request: EnrollmentRequest) -> set[bytes | None]:
         """Return the digests of those factory keys of `request` that a revoked device has.
@@ -323,7 +352,7 @@ class _EnrollmentBatch:
         self.replaced_records: dict[int, DeviceRecord] = {}
         self.skipped_records: dict[int, DeviceRecord] = {}
         """Devices that were revoked without a factory key, each with the key of its row."""
-        self.reused_key_ids: list[str] = []
+        self.report = EnrollmentReport()
         self.changed_record_count = 0
         self.device_counts = dict(view.control.device_counts)
         self.comparisons = view.get_comparisons(CONTROL_KEY)
@@ -349,7 +378,7 @@ class _EnrollmentBatch:
         ):
             # Only `replace_units` or a new ID asks for the reuse of a unit. Other rows are old.
             if request.replace_units or (device is None and not was_revoked_with_key):
-                self.reused_key_ids.append(row.device_id)
+                self.report.reused_key_ids.append(row.device_id)
             elif device is None:
                 # A restore has lost the revoked record, whose ID and site `replace-device` needs.
                 self._add_new_device(row, key_digest, is_revoked=True)
@@ -358,23 +387,28 @@ class _EnrollmentBatch:
                 return
         if device is None or device.record.enrollment.revoked:
             if device is None or request.replace_revoked:
-                self._add_new_device(row, key_digest)
+                self._add_new_device(row, key_digest, device, request.rename_sites)
             elif key_digest and device.record.enrollment.factory_key_digest is None:
                 # A repeat of the row would otherwise give the unit's key to its replacement.
                 skipped = device.record.replace_enrollment(factory_key_digest=key_digest)
                 self.skipped_records[device.number] = skipped
         elif request.replace_units and key_digest != device.record.enrollment.factory_key_digest:
             self._change_record(device, device.record.replace_enrollment(revoked=True))
-            self._add_new_device(row, key_digest)
+            self._add_new_device(row, key_digest, device, request.rename_sites)
             self.replaced_records[device.number] = device.record
         elif not (may_be_revoked_key and device.record.enrollment.factory_key_digest is None):
-            self._add_known_device(
-                row, device, key_digest or device.record.enrollment.factory_key_digest
-            )
+            key_digest = key_digest or device.record.enrollment.factory_key_digest
+            self._add_known_device(row, device, key_digest, request.rename_sites)
 
     def _add_new_device(
-        self, row: InventoryRow, key_digest: bytes | None, is_revoked: bool = False
+        self,
+        row: InventoryRow,
+        key_digest: bytes | None,
+        predecessor: StoredDevice | None = None,
+        is_rename: bool = False,
+        is_revoked: bool = False,
     ) -> tuple[int, DeviceRecord]:
+        """A unit that is reused at the site of its `predecessor` keeps its rows."""
         number = sum(self.device_counts.values())
         enrollment = Enrollment(
             row.device_id,
@@ -385,7 +419,12 @@ class _EnrollmentBatch:
             enrollment_id=generate_enrollment_id(),
             factory_key_digest=key_digest,
             secret_generation=self._cluster_secrets.generation,
+            unit_id=generate_unit_id(),
         )
+        if predecessor:
+            location = _compute_location(predecessor.record.enrollment, row.site, is_rename)
+            if location != enrollment.get_location_digest():
+                enrollment = replace(enrollment, location_digest=location)
         record = DeviceRecord(enrollment)
         self.device_counts[row.tier] += 1
         self.puts[get_device_key(number)] = encode_record(record)
@@ -395,7 +434,7 @@ class _EnrollmentBatch:
         return number, record
 
     def _add_known_device(
-        self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None
+        self, row: InventoryRow, device: StoredDevice, key_digest: bytes | None, is_rename: bool
     ) -> None:
         if row.tier != device.record.enrollment.tier:
             raise InputError(
@@ -409,7 +448,14 @@ class _EnrollmentBatch:
                 "'sparsefed replace-device' for a new unit"
             )
         record = device.record.replace_enrollment(site=row.site, factory_key_digest=key_digest)
-        if key_digest != device.record.enrollment.factory_key_digest:
+        if row.site != (earlier := device.record.enrollment).site:
+            record = record.replace_enrollment(
+                location_digest=_compute_location(earlier, row.site, is_rename),
+                has_moved=earlier.has_moved or not is_rename,
+            )
+            if not is_rename:
+                self.report.moved_ids.append(row.device_id)
+        if key_digest != earlier.factory_key_digest:
             self.indexed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
@@ -421,7 +467,28 @@ class _EnrollmentBatch:
             self.comparisons[key], self.puts[key] = device.revision, encode_record(record)
 
     def _issue_secret(self, number: int, record: DeviceRecord) -> None:
+        enrollment = record.enrollment
         secret = derive_device_secret(
-            self._cluster_secrets.current, number, record.enrollment.enrollment_id
+            self._cluster_secrets.current, number, enrollment.enrollment_id
         )
-        self.secrets[record.enrollment.device_id] = IssuedSecret(number, secret)
+        self.secrets[enrollment.device_id] = IssuedSecret(number, secret)
+        if enrollment.location_digest:
+            self.report.location_digests[enrollment.device_id] = enrollment.location_digest
+
+
+def _record_revocations(epoch_id: int, devices: Sequence[StoredDevice]) -> dict[str, bytes]:
+    # After a restore, the ID of a revoked record may name a valid unit in another backup.
+    records = {
+        device.number: device.record
+        for device in devices
+        if epoch_id or not device.record.enrollment.revoked
+    }
+    return create_revocation_puts(records, epoch_id)
+
+
+def _compute_location(enrollment: Enrollment, site: str, is_rename: bool) -> bytes:
+    """Return the location digest for the new `site`. A return to an earlier site gets a new one."""
+    digest = enrollment.get_location_digest()
+    if is_rename or site == enrollment.site:
+        return digest
+    return compute_location_digest(digest.hex(), site)

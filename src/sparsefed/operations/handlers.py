@@ -36,6 +36,7 @@ from sparsefed.operations.cluster_status import read_cluster_status
 from sparsefed.operations.connection import LAST_CHANGE_PATH
 from sparsefed.operations.device_status import describe_device
 from sparsefed.operations.enrollment import (
+    EnrollmentReport,
     EnrollmentRequest,
     EnrollmentResponse,
     Registrar,
@@ -148,11 +149,11 @@ class OperatorHandlers:
 
     async def enroll_devices(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, EnrollmentRequest)
-        assignments, reused_key_ids = assign_devices(body.describe_devices()), list[str]()
+        assignments, report = assign_devices(body.describe_devices()), EnrollmentReport()
         async with guard_change(
             request, self._context.metadata, assignments, "enrollment"
         ) as guard:
-            secrets = await self._registrar.enroll(body, guard, reused_key_ids.append)
+            secrets = await self._registrar.enroll(body, guard, report)
         view, (secrets_entry,) = await read_view_with(self._context, [SECRETS_KEY])
         cluster_secrets = decode_secrets(secrets_entry)
         if not body.is_dry_run:
@@ -166,7 +167,9 @@ class OperatorHandlers:
             site_daily_bytes={
                 name: site.daily_bytes for name, site in view.sites.items() if site.daily_bytes
             },
-            reused_key_ids=reused_key_ids,
+            reused_key_ids=report.reused_key_ids,
+            location_digests=report.location_digests,
+            moved_ids=report.moved_ids,
             retired_secret_digests=compute_retired_secret_digests(secrets, cluster_secrets),
         )
         return create_json_response(response)

@@ -8,7 +8,6 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
 from sparsefed.coordinator.state.records import get_device_key
 from sparsefed.errors import InputError
-from sparsefed.operations.revocations import create_revocation_puts
 from sparsefed.storage.metadata import MetadataStore
 
 DEVICE_PAGE_SIZE = 4096
@@ -78,18 +77,21 @@ async def change_devices(
     context: CoordinatorContext,
     device_ids: Sequence[str],
     change_record: Callable[[DeviceRecord], DeviceRecord],
+    create_puts: Callable[[Sequence[StoredDevice]], dict[str, bytes]] = lambda _: {},
 ) -> None:
-    """Apply the idempotent `change_record` to all of `device_ids`, or to none if one is unknown."""
-    comparisons, puts, revoked_records = {}, {}, {}
-    for device in await require_devices(context, device_ids):
+    """Apply the idempotent `change_record` to all of `device_ids`, or to none if one is unknown.
+
+    `create_puts` adds writes to each transaction. It gets that one's devices before their change.
+    """
+    devices = await require_devices(context, device_ids)
+    comparisons, puts = {}, create_puts(devices)
+    for device in devices:
         if (record := change_record(device.record)) != device.record:
             key = get_device_key(device.number)
             comparisons[key], puts[key] = device.revision, encode_record(record)
-            if record.enrollment.revoked and not device.record.enrollment.revoked:
-                revoked_records[device.number] = record
-    puts |= create_revocation_puts(revoked_records)
     if puts and not await context.metadata.transact(comparisons, puts):
         # Gateways keep writing device records, and a smaller batch conflicts less often.
         half_size = math.ceil(len(device_ids) / 2)
         for start in range(0, len(device_ids), half_size):
-            await change_devices(context, device_ids[start : start + half_size], change_record)
+            half = device_ids[start : start + half_size]
+            await change_devices(context, half, change_record, create_puts)

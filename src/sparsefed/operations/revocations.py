@@ -23,19 +23,23 @@ _PAGE_SIZE = 1000
 _PAGES_PER_READ = 32
 
 
-class Revocation(msgspec.Struct, frozen=True):
+class Revocation(msgspec.Struct, frozen=True, omit_defaults=True):
     device_number: int
     device_id: str
     enrollment_id: int
     factory_key_digest: bytes | None
+    epoch_id: int = 0
+    """Set if the operator has named `device_id` in this epoch. That also revokes the units that a
+    restore had lost by then, and that an earlier backup of another epoch has under the ID."""
 
     @classmethod
-    def from_record(cls, device_number: int, record: DeviceRecord) -> Self:
+    def from_record(cls, device_number: int, record: DeviceRecord, epoch_id: int = 0) -> Self:
         return cls(
             device_number,
             record.enrollment.device_id,
             record.enrollment.enrollment_id,
             record.enrollment.factory_key_digest,
+            epoch_id,
         )
 
     @classmethod
@@ -94,9 +98,11 @@ def create_page_puts(page: bytes) -> dict[str, bytes]:
     return {PAGE_PREFIX + name: page, LAST_PAGE_KEY: name.encode()}
 
 
-def create_revocation_puts(records: Mapping[int, DeviceRecord]) -> dict[str, bytes]:
+def create_revocation_puts(
+    records: Mapping[int, DeviceRecord], epoch_id: int = 0
+) -> dict[str, bytes]:
     """Return the writes that record the revocation of `records`, which are by device number."""
-    pages = encode_pages([Revocation.from_record(*item) for item in records.items()])
+    pages = encode_pages([Revocation.from_record(*item, epoch_id) for item in records.items()])
     return {key: value for page in pages for key, value in create_page_puts(page).items()}
 
 

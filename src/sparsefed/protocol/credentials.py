@@ -17,7 +17,7 @@ from typing import Any
 
 from sparsefed.documents import parse_json, read_text
 from sparsefed.errors import InputError
-from sparsefed.protocol.messages import DIGEST_BYTES, compute_digest
+from sparsefed.protocol.messages import DIGEST_BYTES, UNIT_ID_BYTES, compute_digest
 from sparsefed.protocol.tiers import TIERS
 
 CREDENTIAL_FILE_NAME = "credential.json"
@@ -116,7 +116,7 @@ def _read_prefixed_file(path: Path, secret: bytes) -> bytes:
 
 
 def compute_location_digest(device_id: str, site: str) -> bytes:
-    """Identify whose telemetry a unit measures. A new enrollment does not change that."""
+    """Identify whose telemetry a unit measures, until it moves or its site is renamed."""
     return compute_digest(f"{device_id}\0{site}".encode())
 
 
@@ -171,6 +171,10 @@ def get_server_name(generation: int) -> bytes | None:
 
 def generate_enrollment_id() -> int:
     return 1 + secrets.randbelow(MAXIMUM_ENROLLMENT_ID)
+
+
+def generate_unit_id() -> bytes:
+    return secrets.token_bytes(UNIT_ID_BYTES)
 
 
 def derive_device_secret(

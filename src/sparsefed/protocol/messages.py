@@ -28,6 +28,8 @@ DEFAULT_MODEL_ID = 0
 """Of the model that a cluster is created with, which is named `default`."""
 DIGEST_BYTES = 16
 RENEWAL_KEY_BYTES = 16
+UNIT_ID_BYTES = 8
+MOVE_TAG_BYTES = 4
 ERROR_PERCENT_STEP = 5
 MAXIMUM_ERROR_PERCENT = 200
 
@@ -254,6 +256,11 @@ class Reply:
     """The check-in's `renewal_key_digest` is stored."""
     renewal_key_tag: bytes = field(default=b"", repr=False)
     """With `has_renewal_key`: proves the registration to a cluster whose backup predates it."""
+    unit_id: bytes = b""
+    """With `has_renewal_key`: the unit that owns the record, and so the device's state."""
+    move_tag: bytes = b""
+    """In the reply to a check-in of a unit that has ever moved: the start of its location digest.
+    A device with another one deletes its rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -277,12 +284,22 @@ class FactoryEnrollment:
 
 
 @dataclass(frozen=True, slots=True)
+class UnitClaim:
+    """The unit that owns a device's state, and the labels under which it has trained."""
+
+    unit_id: bytes
+    device_id: str
+    tier: int
+
+
+@dataclass(frozen=True, slots=True)
 class FactoryProof:
     """Asks for a new secret, as `factory_proof` describes. It is signed with an empty secret."""
 
     nonce: bytes
     key_selector: bytes
     masked_key: bytes = field(repr=False)
+    claim: UnitClaim | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -300,8 +317,10 @@ class IssuedCredential:
     """For a factory key: the cluster is in epoch 0, and has had no check-in of this device. Any
     state on the device is then of another cluster."""
     is_renumbered: bool = False
-    """For a factory key: the request had another number, but no other record of `device_id` can
-    hold an update of this unit. Its state is still valid if it already has that ID and `tier`."""
+    """For a factory key, if the agent knows no `unit_id`: no other record has had `device_id`. The
+    state is then still valid if it already has that ID and `tier`."""
+    unit_id: bytes = b""
+    """The device's state is valid only if it belongs to this unit."""
 
 
 def compute_fingerprint(identity: Identity) -> int:

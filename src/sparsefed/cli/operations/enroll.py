@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
+from sparsefed.cli.site_moves import add_rename_argument, report_moves
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.errors import InputError
@@ -43,6 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--replace-revoked", action="store_true", help="issue new credentials to revoked devices"
     )
+    add_rename_argument(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -51,7 +53,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         manifest, initial_weights = client.get_model()
         revocations = collect_revocations(load_config(arguments.config), client)
         revoked_ids = frozenset(item.device_id for item in revocations)
-        credentials = client.enroll_devices(rows, arguments.replace_revoked, revoked_ids)
+        moved_ids: list[str] = []
+        credentials = client.enroll_devices(
+            rows, arguments.replace_revoked, revoked_ids, arguments.rename_sites, moved_ids.extend
+        )
+    report_moves(moved_ids)
     output_directory = arguments.output_directory
     if arguments.inventory:
         # File creation dominates a large enrollment. Threads were slower than one process.

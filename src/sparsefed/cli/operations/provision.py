@@ -7,6 +7,7 @@ from pathlib import Path
 
 from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_operator
+from sparsefed.cli.site_moves import add_rename_argument, report_moves
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.coordinator.fleet.activity import DeviceState
@@ -31,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="receives the files for the firmware image, which hold no secret",
     )
+    add_rename_argument(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -40,9 +42,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         if arguments.inventory:
             rows, key_digests = read_factory_inventory(arguments.inventory)
             revocations = collect_revocations(load_config(arguments.config), client)
-            skipped_ids, reused_key_ids = provision_devices(
-                client, rows, key_digests, revocations=revocations
+            skipped_ids, reused_key_ids, moved_ids = provision_devices(
+                client,
+                rows,
+                key_digests,
+                revocations=revocations,
+                rename_sites=arguments.rename_sites,
             )
+            report_moves(moved_ids)
             for device_id in reused_key_ids:
                 notice = f"{device_id} has the factory key of a revoked unit, which is valid again."
                 print(notice, file=sys.stderr)

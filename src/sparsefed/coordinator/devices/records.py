@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from sparsefed.coordinator.state.records import Record, decode_value, encode_value
+from sparsefed.protocol.credentials import compute_location_digest
 from sparsefed.protocol.messages import DEFAULT_MODEL_ID, Part, Reason, Verdict
 
 
@@ -34,6 +35,16 @@ class Enrollment(Record, frozen=True):
     """The last `CheckIn.renewal_key_digest`."""
     renewal_key_serial: int = 0
     """Increases with each new digest. It is at least the cluster time, to do so across restores."""
+    unit_id: bytes = b""
+    """Random. It never changes once the unit has checked in. Before that, a record that was created
+    after a restore takes the ID that its unit already has."""
+    location_digest: bytes | None = None
+    """Identifies whose telemetry the unit measures. None: it follows from the ID and the site."""
+    has_moved: bool = False
+    """Whether the device may still have rows of an earlier location."""
+
+    def get_location_digest(self) -> bytes:
+        return self.location_digest or compute_location_digest(self.device_id, self.site)
 
 
 class Ledger(Record, frozen=True):

@@ -24,6 +24,7 @@ from sparsefed.protocol.manifest_transfer import MAXIMUM_COMPRESSED_BYTES, compr
 from sparsefed.protocol.messages import (
     DIGEST_BYTES,
     MAXIMUM_ERROR_PERCENT,
+    MOVE_TAG_BYTES,
     Action,
     CheckIn,
     Identity,
@@ -82,17 +83,21 @@ def register_renewal_key(
             renewal_key_digest=digest, renewal_key_serial=serial
         )
         decision = decision._replace(record=record)
-    tag = record.enrollment.renewal_key_serial.to_bytes(
-        KEY_SERIAL_BYTES
-    )  # `add_renewal_key_tag` signs it.
-    reply = dataclasses.replace(decision.reply, has_renewal_key=True, renewal_key_tag=tag)
+    # `add_renewal_key_tag` signs the serial.
+    tag = record.enrollment.renewal_key_serial.to_bytes(KEY_SERIAL_BYTES)
+    reply = dataclasses.replace(
+        decision.reply, has_renewal_key=True, renewal_key_tag=tag, unit_id=record.enrollment.unit_id
+    )
     return decision._replace(reply=reply)
 
 
 def _add_announcements(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
 ) -> Reply:
-    """Add the device addresses and the surge threshold, which every check-in gets."""
+    """Add the device addresses, a move and the surge threshold, which every check-in gets."""
+    if record.enrollment.has_moved:
+        move_tag = record.enrollment.get_location_digest()[:MOVE_TAG_BYTES]
+        reply = dataclasses.replace(reply, move_tag=move_tag)
     control = context.view.control
     addresses = control.settings.device_addresses or ()
     if check_in.address_checksum != compute_address_checksum(addresses):

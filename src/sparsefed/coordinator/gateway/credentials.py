@@ -19,7 +19,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.device_lookup import StoredDevice, decode_device
+from sparsefed.coordinator.state.device_lookup import StoredDevice
 from sparsefed.coordinator.state.epochs import decode_epoch
 from sparsefed.coordinator.state.records import (
     EPOCH_KEY,
@@ -33,7 +33,6 @@ from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_w
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
     compute_factory_key_digest,
-    compute_location_digest,
     derive_device_secret,
     generate_enrollment_id,
 )
@@ -41,11 +40,14 @@ from sparsefed.protocol.factory_proof import apply_key_mask, compute_key_selecto
 from sparsefed.protocol.framing import AuthenticationError, Rejection, RequestPrefix
 from sparsefed.protocol.messages import (
     RENEWAL_KEY_BYTES,
+    UNIT_ID_BYTES,
     CheckIn,
     FactoryEnrollment,
+    FactoryProof,
     IssuedCredential,
     Reply,
     SecretExchange,
+    UnitClaim,
     compute_digest,
 )
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -118,42 +120,36 @@ class DeviceCredentials:
                 return credential
 
     async def enroll_unit(
-        self, request: framing.FactoryRequest, channel_binding: bytes, old_number: int
+        self, request: framing.FactoryRequest, channel_binding: bytes
     ) -> tuple[IssuedCredential, str]:
         """Return a secret that invalidates all earlier ones of the unit, and its factory key."""
         factory_key, holders = await self._verify_factory_key(request, channel_binding)
         holder = min(holders, key=lambda device: device.record.enrollment.revoked)
-        keys = [EPOCH_KEY, RESTORE_KEY, get_device_key(old_number)]
-        epoch_entry, restore_entry, old_entry = await self._context.metadata.read(keys)
-        epoch = decode_epoch(epoch_entry)
+        epoch_entry, restore_entry = await self._context.metadata.read([EPOCH_KEY, RESTORE_KEY])
+        device_id = holder.record.enrollment.device_id
+        unit_ids = [
+            device.record.enrollment.unit_id
+            for device in await self._context.device_lookup.find_id_holders(device_id)
+        ]
+        # Only a restore loses a record. A rebuilt cluster is another one.
+        claim = request.claim if isinstance(request, FactoryProof) and restore_entry else None
         while True:
             read = await self._read_device(holder.number)
             if read.record.enrollment.nonce_digest == compute_digest(request.nonce):
                 credential = _create_credential(read, read.record)
                 break
             record = read.record.replace_enrollment(enrollment_id=generate_enrollment_id())
+            if claim and _is_valid_claim(claim, record, unit_ids):
+                record = record.replace_enrollment(unit_id=claim.unit_id)
             if issued := await self._issue_secret(read, record, request.nonce):
-                is_repeat = record.progress.contact is not None
-                _logger.info(
-                    "factory_key_used", device_id=record.enrollment.device_id, is_repeat=is_repeat
-                )
+                _logger.info("factory_key_used", device_id=device_id, is_repeat=_is_used(record))
                 credential = issued
                 break
-        is_first_contact = epoch.epoch_id == 0 and read.record.progress.contact is None
-        candidates = [*holders, decode_device(old_entry)] if old_entry else holders
-        is_renumbered = (
-            old_number != read.number
-            # A cluster that was rebuilt without a backup has neither.
-            and (restore_entry is not None or read.record.progress.contact is not None)
-            # An earlier enrollment may have acknowledged an update that the unit still has.
-            and not any(
-                device.number != read.number
-                and device.record.enrollment.device_id == read.record.enrollment.device_id
-                for device in candidates
-            )
-        )
+        is_used = _is_used(read.record)
         return dataclasses.replace(
-            credential, is_first_contact=is_first_contact, is_renumbered=is_renumbered
+            credential,
+            is_first_contact=decode_epoch(epoch_entry).epoch_id == 0 and not is_used,
+            is_renumbered=len(unit_ids) == 1 and (restore_entry is not None or is_used),
         ), factory_key
 
     async def _verify_factory_key(
@@ -206,6 +202,25 @@ class DeviceCredentials:
         ):
             return _create_credential(read, record)
         return None
+
+
+def _is_used(record: DeviceRecord) -> bool:
+    """Return whether any unit has checked in with `record`, for any model."""
+    return record.progress.contact is not None or bool(record.other_progress)
+
+
+def _is_valid_claim(claim: UnitClaim, record: DeviceRecord, unit_ids: list[bytes]) -> bool:
+    """Return whether `record` replaces one that a restore has lost.
+
+    `unit_ids` are those of all records of its device ID. If one of them is the unit's, that record
+    may have acknowledged an update that the unit would send again.
+    """
+    return (
+        (claim.device_id, claim.tier) == (record.enrollment.device_id, record.enrollment.tier)
+        and len(claim.unit_id) == UNIT_ID_BYTES
+        and claim.unit_id not in unit_ids
+        and not _is_used(record)
+    )
 
 
 def _decode_signed_message(
@@ -313,9 +328,13 @@ def _refuse_unknown_device(view: ClusterView, rejection: Rejection) -> NoReturn:
 
 
 def _create_credential(read: _Read, record: DeviceRecord) -> IssuedCredential:
-    cluster_secret = read.secrets.list_secrets()[record.enrollment.secret_generation]
-    secret = derive_device_secret(cluster_secret, read.number, record.enrollment.enrollment_id)
-    location = compute_location_digest(record.enrollment.device_id, record.enrollment.site)
+    enrollment = record.enrollment
+    cluster_secret = read.secrets.list_secrets()[enrollment.secret_generation]
     return IssuedCredential(
-        record.enrollment.device_id, read.number, record.enrollment.tier, secret, None, location
+        enrollment.device_id,
+        read.number,
+        enrollment.tier,
+        derive_device_secret(cluster_secret, read.number, enrollment.enrollment_id),
+        location_digest=enrollment.get_location_digest(),
+        unit_id=enrollment.unit_id,
     )

@@ -179,8 +179,7 @@ class Gateway:
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message.nonce)
             else:
-                number = signed.prefix.device_number
-                issued, factory_key = await self._credentials.enroll_unit(message, binding, number)
+                issued, factory_key = await self._credentials.enroll_unit(message, binding)
         if has_retired_authority:
             issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
         body = encode_record(issued)

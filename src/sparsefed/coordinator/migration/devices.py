@@ -3,10 +3,20 @@
 from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.records import DeviceRecord, decode_record
 from sparsefed.coordinator.state.records import decode_value
+from sparsefed.protocol.messages import UNIT_ID_BYTES, compute_digest
 
 
 def convert_record(value: bytes) -> DeviceRecord:
     """Return the record that any release has stored as `value`."""
     if value.startswith(FlatRecord.FORMAT_VERSION):
-        return decode_value(FlatRecord, value).to_record()
+        flat = decode_value(FlatRecord, value)
+        return flat.to_record().replace_enrollment(unit_id=_derive_unit_id(flat))
     return decode_record(value)
+
+
+def _derive_unit_id(record: FlatRecord) -> bytes:
+    """Return the same ID for the cluster's record and for its copy in each backup."""
+    # Only a use of the factory key changes the enrollment ID. No two records share a tier's rank.
+    origin = record.factory_key_digest or b"%d" % record.enrollment_id
+    name = b"%d %d %b %b" % (record.tier, record.rank, record.device_id.encode(), origin)
+    return compute_digest(name)[:UNIT_ID_BYTES]

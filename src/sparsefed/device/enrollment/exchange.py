@@ -26,6 +26,7 @@ from sparsefed.protocol.messages import (
     FactoryProof,
     IssuedCredential,
     SecretExchange,
+    UnitClaim,
     compute_digest,
 )
 
@@ -131,7 +132,11 @@ class CredentialClient:
         response = self._post_message(SecretExchange(nonce, renewal_key), self._credential.secret)
         return decode_record(IssuedCredential, response)
 
-    def prove_factory_key(self, nonce: bytes, factory_key: str) -> IssuedCredential:
+    def prove_factory_key(
+        self, nonce: bytes, factory_key: str, unit_id: bytes = b""
+    ) -> IssuedCredential:
+        """`unit_id` is that of the state which the unit has under its present credential."""
+        claim = UnitClaim(unit_id, self._credential.device_id, self._credential.tier)
         self._transport.connect(self._meter, CREDENTIAL_WIRE_BYTES, self._host)
         binding = self._transport.get_channel_binding()
         digest = compute_factory_key_digest(factory_key)
@@ -139,6 +144,7 @@ class CredentialClient:
             nonce,
             factory_proof.compute_key_selector(digest),
             factory_proof.apply_key_mask(factory_key.encode(), digest, binding),
+            claim if unit_id else None,
         )
         body = factory_proof.verify_response(self._post_message(message, b""), factory_key, binding)
         return decode_record(IssuedCredential, body)

@@ -13,6 +13,7 @@ from sparsefed.device.enrollment.exchange import (
     create_successor,
     write_credential,
 )
+from sparsefed.device.enrollment.ownership import load_unit_id, save_successor
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import BudgetExhaustedError, WireMeter, generate_save_intervals
@@ -41,6 +42,7 @@ class FirstBoot:
     def __init__(self, directory: Path, observer: Observer, proxy: Proxy | None = None) -> None:
         self.bootstrap = load_bootstrap(directory)
         self._directory = directory
+        self._state = DirectoryStorage(directory / STATE_DIRECTORY_NAME)
         self._observer = observer
         self._factory_key = read_factory_key(directory / FACTORY_KEY_FILE_NAME)
         context = create_ssl_context(self.bootstrap.authority_certificate)
@@ -82,12 +84,15 @@ class FirstBoot:
             self._transport.fail_over(error, host.get_uptime())
             self._transport.close(error)
             return False
+        if issued.unit_id == load_unit_id(self._state, self._observer):  # It lost only its secret.
+            save_successor(self._state, issued, self._observer, keeps_state=True)
         write_credential(self._directory, create_successor(self.bootstrap, issued))
         _logger.info("enrolled as device %s", issued.device_id)
         return True
 
     def _open_meter(self, host: Host) -> WireMeter:
-        storage = DirectoryStorage(self._directory / STATE_DIRECTORY_NAME)
-        prepare_first_meter(storage, self.bootstrap, self._observer)
+        prepare_first_meter(self._state, self.bootstrap, self._observer)
         budget_storage = EnrollmentStorage(self._directory)
-        return WireMeter(storage, self.bootstrap, host.get_uptime, self._observer, budget_storage)
+        return WireMeter(
+            self._state, self.bootstrap, host.get_uptime, self._observer, budget_storage
+        )

@@ -1,6 +1,13 @@
-"""Keeps one unit from using the credential, the state or the telemetry of another."""
+"""Keeps one unit from using the credential, the state or the telemetry of another.
+
+The file `owner` names the credential that the state belongs to, the unit's ID, and the location at
+which the rows were measured. A start with another credential deletes all but the meter, unless the
+credential is of the same enrollment, or `successor` says that it is of the same unit. Rows belong
+to the location: they outlast a new unit ID, but no move. See journal/unit-identity.md.
+"""
 
 import contextlib
+import dataclasses
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,10 +23,10 @@ from sparsefed.device.state.state_files import check_format, load_record, write_
 from sparsefed.device.state.storage import DirectoryStorage, MemoryStorage, StateStorage
 from sparsefed.errors import InputError
 from sparsefed.protocol import credentials
-from sparsefed.protocol.messages import compute_digest
+from sparsefed.protocol.messages import MOVE_TAG_BYTES, IssuedCredential, Reply, compute_digest
 
 _OWNER_FILE_NAME = "owner"
-_UNIT_FILE_NAME = "unit"
+_KEY_BINDING_FILE_NAME = "unit"
 _SUCCESSOR_FILE_NAME = "successor"
 _TELEMETRY_FILE_NAMES = {"current-row", "history", "surges"}
 # Bytes count across enrollments. The last four are here only if the enrollment is read-only.
@@ -47,6 +54,16 @@ class _OwnerRecord:
     location_digest: bytes = b""
     device_digest: bytes = b""
     """Of the number, the ID and the cluster's authority, only for an enrollment by 0.1.0."""
+    unit_id: bytes = b""
+    """Empty until the first reply to a check-in."""
+    move_tag: bytes = b""
+    """The last `Reply.move_tag`, which supersedes `location_digest`."""
+    has_foreign_rows: bool = False
+    """The unit has moved, and its rows are not yet deleted."""
+
+    @property
+    def location_tag(self) -> bytes:
+        return self.move_tag or self.location_digest[:MOVE_TAG_BYTES]
 
     @classmethod
     def from_credential(cls, credential: credentials.Credential) -> "_OwnerRecord":
@@ -66,17 +83,9 @@ class _OwnerRecord:
             has_same_id |= self.device_digest == other.device_digest != b""
         return has_same_id or self.secret_digest == other.secret_digest
 
-    def select_foreign_names(self, names: set[str], successor: "_OwnerRecord") -> set[str]:
-        """Return the state files that `successor` must not read."""
-        if self.is_same_enrollment(successor):  # Also if its site has been renamed.
-            return set()
-        if self.location_digest == successor.location_digest != b"":
-            names = names - _TELEMETRY_FILE_NAMES
-        return names - _KEPT_FILE_NAMES
-
 
 @dataclass(frozen=True, slots=True)
-class _UnitRecord:
+class _KeyBinding:
     secret_digest: bytes
     factory_key_digest: bytes
 
@@ -88,14 +97,35 @@ class _SuccessorRecord:
     predecessor_digest: bytes = b""
 
 
-def save_successor_offset(
-    storage: StateStorage, secret: bytes, version_offset: int, predecessor_digest: bytes
-) -> None:
-    """Let the enrollment with `secret` start at `version_offset` when it takes over `storage`.
+def load_unit_id(storage: StateStorage, observer: Observer) -> bytes:
+    """Return the ID of the unit that owns the state in `storage`, or b"" if it is unknown."""
+    owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
+    return owner.unit_id if owner else b""
 
-    It keeps the state instead if the secret of the state's owner has `predecessor_digest`.
-    """
-    record = _SuccessorRecord(compute_digest(secret), version_offset, predecessor_digest)
+
+def update_owner(storage: StateStorage, reply: Reply, observer: Observer) -> bool:
+    """Save the unit ID and the move tag of `reply`. Return whether a restart must delete rows."""
+    if (stored := load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)) is None:
+        return False
+    owner = dataclasses.replace(stored, unit_id=reply.unit_id or stored.unit_id)
+    if reply.move_tag not in (b"", owner.location_tag):
+        owner = dataclasses.replace(owner, move_tag=reply.move_tag, has_foreign_rows=True)
+    if owner != stored:
+        write_state(storage, _OWNER_FILE_NAME, owner)
+    return owner.has_foreign_rows
+
+
+def save_successor(
+    storage: StateStorage,
+    issued: IssuedCredential,
+    observer: Observer,
+    keeps_state: bool,
+    version_offset: int = 0,
+) -> None:
+    """Say what `issued` inherits when it takes over `storage`: the state, or `version_offset`."""
+    owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
+    predecessor_digest = owner.secret_digest if owner and keeps_state else b""
+    record = _SuccessorRecord(compute_digest(issued.secret), version_offset, predecessor_digest)
     write_state(storage, _SUCCESSOR_FILE_NAME, record)
 
 
@@ -105,43 +135,76 @@ def discard_foreign_state(
     observer: Observer,
     is_in_use: bool,
 ) -> None:
-    """Delete the state of an earlier enrollment, and its telemetry unless the location is equal.
+    """Delete the state of another unit, and the rows of another location.
 
     With `is_in_use`, the host may have read that state, so this raises EnrollmentChanged.
     """
     owner = _OwnerRecord.from_credential(credential)
-    stored_owner = load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)
-    if stored_owner and stored_owner != owner:
-        names = sorted(stored_owner.select_foreign_names(set(storage.list_names()), owner))
-        # A repeated `enroll` writes the renewed secret, which may have another enrollment ID.
-        enrollment_storage = EnrollmentStorage(storage.directory.parent)
-        renewal = load_renewal_record(enrollment_storage, stored_owner.secret_digest, observer)
-        if (secret := renewal.secret) and owner.is_same_enrollment(
-            _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
-        ):
-            names = []
-        if stored_owner.secret_digest in credential.retired_secret_digests:
-            names = []  # The device has missed a rotation.
-        successor = load_record(storage, _SUCCESSOR_FILE_NAME, _SuccessorRecord, observer)
-        version_offset = None
-        if successor and successor.secret_digest == owner.secret_digest:
-            if successor.predecessor_digest == stored_owner.secret_digest:
-                names = []  # Only the device number has changed.
-            else:
-                version_offset = successor.version_offset
-        for name in names:
-            check_format(storage, name)
-        for name in names:
-            observer.record_state_loss(name, "it belongs to an earlier enrollment")
-            storage.delete(name)
-        if is_in_use and names:  # The next agent deletes what this one's host still writes.
-            raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
-        if version_offset is not None:
-            epochs = EpochStore(storage, observer)
-            epochs.load()
-            epochs.set_version_offset(version_offset)
-    if stored_owner != owner:
+    if (stored := load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)) is None:
         write_state(storage, _OWNER_FILE_NAME, owner)
+        return
+    successor = load_record(storage, _SUCCESSOR_FILE_NAME, _SuccessorRecord, observer)
+    if successor and successor.secret_digest != owner.secret_digest:
+        successor = None
+    if is_same_unit := (
+        (successor is not None and successor.predecessor_digest == stored.secret_digest)
+        or _is_same_enrollment(stored, credential, storage, observer)
+    ):
+        # The files may be older than a move that a reply has announced.
+        has_same_files = owner.location_digest in (b"", stored.location_digest)
+        owner = dataclasses.replace(
+            owner,
+            location_digest=owner.location_digest or stored.location_digest,
+            unit_id=stored.unit_id,
+            move_tag=stored.move_tag if has_same_files else b"",
+        )
+    if owner == stored:
+        return
+    # Releases before 0.3.0 recorded no location.
+    is_same_location = (
+        owner.location_tag == stored.location_tag if stored.location_tag else is_same_unit
+    )
+    stored_names = set(storage.list_names())
+    causes = {}
+    if not is_same_unit:
+        names = stored_names - _KEPT_FILE_NAMES - _TELEMETRY_FILE_NAMES
+        causes = dict.fromkeys(sorted(names), "it belongs to an earlier enrollment")
+    if stored.has_foreign_rows or not is_same_location:
+        names = stored_names & _TELEMETRY_FILE_NAMES
+        causes |= dict.fromkeys(sorted(names), "it was measured at another location")
+    for name in causes:
+        check_format(storage, name)
+    for name, cause in causes.items():
+        observer.record_state_loss(name, cause)
+        storage.delete(name)
+    if is_in_use and causes:  # The next agent deletes what this one's host still writes.
+        raise EnrollmentChanged("the state was of an earlier enrollment; restart the agent")
+    if successor and not is_same_unit:
+        epochs = EpochStore(storage, observer)
+        epochs.load()
+        epochs.set_version_offset(successor.version_offset)
+    write_state(storage, _OWNER_FILE_NAME, owner)
+
+
+def _is_same_enrollment(
+    stored: _OwnerRecord,
+    credential: credentials.Credential,
+    storage: DirectoryStorage,
+    observer: Observer,
+) -> bool:
+    """Return whether `credential` is that of `stored`, or is from a repeated `enroll`."""
+    owner = _OwnerRecord.from_credential(credential)
+    if (
+        stored.is_same_enrollment(owner)
+        or stored.secret_digest in credential.retired_secret_digests
+    ):
+        return True
+    # A use of the factory key changes the enrollment ID.
+    enrollment_storage = EnrollmentStorage(storage.directory.parent)
+    secret = load_renewal_record(enrollment_storage, stored.secret_digest, observer).secret
+    return secret is not None and owner.is_same_enrollment(
+        _OwnerRecord(compute_digest(secret), credentials.get_enrollment_id(secret))
+    )
 
 
 def open_first_boot_storage(directory: Path, observer: Observer) -> StateStorage:
@@ -153,14 +216,16 @@ def open_first_boot_storage(directory: Path, observer: Observer) -> StateStorage
     owner_paths = storage.directory / _OWNER_FILE_NAME, directory / credentials.CREDENTIAL_FILE_NAME
     with contextlib.suppress(OSError):
         if not any(path.exists() for path in owner_paths):
-            unit_storage = DirectoryStorage(directory)
-            unit = _UnitRecord(b"", _read_factory_key_digest(directory))
-            stored_unit = load_record(unit_storage, _UNIT_FILE_NAME, _UnitRecord, observer)
-            if stored_unit and stored_unit.factory_key_digest != unit.factory_key_digest:
+            binding_storage = DirectoryStorage(directory)
+            binding = _KeyBinding(b"", _read_factory_key_digest(directory))
+            stored_binding = load_record(
+                binding_storage, _KEY_BINDING_FILE_NAME, _KeyBinding, observer
+            )
+            if stored_binding and stored_binding.factory_key_digest != binding.factory_key_digest:
                 for name in _TELEMETRY_FILE_NAMES:  # A clone of an image that was booted.
                     (storage.directory / name).unlink(missing_ok=True)
-            if stored_unit != unit:
-                write_state(unit_storage, _UNIT_FILE_NAME, unit)
+            if stored_binding != binding:
+                write_state(binding_storage, _KEY_BINDING_FILE_NAME, binding)
             return storage
     return MemoryStorage()
 
@@ -180,13 +245,13 @@ def claim_credential(directory: Path, observer: Observer, is_new: bool = False) 
     # A unit that could not enroll by itself keeps the credential that it has.
     with contextlib.suppress(OSError, InputError):
         credentials.load_bootstrap(directory)
-        unit = _UnitRecord(
+        binding = _KeyBinding(
             compute_digest(credentials.load_credential(directory).secret),
             _read_factory_key_digest(directory),
         )
         storage = DirectoryStorage(directory)
-        stored_unit = load_record(storage, _UNIT_FILE_NAME, _UnitRecord, observer)
-        if stored_unit and not is_new and stored_unit.secret_digest == unit.secret_digest:
-            return stored_unit == unit
-        write_state(storage, _UNIT_FILE_NAME, unit)
+        stored_binding = load_record(storage, _KEY_BINDING_FILE_NAME, _KeyBinding, observer)
+        if stored_binding and not is_new and stored_binding.secret_digest == binding.secret_digest:
+            return stored_binding == binding
+        write_state(storage, _KEY_BINDING_FILE_NAME, binding)
     return True

@@ -15,7 +15,12 @@ from sparsefed.device.enrollment.exchange import (
     generate_nonce,
     write_credential,
 )
-from sparsefed.device.enrollment.ownership import EnrollmentChanged, save_successor_offset
+from sparsefed.device.enrollment.ownership import (
+    EnrollmentChanged,
+    load_unit_id,
+    save_successor,
+    update_owner,
+)
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
@@ -28,7 +33,13 @@ from sparsefed.protocol.credentials import (
     read_factory_key,
 )
 from sparsefed.protocol.framing import RENEWAL_REQUIRED_STATUS
-from sparsefed.protocol.messages import RENEWAL_KEY_BYTES, CheckIn, Reply, compute_digest
+from sparsefed.protocol.messages import (
+    RENEWAL_KEY_BYTES,
+    CheckIn,
+    IssuedCredential,
+    Reply,
+    compute_digest,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +56,7 @@ class CredentialRenewal:
         self._file = file
         self._is_key_registered = False
         self._sent_key = b""
+        self._has_moved = False
         self._apply_record()
 
     @property
@@ -58,12 +70,20 @@ class CredentialRenewal:
         return dataclasses.replace(check_in, renewal_key_digest=compute_digest(self._sent_key))
 
     def receive_reply(self, reply: Reply) -> None:
-        if reply.has_renewal_key and self._sent_key:
-            with contextlib.suppress(OSError):  # The next check-in then asks for the tag again.
+        with contextlib.suppress(OSError):  # The next reply then repeats all of this.
+            if reply.unit_id or reply.move_tag:
+                self._has_moved = update_owner(self._agent.storage, reply, self._agent.observer)
+            if reply.has_renewal_key and self._sent_key:
                 self._file.save_key_tag(self._sent_key, reply.renewal_key_tag)
                 self._is_key_registered = True
         if reply.identity is not None:  # A restored record may lack the digest.
             self._is_key_registered = False
+
+    def check_location(self) -> None:
+        """Raise EnrollmentChanged after a move, because the host has the old rows in memory."""
+        if self._has_moved:
+            self._transport.close()
+            raise EnrollmentChanged("the unit has moved to another site; restart the agent")
 
     def handle_status(self, status: int) -> bool:
         """Return whether the next `renew_credential` may remove the cause of this HTTP status."""
@@ -83,27 +103,13 @@ class CredentialRenewal:
             return
         client = CredentialClient(credential, self._transport, meter, host)
         if record.uses_factory_key and (factory_key := self._read_factory_key()):
-            issued = client.prove_factory_key(record.nonce, factory_key)
+            unit_id = load_unit_id(self._agent.storage, self._agent.observer)
+            issued = client.prove_factory_key(record.nonce, factory_key, unit_id)
+            self._follow_record(issued, unit_id)
         else:
             issued = client.exchange_secret(record.nonce, self._file.load_renewal_key())
-        renewed, is_first_contact = create_successor(credential, issued), issued.is_first_contact
-        # A cluster that was rebuilt from the same inventory issues the same numbers.
-        has_same_record = not is_first_contact and (
-            (renewed.device_number, renewed.device_id, renewed.tier)
-            == (credential.device_number, credential.device_id, credential.tier)
-        )
-        if self._directory and not has_same_record:
-            if not is_first_contact and renewed.device_id == credential.device_id:
-                # A restore may have lost the record. The host must see no lower version then.
-                version_offset = self._agent.model.version + 1
-                keeps_state = issued.is_renumbered and renewed.tier == credential.tier
-                predecessor_digest = record.owner_digest if keeps_state else b""
-                save_successor_offset(
-                    self._agent.storage, renewed.secret, version_offset, predecessor_digest
-                )
-            _install_enrollment(self._directory, renewed)
         self._is_key_registered = False  # A copy of the old secret may have registered its own.
-        self._file.save_credential(renewed)
+        self._file.save_credential(create_successor(credential, issued))
         self._apply_record()
         _logger.info("renewed the credential")
 
@@ -121,6 +127,26 @@ class CredentialRenewal:
                 raise
             self._transport.close(error)
         else:
+            _install_enrollment(self._directory, create_successor(credential, issued))
+
+    def _follow_record(self, issued: IssuedCredential, unit_id: bytes) -> None:
+        """Install `issued` and raise EnrollmentChanged, unless only its secret is new."""
+        agent, credential = self._agent, self._agent.credential
+        has_same_id = issued.device_id == credential.device_id and not issued.is_first_contact
+        has_same_number = issued.device_number == credential.device_number
+        if unit_id:
+            is_same_unit = issued.unit_id == unit_id
+        else:  # The state is of an earlier release, and has had no reply since the upgrade.
+            is_same_unit = (
+                has_same_id
+                and issued.tier == credential.tier
+                and (has_same_number or issued.is_renumbered)
+            )
+        if self._directory and not (is_same_unit and has_same_number):
+            if has_same_id:  # The host must see no lower version, even if the state is deleted.
+                save_successor(
+                    agent.storage, issued, agent.observer, is_same_unit, agent.model.version + 1
+                )
             _install_enrollment(self._directory, create_successor(credential, issued))
 
     def _read_factory_key(self) -> str | None:

@@ -33,6 +33,7 @@ class ProvisioningResult(NamedTuple):
     """The rows whose device or key is revoked, or whose key may be."""
     reused_key_ids: list[str]
     """The devices that got the factory key of a revoked one."""
+    moved_ids: list[str]
 
 
 def provision_devices(
@@ -41,6 +42,7 @@ def provision_devices(
     key_digests: Mapping[str, bytes],
     replace_units: bool = False,
     revocations: Collection[Revocation] = (),
+    rename_sites: bool = False,
 ) -> ProvisioningResult:
     """Let each row's factory key enroll it. `revocations` include those that a restore has lost."""
     index = RevocationIndex(revocations)
@@ -55,6 +57,7 @@ def provision_devices(
             replace_revoked=replace_units,
             factory_key_digests=digests,
             replace_units=replace_units,
+            rename_sites=rename_sites,
         ).add_revocations(index)
 
     requests = [create_request(rows[start : start + size]) for start in range(0, len(rows), size)]
@@ -62,14 +65,15 @@ def provision_devices(
     # The repeat of a request whose response is lost finds the keys valid, and reports no reuse.
     checks = [replace(item, is_dry_run=True) for item in requests if item.revoked_key_digests]
     expected_ids = {name for item in checks for name in client.send_enrollment(item).reused_key_ids}
-    skipped_ids, reused_key_ids = {row.device_id for row in rows}, []
+    skipped_ids, reused_key_ids, moved_ids = {row.device_id for row in rows}, [], []
     # The transactions of several nodes would conflict, but one node parses a request meanwhile.
     for response in send_in_parallel(client, OperatorClient.send_enrollment, requests, (0, 0)):
         skipped_ids.difference_update(response.secrets)
+        moved_ids += response.moved_ids
         reused_key_ids += sorted(
             (expected_ids & response.secrets.keys()).union(response.reused_key_ids)
         )
-    return ProvisioningResult(sorted(skipped_ids), reused_key_ids)
+    return ProvisioningResult(sorted(skipped_ids), reused_key_ids, moved_ids)
 
 
 def write_image_directory(client: OperatorClient, directory: Path) -> None:

@@ -25,7 +25,10 @@ class _Units:
             self.key_digests.add(item.factory_key_digest)
             self._keyed_ids.add(item.device_id)
         else:
-            self._keyless_ids.add(item.device_id)
+            self.add_device_id(item.device_id)
+
+    def add_device_id(self, device_id: str) -> None:
+        self._keyless_ids.add(device_id)
 
     def __contains__(self, item: Revocation) -> bool:
         if item.device_id in self._keyless_ids:
@@ -38,7 +41,9 @@ class _Units:
 class RevocationHistory:
     """Add all pages and records of the backup before the first call of `decide_revocation`."""
 
-    def __init__(self, recorded: Iterable[Revocation] = ()) -> None:
+    def __init__(self, recorded: Iterable[Revocation], epoch_id: int) -> None:
+        """`epoch_id` is the backup's."""
+        self._epoch_id = epoch_id
         self.revocations = set(recorded)
         """`recorded`, those of the backup, and those that `decide_revocation` has added."""
         self.later_revoked_ids: list[str] = []
@@ -78,6 +83,9 @@ class RevocationHistory:
             if not item.has_unknown_key:  # It cannot replace an entry that names the key.
                 all_units.add_unit(item)
         for item in self._later:
+            # Within one epoch, a backup's successor of the named unit is newer than the command.
+            if item.epoch_id not in (0, self._epoch_id):
+                later_units.add_device_id(item.device_id)
             # If the backup has the revoked enrollment, another with its ID or key is a successor.
             if (device := self._devices.get(item.enrollment)) is None:
                 later_units.add_unit(item)

@@ -48,7 +48,8 @@ class BackupIndex:
         """The current number of each device ID."""
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header` or `values`."""
-        self.revocation_history = RevocationHistory(revocations)
+        epoch = decode_value(records.Epoch, header.values[records.EPOCH_KEY])
+        self.revocation_history = RevocationHistory(revocations, epoch.epoch_id)
         self._name = name
         self._blob_sizes: dict[str, int] = {}
         self._record_count = self._page_count = 0

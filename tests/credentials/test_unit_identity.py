@@ -1,16 +1,23 @@
-"""Which state a provisioned unit keeps when its factory key gives it another device number."""
+"""Which state a provisioned unit keeps when its factory key leads to another record."""
 
 import contextlib
 import shutil
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import sparsefed
+from sparsefed.coordinator.devices.flat_records import FlatRecord
+from sparsefed.coordinator.migration.devices import convert_record
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.device.enrollment import exchange
-from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.device.enrollment.ownership import EnrollmentChanged, _OwnerRecord, load_unit_id
+from sparsefed.device.state.state_files import write_state
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.files import write_atomically
 from sparsefed.protocol.credentials import load_credential
+from sparsefed.protocol.messages import UNIT_ID_BYTES
 from tests.support.devices.credential_agents import RenewingAgent
 from tests.support.devices.device_processes import enroll_device
 from tests.support.devices.replacing_agent import LARGER, replace_manifest
@@ -186,11 +193,6 @@ def test_update_that_a_replaced_record_with_another_key_holds_is_not_kept(cluste
     assert not has_updates(agent)
 
 
-class LostResidualError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LostResidualError, reason="a revoked record has its key")
 def test_unit_that_was_reused_after_the_backup_keeps_its_new_residual(cluster, agent, tmp_path):
     cluster.read_output("backup", "--output", tmp_path / "later")
     reuse_unit(cluster, agent)
@@ -202,5 +204,77 @@ def test_unit_that_was_reused_after_the_backup_keeps_its_new_residual(cluster, a
 
     enroll_again(agent, 2)
 
-    if not has_updates(agent):
-        raise LostResidualError
+    assert has_updates(agent)
+    agent.train_once()
+
+
+def test_update_that_a_revoked_record_holds_is_not_kept_under_an_equal_number(
+    cluster, agent, tmp_path
+):
+    agent.run_until("answered")
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    cluster.restore_to_empty_disks(tmp_path / "empty")
+    provision_as_device_1(cluster, tmp_path)
+    enroll_again(agent, 1)
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    reuse_unit(cluster, agent)
+
+    enroll_again(agent, 1)
+
+    assert not has_updates(agent)
+
+
+def test_unit_that_loses_only_its_credential_keeps_its_state(agent):
+    for name in ("credential.json", "renewal"):
+        (agent.directory / name).unlink()
+
+    agent.train_once()
+
+
+def forget_unit_id(agent):
+    """Write the owner record of release 0.3.1."""
+    storage = DirectoryStorage(agent.directory / "state")
+    write_state(storage, "owner", _OwnerRecord.from_credential(load_credential(agent.directory)))
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_state_without_a_unit_id_stays_only_if_no_other_record_had_the_id(
+    cluster, agent, tmp_path, is_reused
+):
+    agent.run_until("answered")
+    forget_unit_id(agent)
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    if is_reused:
+        cluster.restore_to_empty_disks(tmp_path / "later")
+        reuse_unit(cluster, agent)
+        cluster.run_cli("rotate", "cluster-secret")  # No reply then names the unit.
+    else:
+        cluster.restore_to_empty_disks(tmp_path / "empty")
+        provision_as_device_1(cluster, tmp_path)
+
+    enroll_again(agent, 1)
+
+    assert has_updates(agent) != is_reused
+
+
+def test_state_of_an_earlier_release_gets_its_unit_id_from_the_next_reply(agent):
+    storage, observer = DirectoryStorage(agent.directory / "state"), sparsefed.Observer()
+    unit_id = load_unit_id(storage, observer)
+    forget_unit_id(agent)
+
+    agent.train_once()
+
+    assert load_unit_id(storage, observer) == unit_id != b""
+
+
+def test_stored_record_gets_the_same_unit_id_in_every_backup():
+    def convert_to_unit_id(record, **changes):
+        return convert_record(encode_value(replace(record, **changes))).enrollment.unit_id
+
+    keyless = FlatRecord("ap", "Oslo", 128, 0, enrollment_id=1)
+    keyed = replace(keyless, factory_key_digest=bytes(16))
+
+    assert len(unit_id := convert_to_unit_id(keyed)) == UNIT_ID_BYTES
+    assert convert_to_unit_id(keyed, site="Lima", enrollment_id=2, revoked=True) == unit_id
+    assert convert_to_unit_id(keyed, rank=1) != unit_id  # The same unit after its reuse.
+    assert convert_to_unit_id(keyless, enrollment_id=2) != convert_to_unit_id(keyless)
