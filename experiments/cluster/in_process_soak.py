@@ -10,8 +10,9 @@ from pathlib import Path
 import psutil
 import xxhash
 
-from sparsefed.coordinator.leader.retention import list_live_blobs
-from sparsefed.coordinator.state.version_archive import read_version_history
+from sparsefed.coordinator.models.live_blobs import list_live_blobs
+from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.models.version_archive import read_version_history
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.metadata import ALL_KEYS
@@ -38,7 +39,9 @@ async def run_soak(directory: Path) -> None:
         expected_digest.update(b"".join(compute_sum_digests(harness.manifest, updates)))
         if version % 128 == 0:
             await replace_device(harness)
-            BlobDirectory(directory / "blobs").delete_garbage((await list_live_blobs(metadata))[0])
+            BlobDirectory(directory / "blobs").delete_garbage(
+                (await list_live_blobs(ModelStore(metadata)))[0]
+            )
         if version % 3000 == 0:
             await harness.devices[2].check_in()  # Its version has left the retention window.
         if version % 1024 == 0:

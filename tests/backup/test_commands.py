@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from sparsefed.cluster.rotation.certificates import rotate_certificates
-from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT
+from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.operations.backup.messages import BackupContents

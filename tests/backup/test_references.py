@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state import records
+from sparsefed.coordinator.devices.keys import get_device_key
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.models.keys import get_segment_prefix, get_version_key
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive
 from sparsefed.operations.backup.messages import BlobBatch, EntryBatch
@@ -56,7 +58,7 @@ def test_sites_are_of_the_same_snapshot_as_the_control_record(cluster, path):
             for _ in range(40):
                 view = create_backup(cluster.client, path)
                 _, _, values = read_backup(path)
-                assert view.control.sites_digest == compute_digest(values[records.SITES_KEY])
+                assert view.control.sites_digest == compute_digest(values[SITES_KEY])
         finally:
             stop_event.set()
         future.result()
@@ -126,10 +128,10 @@ def test_backup_that_lacks_a_referenced_item_is_refused(cluster, path):
     for parts, expected in [
         ((omit_prefix(blobs, "moves/2/"), values), "lacks the blob moves/2/"),
         ((omit_prefix(blobs, "segment/3/"), values), "lacks the blob segment/3/"),
-        ((blobs, omit_prefix(values, records.get_version_key(2))), "lacks the record 'version/"),
-        ((blobs, omit_prefix(values, records.SITES_KEY)), "lacks the record 'sites'"),
-        ((blobs, omit_prefix(values, records.get_segment_prefix(1))), "updates of version 1"),
-        ((blobs, omit_prefix(values, records.get_device_key(1))), "lacks 1 device records"),
+        ((blobs, omit_prefix(values, get_version_key(2))), "lacks the record 'version/"),
+        ((blobs, omit_prefix(values, SITES_KEY)), "lacks the record 'sites'"),
+        ((blobs, omit_prefix(values, get_segment_prefix(1))), "updates of version 1"),
+        ((blobs, omit_prefix(values, get_device_key(1))), "lacks 1 device records"),
         ((blobs, values | {"unknown": b""}), "written by a later release"),
     ]:
         write_backup(path, header, *parts)

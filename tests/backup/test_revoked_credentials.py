@@ -6,6 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.gateway.credentials import DeviceCredentials, SignedMessage
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.cluster_secrets import rotate_secret
@@ -175,9 +177,7 @@ async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):
     harness = await CoordinatorHarness.create(tmp_path)
     context = harness.context
     await rotate_secret(context, b"next secret", overlap_seconds=0)
-    await context.metadata.transact(
-        {}, {records.CLOCK_KEY: records.encode_value(records.Clock(day=1))}
-    )
+    await context.metadata.transact({}, {CLOCK_KEY: records.encode_value(Clock(day=1))})
     prefix = SimpleNamespace(device_number=0, enrollment_id=get_enrollment_id(harness.secrets[0]))
     signed = SignedMessage(prefix, SecretExchange(b"nonce"), generation=0, is_retired=True)
 

@@ -1,11 +1,17 @@
+from sparsefed.coordinator.devices import keys as device_keys
+from sparsefed.coordinator.fleet import keys as fleet_keys
+from sparsefed.coordinator.models import keys as model_keys
+from sparsefed.coordinator.models.keys import HEAD_KEY
+from sparsefed.coordinator.models.records import Head, Replacement, Rollback, StoredModel
 from sparsefed.coordinator.state import records, schema
 from sparsefed.storage.blobs import BlobPointer
 
 
 def test_every_key_has_a_row():
-    keys = [value for name, value in vars(records).items() if name.endswith(("_KEY", "_PREFIX"))]
+    names = vars(records) | vars(device_keys) | vars(fleet_keys) | vars(model_keys)
+    keys = [value for name, value in names.items() if name.endswith(("_KEY", "_PREFIX"))]
 
-    assert records.HEAD_KEY in keys
+    assert HEAD_KEY in keys
     assert [key for key in keys if schema.find_schema(key) is None] == []
 
 
@@ -18,8 +24,8 @@ def test_every_key_with_pointers_is_in_a_group_that_repair_reads():
 
 def test_nested_pointers_are_found():
     pointer = BlobPointer(f"initial_weights/0/{0:032}", 1)
-    replacement = records.Replacement(records.StoredModel(0, b"", b"", pointer), {})
-    head = records.Head(rollback=records.Rollback(0, False, replacement))
+    replacement = Replacement(StoredModel(0, b"", b"", pointer), {})
+    head = Head(rollback=Rollback(0, False, replacement))
 
-    assert schema.list_pointers(records.HEAD_KEY, records.encode_value(head)) == [pointer]
-    assert schema.list_pointers(records.HEAD_KEY, records.encode_value(records.Head())) == []
+    assert schema.list_pointers(HEAD_KEY, records.encode_value(head)) == [pointer]
+    assert schema.list_pointers(HEAD_KEY, records.encode_value(Head())) == []

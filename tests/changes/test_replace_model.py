@@ -17,7 +17,7 @@ from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.coordinator.downloads.catch_up import find_route
-from sparsefed.coordinator.state.records import Head
+from sparsefed.coordinator.models.records import Head
 from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest

@@ -12,8 +12,9 @@ from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings, compute_minimum_site_bytes
 from sparsefed.coordinator.leader.replacement import plan_new_model
+from sparsefed.coordinator.models.records import PreviousModel
 from sparsefed.coordinator.state.control import change_settings, replan_control
-from sparsefed.coordinator.state.records import CONTROL_KEY, PreviousModel, encode_value
+from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.messages import SiteRequest
@@ -39,12 +40,12 @@ async def set_pace(harness, pace, device_count=4):
     view = dataclasses.replace(view, control=replace(view.control, progress=Progress(pace)))
     counts = view.control.device_counts | {128: device_count}
     control = replan_control(MANIFEST, view, view.control.settings, counts)
-    await harness.context.metadata.transact({}, {CONTROL_KEY: encode_value(control)})
+    await harness.context.metadata.transact({}, encode_control(control))
     return control.plan
 
 
 async def read_minimum_bytes(harness):
-    revision = (await harness.read_view()).revisions[CONTROL_KEY]
+    revision = (await harness.read_view()).revisions.settings
     with pytest.raises(InputError) as error:
         await change_site(harness.context, SiteRequest("site", {"daily_bytes": 1}, revision))
     return int(re.search(r"between ([\d,]+), ", str(error.value))[1].replace(",", ""))

@@ -12,11 +12,13 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.gateway.decision import RequestContext
 from sparsefed.coordinator.gateway.selection import advance_due_time
 from sparsefed.coordinator.gateway.sites import find_site_exclusion
+from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.records import Clock, Control, Head
+from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest

@@ -9,12 +9,9 @@ from sparsefed.cluster.etcd.administration import add_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership, MembershipCache
 from sparsefed.cluster.node.registration import watch_membership
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.state.records import (
-    MEMBERSHIP_KEY,
-    SEGMENT_PREFIX,
-    Segment,
-    decode_value,
-)
+from sparsefed.coordinator.models.keys import SEGMENT_PREFIX
+from sparsefed.coordinator.models.records import Segment
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.operations.client import OperatorClient
 from sparsefed.storage.etcd_store import EtcdStore

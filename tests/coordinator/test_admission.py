@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.ledger import MAXIMUM_REPEAT_COUNT
+from sparsefed.coordinator.models.head_transitions import seal_round
+from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.control import change_settings
-from sparsefed.coordinator.state.head_transitions import seal_round
-from sparsefed.coordinator.state.segments import count_updates, read_segments
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.messages import Action, Reason, Verdict
@@ -18,7 +18,7 @@ from tests.support.coordinator_harness import ROUND_SECONDS
 
 
 async def count_staged(harness, version=0):
-    return count_updates(await read_segments(harness.context.metadata, version))
+    return count_updates(await harness.context.model.read_segments(version))
 
 
 async def test_concurrent_duplicates_on_several_gateways_are_staged_once(harness):

@@ -9,7 +9,8 @@ from sparsefed.coordinator.downloads.catch_up import ANCHOR_INTERVAL, find_route
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.leader import retention
-from sparsefed.coordinator.state.records import Head
+from sparsefed.coordinator.models.live_blobs import list_live_blobs
+from sparsefed.coordinator.models.records import Head
 from sparsefed.protocol.messages import Action, PartialDownload
 from sparsefed.storage.blob_directory import BlobDirectory
 
@@ -74,7 +75,7 @@ async def test_device_older_than_the_retention_window_catches_up(harness, monkey
     reply = await device.check_in()
     assert reply.parts[0].from_version == 0
     assert np.array_equal(device.lattice, await DifferenceStore(harness.context).read_lattice(200))
-    watermarks, _ = await retention.list_live_blobs(harness.context.metadata)
+    watermarks, _ = await list_live_blobs(harness.context.model)
     assert watermarks["moves"] == watermarks["snapshot"] == 128
     assert watermarks["segment"] == watermarks["checkpoint"] > 160
 
@@ -106,7 +107,7 @@ async def test_cut_first_download_restarts_once_its_moves_are_deleted(
     device.transfer_number += not is_repeat
     for _ in range(40):
         await harness.run_round(trainers)
-    watermarks, _ = await retention.list_live_blobs(harness.context.metadata)
+    watermarks, _ = await list_live_blobs(harness.context.model)
     assert watermarks["moves"] == 64
     BlobDirectory(tmp_path / "blobs").delete_garbage(watermarks)
     harness.admission = Admission(harness.context)

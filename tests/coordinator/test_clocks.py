@@ -13,7 +13,11 @@ from sparsefed.coordinator.clock.simulated_clock import (
     create_next_clock,
 )
 from sparsefed.coordinator.clock.wall_clock import WallClockDriver, compute_clock
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY
+from sparsefed.coordinator.fleet.records import Boot, Clock, Window
 from sparsefed.coordinator.gateway.admission import RetryLaterError
+from sparsefed.coordinator.models.keys import HEAD_KEY
+from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
     find_node_time,
@@ -21,15 +25,7 @@ from sparsefed.coordinator.state.cluster_time import (
     get_day_start,
     read_local_clocks,
 )
-from sparsefed.coordinator.state.records import (
-    CLOCK_KEY,
-    HEAD_KEY,
-    Boot,
-    Clock,
-    Head,
-    Window,
-    encode_value,
-)
+from sparsefed.coordinator.state.records import encode_value
 
 HOUR = 3_600.0
 DAY = 86_400.0

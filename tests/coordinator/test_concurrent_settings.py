@@ -4,11 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.leader.rounds import advance_round
-from sparsefed.coordinator.state import head_transitions, records
+from sparsefed.coordinator.models import head_transitions
+from sparsefed.coordinator.models.records import Rollback
+from sparsefed.coordinator.models.segments import count_updates
+from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.control import change_settings
-from sparsefed.coordinator.state.segments import count_updates, read_segments
-from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.protocol.messages import Reason, Verdict, compute_digest
@@ -28,9 +32,9 @@ async def pause_site(harness):
 
 
 async def store_site(harness, settings):
-    sites = records.encode_value(records.Sites({"site": settings}))
+    sites = records.encode_value(Sites({"site": settings}))
     control = replace((await harness.read_view()).control, sites_digest=compute_digest(sites))
-    puts = {records.SITES_KEY: sites, records.CONTROL_KEY: records.encode_value(control)}
+    puts = {SITES_KEY: sites} | encode_control(control)
     await harness.context.metadata.transact({}, puts)
 
 
@@ -47,7 +51,7 @@ def run_before_next_transaction(monkeypatch, harness, action):
 
 
 async def count_staged_updates(harness):
-    return count_updates(await read_segments(harness.context.metadata, 0))
+    return count_updates(await harness.context.model.read_segments(0))
 
 
 PAUSES = pytest.mark.parametrize(
@@ -116,7 +120,7 @@ async def test_rollback_does_not_commit_below_a_quorum_that_was_raised(harness, 
     for device in harness.devices[:2]:
         await device.contribute()
     view = await harness.read_view()
-    head = head_transitions.request_rollback(view.head, records.Rollback(0, False))
+    head = head_transitions.request_rollback(view.head, Rollback(0, False))
     assert await write_head(harness.context, view, head)
     run_before_next_transaction(monkeypatch, harness, lambda: update_settings(harness, quorum=3))
     await harness.publisher.roll_forward(await harness.read_view())
@@ -136,5 +140,5 @@ async def test_version_is_published_with_the_recipe_in_force(harness, monkeypatc
     )
     await harness.publisher.roll_forward(await harness.read_view())
     await harness.advance_time()
-    [record] = await read_versions(harness.context.metadata, 1, 1)
+    [record] = await harness.context.model.read_versions(1, 1)
     assert record.recipe.server_rate == 0.25

@@ -5,7 +5,8 @@ import dataclasses
 import numpy as np
 import pytest
 
-from sparsefed.coordinator.state import device_lookup, records
+from sparsefed.coordinator.devices import lookup
+from sparsefed.coordinator.devices.keys import LOOKUP_PREFIX, get_lookup_key
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.storage.metadata import get_prefix_end, scan_prefix
@@ -33,12 +34,12 @@ async def enroll_devices(context, key_names, **options):
 
 
 async def find_numbers(context, *device_ids):
-    devices = await context.device_lookup.find_by_ids(device_ids)
+    devices = await context.devices.find_by_ids(device_ids)
     return {device_id: device.number for device_id, device in devices.items()}
 
 
 async def find_holders(context, key_name):
-    devices = await context.device_lookup.find_key_holders([create_digest(key_name)])
+    devices = await context.devices.find_key_holders([create_digest(key_name)])
     return [device.number for device in devices]
 
 
@@ -50,7 +51,7 @@ async def test_a_device_takes_one_key(context):
     numbers = await enroll_devices(context, {f"ap{i}": f"key{i}" for i in range(500)})
 
     assert await find_numbers(context, *numbers, "unknown") == numbers
-    assert await count_keys(context, records.LOOKUP_PREFIX) == 1
+    assert await count_keys(context, LOOKUP_PREFIX) == 1
 
 
 @pytest.mark.parametrize("has_equal_hashes", [False, True])
@@ -58,7 +59,7 @@ async def test_devices_are_found_after_each_kind_of_enrollment(
     context, monkeypatch, has_equal_hashes
 ):
     if has_equal_hashes:
-        monkeypatch.setattr(device_lookup, "_hash_names", lambda keys: np.zeros(len(keys), "u8"))
+        monkeypatch.setattr(lookup, "_hash_names", lambda keys: np.zeros(len(keys), "u8"))
     await enroll_devices(context, {"old": "a", "keyless": None, "replaced": "b"})
     assert await find_numbers(context, "old", "new") == {"old": 0}
 
@@ -79,12 +80,12 @@ async def test_devices_are_found_after_each_kind_of_enrollment(
 
 async def test_cached_pages_of_replaced_metadata_are_dropped(context):
     await enroll_devices(context, {"first": None})
-    [control] = await context.metadata.read([records.CONTROL_KEY])
+    [counts] = await context.metadata.read([context.devices.counts.key])
     await enroll_devices(context, {"lost": None})
     assert await find_numbers(context, "lost") == {"lost": 1}
 
-    pages = records.get_lookup_key(1), get_prefix_end(records.LOOKUP_PREFIX)
-    await context.metadata.transact({}, {control.key: control.value}, [pages])
+    pages = get_lookup_key(1), get_prefix_end(LOOKUP_PREFIX)
+    await context.metadata.transact({}, {counts.key: counts.value}, [pages])
     await enroll_devices(context, {"later": None})
 
     assert await find_numbers(context, "first", "lost", "later") == {"first": 0, "later": 1}

@@ -10,8 +10,9 @@ from hypothesis import strategies as st
 from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.partial_sum_service import PartialSumService
+from sparsefed.coordinator.models.keys import get_segment_prefix
+from sparsefed.coordinator.models.records import Segment, StagedUpdate
 from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest, encode_partial_sum
-from sparsefed.coordinator.state.records import Segment, StagedUpdate, get_segment_prefix
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError
 

@@ -12,7 +12,7 @@ from sparsefed.compression.codec import encode_dense
 from sparsefed.coordinator.downloads.catch_up import plan_download
 from sparsefed.coordinator.downloads.differences import Difference
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
-from sparsefed.coordinator.state.records import Head
+from sparsefed.coordinator.models.records import Head
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import PartialDownload, ShellProgress
 from sparsefed.protocol.slack import compute_download_slack_bytes

@@ -1,7 +1,7 @@
 import pytest
 
-from sparsefed.coordinator.state import head_transitions as transitions
-from sparsefed.coordinator.state.records import Head, Rollback
+from sparsefed.coordinator.models import head_transitions as transitions
+from sparsefed.coordinator.models.records import Head, Rollback
 
 
 def test_rollback_keeps_admission_closed_and_its_target_retained_until_it_is_published():

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.leader.publisher import Publisher
-from sparsefed.coordinator.state.head_transitions import seal_round
-from sparsefed.coordinator.state.segments import count_updates, read_segments
+from sparsefed.coordinator.models.head_transitions import seal_round
+from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.protocol.messages import Reason, Verdict
 from sparsefed.storage.metadata import FailoverError
@@ -46,7 +46,7 @@ async def seal_late(harness):
 
 
 async def count_staged(harness, version):
-    return count_updates(await read_segments(harness.context.metadata, version))
+    return count_updates(await harness.context.model.read_segments(version))
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])

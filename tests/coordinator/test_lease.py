@@ -1,8 +1,10 @@
 import asyncio
 import dataclasses
 
+from sparsefed.coordinator.fleet.keys import LEASE_KEY
+from sparsefed.coordinator.fleet.records import Lease
 from sparsefed.coordinator.leader.lease import LeaderLease
-from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value
+from sparsefed.coordinator.state.records import decode_value
 from sparsefed.storage.metadata import FailoverError
 
 

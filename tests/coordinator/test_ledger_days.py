@@ -3,7 +3,6 @@
 from sparsefed.budget.costs import CONTACT_OVERHEAD_BYTES
 from sparsefed.coordinator.fleet.activity import DeviceClassifier
 from sparsefed.operations.device_status import describe_device
-from sparsefed.operations.registry import read_devices
 from sparsefed.protocol.messages import Action
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -30,7 +29,7 @@ async def test_transfer_whose_reply_was_lost_before_midnight_continues_after_it(
 async def test_status_counts_the_contacts_of_a_meter_that_is_restored_at_every_boot(harness):
     for _ in range(11):
         await harness.devices[0].request(carried_bytes=5_000)
-    [device] = await read_devices(harness.context.metadata, [0])
+    [device] = await harness.context.devices.read_devices([0])
     status = describe_device(device, DeviceClassifier(await harness.read_view()))
     assert status.metered_bytes == 10 * CONTACT_OVERHEAD_BYTES
     assert "forgotten about 24,000 bytes" in status.diagnosis

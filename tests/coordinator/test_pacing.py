@@ -6,8 +6,9 @@ from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
+from sparsefed.coordinator.models.keys import HEAD_KEY
 from sparsefed.coordinator.state.control import change_settings
-from sparsefed.coordinator.state.records import HEAD_KEY, encode_value
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action
 from sparsefed.units import SECONDS_PER_DAY

@@ -10,13 +10,15 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings
-from sparsefed.coordinator.state.records import CONTROL_KEY, SITES_KEY, Sites, encode_value
+from sparsefed.coordinator.state.records import encode_value
 from sparsefed.coordinator.state.scheduler import Schedule
-from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -150,7 +152,7 @@ async def test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week(fleet, re
     plan, version_count = await fleet.run_rounds(DEVICE_COUNT, 8)
     assert plan == full_plan
     assert version_count > 0
-    [record] = await read_versions(harness.context.metadata, held_version + 1, held_version + 1)
+    [record] = await harness.context.model.read_versions(held_version + 1, held_version + 1)
     assert record.update_counts[0] == DEVICE_COUNT  # The remnant's staged updates are included.
     # Devices that have returned in the same round are next due one period later.
     await fleet.run_rounds(DEVICE_COUNT, 1 + math.ceil(plan.tiers[128].period_slots) - 8)
@@ -190,7 +192,7 @@ async def test_remnant_is_held_in_the_round_in_which_the_other_sites_are_paused(
     await fleet.run_rounds(DEVICE_COUNT, 20)
     sites = encode_value(Sites({"closed": SiteSettings(paused=True)}))
     control = replace((await harness.read_view()).control, sites_digest=compute_digest(sites))
-    puts = {SITES_KEY: sites, CONTROL_KEY: encode_value(control)}
+    puts = {SITES_KEY: sites} | encode_control(control)
     await harness.context.metadata.transact({}, puts)
     assert (await fleet.run_rounds(DEVICE_COUNT, 6))[1] == 0
 

@@ -10,7 +10,9 @@ from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.coordinator.gateway.quarantine import PROBE_PERIOD_COUNT
 from sparsefed.coordinator.leader import retention
 from sparsefed.coordinator.leader.publisher import Publisher
-from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
+from sparsefed.coordinator.models.live_blobs import list_live_blobs
+from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.models.versions import check_version_is_retained
 from sparsefed.operations.quality import Comparison, update_model_health
 from sparsefed.protocol.messages import Verdict, compute_digest
 from tests.support.coordinator_harness import ROUND_SECONDS, CoordinatorHarness
@@ -41,7 +43,7 @@ async def run_round(fleet, is_faulty=True):
     assert device.progress[0].version == reply.head_version
     await fleet.run_round(others)
     version = reply.head_version + 1
-    [record] = await read_versions(fleet.context.metadata, version, version)
+    [record] = await fleet.context.model.read_versions(version, version)
     assert record.update_counts[0] == len(others) + is_selected
     return is_selected
 
@@ -108,7 +110,7 @@ async def test_last_good_version_is_retained_until_a_later_one_is_good(harness, 
         await harness.run_round()
     await update_model_health(metadata, [Comparison(131, is_worse=True)] * 8)
     check_version_is_retained((await harness.read_view()).head, 70)
-    watermarks, _ = await retention.list_live_blobs(metadata)
+    watermarks, _ = await list_live_blobs(ModelStore(metadata))
     assert watermarks["moves"] == watermarks["snapshot"] == 64
     assert np.array_equal(await DifferenceStore(harness.context).read_lattice(70), expected)
 

@@ -9,16 +9,16 @@ from msgspec.structs import replace
 
 from sparsefed.compression.codec import add_payload
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.master import MasterModel, ReplayError, load_master
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.retention import is_checkpoint_due
 from sparsefed.coordinator.leader.rounds import decide_round
+from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.versions import check_version_is_retained
 from sparsefed.coordinator.state.control import change_settings, roll_back
-from sparsefed.coordinator.state.records import Clock, Head
-from sparsefed.coordinator.state.segments import read_segments
-from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
 from sparsefed.coordinator.state.view import write_head
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -42,7 +42,7 @@ def compute_sum_digests(manifest, updates):
 
 
 async def list_versions(harness):
-    return await read_versions(harness.context.metadata, 1, 1000)
+    return await harness.context.model.read_versions(1, 1000)
 
 
 async def run_rollback(harness, target_version, allow_below_quorum=False):
@@ -57,7 +57,7 @@ async def run_rollback(harness, target_version, allow_below_quorum=False):
 
 async def test_mixed_width_merge_equals_the_dense_reference(harness):
     updates = [await device.contribute() for device in harness.devices]
-    segments = await read_segments(harness.context.metadata, 0)
+    segments = await harness.context.model.read_segments(0)
     merge = Merge(harness.manifest)
     await merge.add_segments(harness.context.blobs, dict(itertools.islice(segments.items(), 1)))
     await merge.add_segments(harness.context.blobs, segments)
@@ -67,7 +67,7 @@ async def test_mixed_width_merge_equals_the_dense_reference(harness):
 
 async def test_large_cohort_of_a_small_model_has_the_same_sum(harness):
     updates = [await device.contribute() for device in harness.devices]
-    segments = await read_segments(harness.context.metadata, 0)
+    segments = await harness.context.model.read_segments(0)
     copies = {f"{key}/{index}": item for key, item in segments.items() for index in range(400)}
     merge = Merge(harness.manifest)
     await merge.add_segments(harness.context.blobs, copies)
@@ -76,7 +76,7 @@ async def test_large_cohort_of_a_small_model_has_the_same_sum(harness):
 
 async def test_failed_read_adds_nothing_and_can_be_repeated(harness):
     updates = [await device.contribute() for device in harness.devices]
-    segments = await read_segments(harness.context.metadata, 0)
+    segments = await harness.context.model.read_segments(0)
     key, segment = next(iter(segments.items()))
     missing = replace(segment, blob=replace(segment.blob, key=f"segment/0/{'0' * 32}"))
     merge = Merge(harness.manifest)
@@ -105,7 +105,7 @@ def test_short_rounds_limit_the_replay(harness, replay_bytes, round_seconds, is_
 
 async def test_replay_refuses_a_version_whose_segments_are_incomplete(harness):
     await harness.run_round()
-    key = next(iter(await read_segments(harness.context.metadata, 0)))
+    key = next(iter(await harness.context.model.read_segments(0)))
     await harness.context.metadata.transact({}, {}, [get_key_range(key)])
     with pytest.raises(ReplayError, match="segments of version 1 differ"):
         await load_master(harness.context, 1, DistributedMerge(harness.context))
@@ -143,7 +143,7 @@ async def test_real_clock_seals_as_soon_as_the_whole_cohort_is_acknowledged(harn
         await device.contribute()
         view = await harness.read_view()
         view = dataclasses.replace(view, clock=Clock(view.clock.day))
-        segments = await read_segments(harness.context.metadata, 0)
+        segments = await harness.context.model.read_segments(0)
         sealed_states.append(decide_round(view, segments, view.time).sealed)
     assert sealed_states == [False, False, True]
 
@@ -249,7 +249,7 @@ async def test_delayed_copy_of_a_rollback_request_publishes_nothing(harness):
 
 async def test_new_leader_does_not_seal_before_its_replay_has_succeeded(harness):
     await harness.run_round()
-    key = next(iter(await read_segments(harness.context.metadata, 0)))
+    key = next(iter(await harness.context.model.read_segments(0)))
     await harness.context.metadata.transact({}, {}, [get_key_range(key)])
     harness.publisher = Publisher(harness.context)
     with pytest.raises(ReplayError):
@@ -260,7 +260,7 @@ async def test_new_leader_does_not_seal_before_its_replay_has_succeeded(harness)
 async def test_failed_read_of_a_later_group_keeps_the_earlier_groups(harness, monkeypatch):
     monkeypatch.setattr("sparsefed.coordinator.leader.merge._GROUP_BYTES", 1)
     updates = [await device.contribute() for device in harness.devices]
-    segments = await read_segments(harness.context.metadata, 0)
+    segments = await harness.context.model.read_segments(0)
     *earlier_keys, key = segments
     missing = replace(segments[key], blob=replace(segments[key].blob, key=f"segment/0/{'0' * 32}"))
     merge = Merge(harness.manifest)

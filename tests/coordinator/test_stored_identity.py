@@ -5,7 +5,6 @@ import dataclasses
 import pytest
 
 from sparsefed.coordinator.gateway.admission import Admission, RetryLaterError
-from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.protocol.framing import AuthenticationError
@@ -45,4 +44,4 @@ async def test_node_with_another_model_is_refused(create_harness):
     harness = await create_harness()
     digest = compute_model_digest(dataclasses.replace(harness.manifest, seed=2))
     with pytest.raises(InputError, match="model digest"):
-        await register_model(harness.context.metadata, digest)
+        await harness.context.model.register_model(digest)

@@ -14,7 +14,7 @@ from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings, initialize_cluster
-from sparsefed.coordinator.state.records import CONTROL_KEY, encode_value
+from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.messages import Action, Reason
@@ -34,8 +34,8 @@ def test_smallest_budget_supplies_a_whole_cohort_at_every_pace(pace, changes, en
 async def test_budget_of_an_earlier_release_keeps_its_plan(harness):
     context, control = harness.context, (await harness.read_view()).control
     settings = replace(control.settings, daily_bytes=3000)
-    stored = replace(control, settings=settings, release=0)
-    await context.metadata.transact({}, {CONTROL_KEY: encode_value(stored)})
+    stored = replace(control, settings=settings, is_plan_outdated=True)
+    await context.metadata.transact({}, encode_control(stored))
     await initialize_cluster(context, settings, None)
 
     fleet, view = FleetScanner(context), await harness.read_view()

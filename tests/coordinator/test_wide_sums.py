@@ -8,8 +8,8 @@ import xxhash
 
 from sparsefed.compression.codec import BLOCK_SIZE, encode_dense
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.models.records import Segment, StagedUpdate
 from sparsefed.coordinator.state.partial_sums import PartialSum, encode_partial_sum
-from sparsefed.coordinator.state.records import Segment, StagedUpdate
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blob_directory import LocalBlobStore
 

@@ -6,9 +6,9 @@ import pytest
 
 from sparsefed.coordinator.clock.wall_clock import compute_clock
 from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Enrollment
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import ClockReading
-from sparsefed.coordinator.state.records import Clock
 from sparsefed.coordinator.state.view import read_view
 from tests.support.coordinator_harness import CoordinatorHarness
 

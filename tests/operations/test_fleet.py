@@ -5,17 +5,16 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.coordinator.devices.records import encode_record
 from sparsefed.coordinator.fleet import scanner as scanner_module
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
-from sparsefed.coordinator.state.records import get_device_key
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Registrar
 from sparsefed.operations.fleet import FleetMonitor
-from sparsefed.operations.registry import read_devices
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.coordinator_harness import store_cluster_secret
 from tests.support.operated_cluster import MANIFEST, SETTINGS, START_TIME
@@ -88,7 +87,7 @@ async def test_old_result_of_a_long_scan_is_not_renewed_by_another_scan(context,
 
 
 async def test_devices_are_read_in_the_requested_order(context):
-    devices = await read_devices(context.metadata, [2, 0, 2])
+    devices = await context.devices.read_devices([2, 0, 2])
 
     assert [(device.number, device.record.enrollment.device_id) for device in devices] == [
         (2, "c"),
@@ -100,22 +99,24 @@ async def test_devices_are_read_in_the_requested_order(context):
 @pytest.mark.parametrize("missing_number", [-1, 3, 10**12])
 async def test_missing_device_number_is_named(context, missing_number):
     with pytest.raises(InputError, match=f"no device has the number {missing_number}$"):
-        await read_devices(context.metadata, [0, 1, missing_number])
+        await context.devices.read_devices([0, 1, missing_number])
 
 
 async def test_revocation_keeps_concurrent_changes_to_the_records(context, monkeypatch):
     metadata, transact = context.metadata, context.metadata.transact
     conflicting_numbers = [0, 2, 0]
 
-    async def transact_after_a_gateway(comparisons, puts):
+    async def transact_after_a_gateway(*arguments):
         if conflicting_numbers:
-            (device,) = await read_devices(metadata, [conflicting_numbers.pop()])
+            (device,) = await context.devices.read_devices([conflicting_numbers.pop()])
             record = device.record.replace_progress(due_time=START_TIME)
             await transact({}, {get_device_key(device.number): encode_record(record)})
-        return await transact(comparisons, puts)
+        return await transact(*arguments)
 
     monkeypatch.setattr(metadata, "transact", transact_after_a_gateway)
     await Registrar(context).revoke(DEVICE_IDS)
-    records = [device.record for device in await read_devices(metadata, range(len(DEVICE_IDS)))]
+    records = [
+        device.record for device in await context.devices.read_devices(range(len(DEVICE_IDS)))
+    ]
     assert all(record.enrollment.revoked for record in records)
     assert [record.progress.due_time for record in records] == [START_TIME, None, START_TIME]

@@ -1,11 +1,9 @@
 import pytest
 
-from sparsefed.coordinator.state.records import (
-    MODEL_HEALTH_KEY,
-    ModelHealth,
-    decode_value,
-    encode_value,
-)
+from sparsefed.coordinator.models.keys import MODEL_HEALTH_KEY
+from sparsefed.coordinator.models.records import ModelHealth
+from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.operations.changes.requests import replace_model
 from sparsefed.operations.quality import (
@@ -163,7 +161,7 @@ def test_report_on_an_unpublished_version_does_not_disable_the_alert(cluster):
 async def test_stored_health_with_an_unpublished_version_is_reset(tmp_path):
     metadata = (await CoordinatorHarness.create(tmp_path)).context.metadata
     await metadata.transact({}, {MODEL_HEALTH_KEY: encode_value(ModelHealth(10**6, True, 10**6))})
-    await update_model_health(metadata, [Comparison(0, False)] * 5, 0)
+    await update_model_health(ModelStore(metadata), [Comparison(0, False)] * 5, 0)
     [entry] = await metadata.read([MODEL_HEALTH_KEY])
     await metadata.close()
     assert decode_value(ModelHealth, entry.value) == ModelHealth(0, False, 0, 0)

@@ -1,6 +1,7 @@
 import pytest
 
-from sparsefed.coordinator.state.records import get_quality_key
+from sparsefed.coordinator.models.keys import get_quality_key
+from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.operations.quality import (
     ErrorReports,
     VersionQuality,
@@ -130,9 +131,9 @@ def test_single_report_on_the_newest_version_is_pooled_with_older_ones():
 async def test_repeated_scans_count_each_report_once(tmp_path):
     store = SqliteStore(tmp_path / "metadata.sqlite")
     for sample in (ErrorReports(2, 180), ErrorReports(3, 240), ErrorReports(1, 60)):
-        await store_quality(store, {5: {128: sample}})
-    await store_quality(store, {5: {256: ErrorReports(1, 90)}})
-    (quality,) = await read_quality(store, last_version=5)
+        await store_quality(ModelStore(store), {5: {128: sample}})
+    await store_quality(ModelStore(store), {5: {256: ErrorReports(1, 90)}})
+    (quality,) = await read_quality(ModelStore(store), last_version=5)
     await store.close()
     assert quality.tiers == {128: ErrorReports(3, 240), 256: ErrorReports(1, 90)}
 
@@ -142,8 +143,10 @@ async def test_late_reports_are_added_to_a_large_sample(tmp_path, early_count):
     store = SqliteStore(tmp_path / "metadata.sqlite")
     for numbers, percent in ((range(early_count), 80), (range(200, 300), 120)):
         sample = ErrorReports(len(numbers), percent * len(numbers))
-        await store_quality(store, {5: {128: sample}}, {(5, 128): dict.fromkeys(numbers, percent)})
-    (quality,) = await read_quality(store, last_version=5)
+        await store_quality(
+            ModelStore(store), {5: {128: sample}}, {(5, 128): dict.fromkeys(numbers, percent)}
+        )
+    (quality,) = await read_quality(ModelStore(store), last_version=5)
     await store.close()
     assert quality.tiers[128].percent_counts == {80: early_count, 120: 100}
 
@@ -154,20 +157,22 @@ async def test_pruned_history_counts_each_device_once_also_with_an_outdated_scan
     async def store_scan(numbers, revision):
         sample = ErrorReports(len(numbers), 80 * len(numbers))
         percents = {(5, 128): dict.fromkeys(numbers, 80)}
-        await store_quality(store, {5: {128: sample}}, percents, revision)
+        await store_quality(ModelStore(store), {5: {128: sample}}, percents, revision)
 
     async def advance_revision():
         return await store.transact({}, {"other": b""})
 
     first_revision = await advance_revision()
     await store_scan(range(5000), first_revision)
-    await prune_quality(store, 5, {}, first_revision)  # This scan preceded those reports.
+    await prune_quality(
+        ModelStore(store), 5, {}, first_revision
+    )  # This scan preceded those reports.
     await store_scan(range(5000), await advance_revision())
-    await prune_quality(store, 5, {(5, 128): {7: 80}}, await advance_revision())
+    await prune_quality(ModelStore(store), 5, {(5, 128): {7: 80}}, await advance_revision())
     await store_scan(range(5000), first_revision)
     await store_scan([7, 6000], await advance_revision())
 
-    (quality,) = await read_quality(store, last_version=5)
+    (quality,) = await read_quality(ModelStore(store), last_version=5)
     [entry] = await store.read([get_quality_key(5)])
     await store.close()
     assert quality.tiers[128].report_count == 5001

@@ -8,14 +8,16 @@ from msgspec.structs import replace
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.compression.codec import add_payload, encode_sparse
+from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.coordinator.devices.records import decode_record, encode_record
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY
+from sparsefed.coordinator.fleet.records import Clock, Window
 from sparsefed.coordinator.gateway.admission import Admission, Sender
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
-from sparsefed.coordinator.state.epochs import register_model
 from sparsefed.coordinator.state.records import SECRETS_KEY, ClusterSecrets, encode_value
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
@@ -79,7 +81,7 @@ class CoordinatorHarness:
             directory / "cache",
         )
         await store_cluster_secret(self.context.metadata)
-        await register_model(self.context.metadata, compute_model_digest(self.manifest))
+        await self.context.model.register_model(compute_model_digest(self.manifest))
         await initialize_cluster(self.context, settings, START_TIME)
         rows = [InventoryRow(f"ap{index}", "site", tier) for index, tier in enumerate(tiers)]
         issued = await Registrar(self.context).enroll(EnrollmentRequest(rows))
@@ -97,19 +99,17 @@ class CoordinatorHarness:
         return await read_view(self.context)
 
     async def read_record(self, device):
-        [entry] = await self.context.metadata.read([records.get_device_key(device.number)])
+        [entry] = await self.context.metadata.read([get_device_key(device.number)])
         return decode_record(entry.value)
 
     async def change_record(self, device, **changes):
         record = change_fields(await self.read_record(device), **changes)
-        puts = {records.get_device_key(device.number): encode_record(record)}
+        puts = {get_device_key(device.number): encode_record(record)}
         await self.context.metadata.transact({}, puts)
 
     async def set_time(self, time):
-        clock = records.Clock(
-            int(time // SECONDS_PER_DAY), window=records.Window(0, time, time + 1)
-        )
-        await self.context.metadata.transact({}, {records.CLOCK_KEY: records.encode_value(clock)})
+        clock = Clock(int(time // SECONDS_PER_DAY), window=Window(0, time, time + 1))
+        await self.context.metadata.transact({}, {CLOCK_KEY: records.encode_value(clock)})
 
     async def advance_time(self, seconds=ROUND_SECONDS):
         """Move the clock, and let the leader do all that is due."""

@@ -17,7 +17,7 @@ from sparsefed.audit.collector import collect_cluster_state, collect_verdicts
 from sparsefed.audit.events import RunDescription
 from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.state.records import Window
+from sparsefed.coordinator.fleet.records import Window
 from sparsefed.device.agent import Agent
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import MemoryStorage

@@ -6,7 +6,7 @@ import numpy as np
 
 from sparsefed.audit import events
 from sparsefed.audit.history import HistoryWriter, compute_lattice_checksums
-from sparsefed.coordinator.state.records import Epoch, VersionRecord
+from sparsefed.coordinator.models.records import Epoch, VersionRecord
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.connection import ClusterUnavailableError

@@ -21,7 +21,7 @@ from sparsefed.benchmark.trained_updates import sum_payloads
 from sparsefed.budget.plan import Plan
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES, Settings
-from sparsefed.coordinator.state.records import Epoch
+from sparsefed.coordinator.models.records import Epoch
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.errors import InputError
 from sparsefed.operations.cluster_status import ClusterStatus

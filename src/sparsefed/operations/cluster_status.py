@@ -8,19 +8,6 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
-    CHECKPOINT_KEY,
-    LEASE_KEY,
-    MODEL_HEALTH_KEY,
-    MODEL_KEY,
-    Checkpoint,
-    Lease,
-    ModelHealth,
-    StoredModel,
-    decode_value,
-)
-from sparsefed.coordinator.state.segments import read_segments
-from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view_with
 from sparsefed.operations.backup.freshness import read_backup_state
 from sparsefed.operations.node import NodeInterface, NodeStatus
@@ -97,10 +84,14 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) -> ClusterStatus:
-    keys = [LEASE_KEY, MODEL_HEALTH_KEY, MODEL_KEY, CHECKPOINT_KEY]
-    view, (lease, health_entry, model_entry, checkpoint) = await read_view_with(context, keys)
-    previous_model = decode_value(StoredModel, model_entry.value).previous if model_entry else None
-    health = decode_value(ModelHealth, health_entry.value) if health_entry else None
+    fleet, model = context.fleet, context.model
+    view, results = await read_view_with(
+        context, [fleet.lease, model.health, model.stored_model, model.checkpoint]
+    )
+    lease, health = results.get_result(fleet.lease), results.get_result(model.health)
+    stored_model = results.get_result(model.stored_model)
+    previous_model = stored_model.previous if stored_model else None
+    checkpoint = results.get_result(model.checkpoint)
     head = view.head
     is_worse = health is not None and health.is_worse
     recent_version = max(head.version - _RECENT_VERSION_COUNT + 1, head.model_version, 1)
@@ -109,8 +100,8 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
     )
     nodes, segments, versions, backup = await asyncio.gather(
         node.list_nodes(),
-        read_segments(context.metadata, head.version),
-        read_versions(context.metadata, first_version, head.version),
+        context.model.read_segments(head.version),
+        context.model.read_versions(first_version, head.version),
         read_backup_state(context.metadata, node),
     )
     rollback_versions = [
@@ -132,11 +123,11 @@ async def read_cluster_status(context: CoordinatorContext, node: NodeInterface) 
         device_count=sum(view.control.device_counts.values()),
         participant_count=sum((view.control.participant_counts or {}).values()) or None,
         parameter_count=context.manifest.parameter_count,
-        leader=decode_value(Lease, lease.value).node_name if lease else None,
+        leader=lease.node_name if lease else None,
         nodes=nodes,
         settings=view.control.settings,
         plan=view.control.plan,
-        checkpoint_version=decode_value(Checkpoint, checkpoint.value).version if checkpoint else 0,
+        checkpoint_version=checkpoint.version if checkpoint else 0,
         model_version=head.model_version,
         previous_model_version=previous_model.version if previous_model else None,
         required_count=view.control.participation_peak.required_count,

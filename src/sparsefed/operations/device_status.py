@@ -3,6 +3,7 @@
 import msgspec
 
 from sparsefed.coordinator.devices.records import DeviceRecord, Ledger
+from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.fleet.activity import (
     WITHOUT_DATA,
     Activity,
@@ -12,7 +13,6 @@ from sparsefed.coordinator.fleet.activity import (
     get_held_version,
     get_metered_bytes,
 )
-from sparsefed.coordinator.state.device_lookup import StoredDevice
 from sparsefed.operations.health.activities import (
     ACTIVITIES,
     QUARANTINE_CAUSES,

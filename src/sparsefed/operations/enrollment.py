@@ -11,21 +11,14 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment, encode_record
-from sparsefed.coordinator.state.cluster_secrets import decode_secrets
+from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
+from sparsefed.coordinator.devices.store import StoredDevice
+from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import replan_control
-from sparsefed.coordinator.state.device_lookup import StoredDevice
-from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    EPOCH_KEY,
-    SECRETS_KEY,
-    ClusterSecrets,
-    encode_value,
-    get_device_key,
-)
+from sparsefed.coordinator.state.control import compare_control, replan_control, set_plan
+from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.site_budgets import check_sites_after_change
+from sparsefed.coordinator.state.transactions import RecordQuery, Transaction
 from sparsefed.coordinator.state.view import ClusterView, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
@@ -33,7 +26,7 @@ from sparsefed.operations.registry import (
     change_devices,
 )
 from sparsefed.operations.revocations import (
-    LAST_PAGE_KEY,
+    LAST_PAGE_QUERY,
     RevocationIndex,
     create_revocation_puts,
     decode_pages,
@@ -231,7 +224,7 @@ class Registrar:
 
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        # Every enrollment compares the control record, so concurrent ones would only conflict.
+        # Every enrollment compares the device counts, so concurrent ones would only conflict.
         self._lock = asyncio.Lock()
         self._revocations = RevocationIndex()
         self._revocation_entries: list[Entry | None] = []
@@ -260,7 +253,7 @@ class Registrar:
 
     async def revoke(self, device_ids: Sequence[str]) -> None:
         """Revoke all of `device_ids`, or none if one is unknown."""
-        epoch_id = (await read_epoch(self._context.metadata)).epoch_id
+        epoch_id = (await self._context.model.read_epoch()).epoch_id
         await change_devices(
             self._context,
             device_ids,
@@ -272,41 +265,34 @@ class Registrar:
         self, rows: Sequence[InventoryRow], request: EnrollmentRequest, metadata: MetadataStore
     ) -> _EnrollmentResult:
         # The view is read first, so its revision also guards the absence of the IDs.
-        keys = [SECRETS_KEY, LAST_PAGE_KEY, EPOCH_KEY]
-        view, (secrets, *revocation_entries) = await read_view_with(self._context, keys)
-        # A restore writes the backup's pages without `LAST_PAGE_KEY`, and then starts an epoch.
+        context = self._context
+        queries: list[RecordQuery[object]] = [LAST_PAGE_QUERY, context.model.epoch]
+        view, results = await read_view_with(context, [SECRETS_QUERY, *queries])
+        revocation_entries = [results.entries[query.key] for query in queries]
+        # A restore writes the backup's pages without naming the last one, and then starts an epoch.
         if revocation_entries != self._revocation_entries:
             pages = await read_pages(metadata)
             index = await asyncio.to_thread(lambda: RevocationIndex(decode_pages(pages)))
             self._revocations, self._revocation_entries = index, revocation_entries
         request = request.add_revocations(self._revocations)
-        lookup = self._context.device_lookup
         known, revoked_digests = await asyncio.gather(
-            lookup.find_by_ids([row.device_id for row in rows]), self._check_key_holders(request)
+            context.devices.find_by_ids([row.device_id for row in rows]),
+            self._check_key_holders(request),
         )
         revoked_digests |= request.revoked_key_digests
-        batch = _EnrollmentBatch(view, decode_secrets(secrets), revoked_digests)
+        batch = _EnrollmentBatch(view, results.get_result(SECRETS_QUERY), revoked_digests)
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
         if request.is_dry_run:
             return _EnrollmentResult({}, batch.report)
-        batch.puts |= create_revocation_puts(batch.replaced_records | batch.skipped_records)
-        if batch.indexed_records:
-            comparisons, puts = lookup.create_writes(batch.indexed_records)
-            batch.comparisons |= comparisons
-            batch.puts |= puts | {CONTROL_KEY: encode_value(view.control)}
-        if batch.device_counts != view.control.device_counts:
-            settings = view.control.settings
-            control = replan_control(self._context.manifest, view, settings, batch.device_counts)
-            check_sites_after_change(view.sites, self._context.manifest, view.control, control)
-            batch.puts[CONTROL_KEY] = encode_value(control)
-        if len(batch.puts) + GUARD_OPERATION_COUNT > MAXIMUM_OPERATION_COUNT:
+        transaction = batch.create_transaction(context)
+        if len(transaction.puts) + GUARD_OPERATION_COUNT > MAXIMUM_OPERATION_COUNT:
             raise InputError(
                 f"the request is too large; send {FACTORY_BATCH_SIZE} devices at a time"
             )
-        if batch.puts and not await metadata.transact(batch.comparisons, batch.puts):
+        if transaction.puts and not await transaction.commit(metadata):
             # Gateways keep writing device records, so many of them may never be unchanged at once.
-            size = len(rows) // 2 if batch.changed_record_count > 1 else 0
+            size = len(rows) // 2 if len(batch.changed_devices) > 1 else 0
             remaining = [rows[:size], rows[size:]] if size else [rows]
             return _EnrollmentResult({}, EnrollmentReport(), remaining)
         if replaced_ids := [
@@ -321,7 +307,7 @@ class Registrar:
         Raise InputError if a key belongs to another, unrevoked device.
         """
         ids_by_digest = {digest: name for name, digest in request.factory_key_digests.items()}
-        holders = await self._context.device_lookup.find_key_holders(ids_by_digest)
+        holders = await self._context.devices.find_key_holders(ids_by_digest)
         for _, holder, _ in holders:
             device_id = ids_by_digest.get(
                 holder.enrollment.factory_key_digest or b"", holder.enrollment.device_id
@@ -353,12 +339,30 @@ class _EnrollmentBatch:
         self.skipped_records: dict[int, DeviceRecord] = {}
         """Devices that were revoked without a factory key, each with the key of its row."""
         self.report = EnrollmentReport()
-        self.changed_record_count = 0
+        self.changed_devices: list[StoredDevice] = []
         self.device_counts = dict(view.control.device_counts)
-        self.comparisons = view.get_comparisons(CONTROL_KEY)
-        self.puts: dict[str, bytes] = {}
-        self.indexed_records: dict[int, DeviceRecord] = {}
+        self._view = view
+        self._new_records: dict[int, DeviceRecord] = {}
+        self._keyed_records: dict[int, DeviceRecord] = {}
+        """Known devices that get their first factory key."""
         self.secrets: dict[str, IssuedSecret] = {}
+
+    def create_transaction(self, context: CoordinatorContext) -> Transaction:
+        """Raise InputError if the settings or a site's budget do not fit the larger fleet."""
+        view, transaction = self._view, compare_control(context, self._view)
+        if self._new_records:
+            settings = view.control.settings
+            control = replan_control(context.manifest, view, settings, self.device_counts)
+            check_sites_after_change(view.sites, context.manifest, view.control, control)
+            transaction = set_plan(context, view, control)
+        if self._new_records or self._keyed_records:
+            counts = DeviceCounts(self.device_counts)
+            context.devices.enroll_devices(
+                transaction, self._new_records, self._keyed_records, counts
+            )
+        context.devices.set_records(transaction, self.changed_devices)
+        transaction.puts |= create_revocation_puts(self.replaced_records | self.skipped_records)
+        return transaction
 
     def add_row(
         self, row: InventoryRow, device: StoredDevice | None, request: EnrollmentRequest
@@ -427,8 +431,7 @@ class _EnrollmentBatch:
                 enrollment = replace(enrollment, location_digest=location)
         record = DeviceRecord(enrollment)
         self.device_counts[row.tier] += 1
-        self.puts[get_device_key(number)] = encode_record(record)
-        self.indexed_records[number] = record
+        self._new_records[number] = record
         if not is_revoked:
             self._issue_secret(number, record)
         return number, record
@@ -456,15 +459,13 @@ class _EnrollmentBatch:
             if not is_rename:
                 self.report.moved_ids.append(row.device_id)
         if key_digest != earlier.factory_key_digest:
-            self.indexed_records[device.number] = record
+            self._keyed_records[device.number] = record
         self._change_record(device, record)
         self._issue_secret(device.number, record)
 
     def _change_record(self, device: StoredDevice, record: DeviceRecord) -> None:
         if record != device.record:
-            self.changed_record_count += 1
-            key = get_device_key(device.number)
-            self.comparisons[key], self.puts[key] = device.revision, encode_record(record)
+            self.changed_devices.append(device._replace(record=record))
 
     def _issue_secret(self, number: int, record: DeviceRecord) -> None:
         enrollment = record.enrollment

@@ -66,9 +66,9 @@ class FleetMonitor:
     async def _prune_quality(self) -> None:
         if (scan := self._stored_scan) is None:
             return
-        version, revision = scan.view.head.version, max(scan.view.revisions.values())
+        version, revision = scan.view.head.version, max(scan.view.revisions)
         try:
-            await prune_quality(self._context.metadata, version, scan.device_percents, revision)
+            await prune_quality(self._context.model, version, scan.device_percents, revision)
         except MetadataUnavailableError as error:
             _logger.warning("fleet_scan_failed", error=str(error))
 
@@ -105,7 +105,7 @@ class FleetMonitor:
         ]
         # Earlier reports would make the first ones after a rollback look like another failure.
         later = [item for item in comparisons if item.version >= scan.rollback_version]
-        revision = max(scan.view.revisions.values())
-        await store_quality(self._context.metadata, scan.reports, scan.device_percents, revision)
+        revision = max(scan.view.revisions)
+        await store_quality(self._context.model, scan.reports, scan.device_percents, revision)
         comparisons = later or comparisons
-        await update_model_health(self._context.metadata, comparisons, scan.untrained_version)
+        await update_model_health(self._context.model, comparisons, scan.untrained_version)

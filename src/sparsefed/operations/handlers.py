@@ -16,14 +16,11 @@ from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
-from sparsefed.coordinator.state.cluster_secrets import decode_secrets
+from sparsefed.coordinator.models.version_archive import read_version_history
+from sparsefed.coordinator.models.versions import check_version_is_retained
+from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import change_settings, roll_back
-from sparsefed.coordinator.state.epochs import read_stored_model
-from sparsefed.coordinator.state.records import CONTROL_KEY, SECRETS_KEY
-from sparsefed.coordinator.state.segments import read_segments
-from sparsefed.coordinator.state.version_archive import read_version_history
-from sparsefed.coordinator.state.versions import check_version_is_retained
 from sparsefed.coordinator.state.view import read_view, read_view_with
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.operations.change_guard import (
@@ -53,10 +50,9 @@ from sparsefed.operations.messages import (
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import read_quality
 from sparsefed.operations.registry import (
+    DEVICE_PAGE_SIZE,
     change_devices,
     omit_replaced_devices,
-    read_device_page,
-    read_devices,
     require_devices,
 )
 from sparsefed.operations.revocations import REVOCATIONS_PATH, read_pages
@@ -110,14 +106,14 @@ class OperatorHandlers:
 
     async def list_quality(self, request: web.Request) -> web.Response:
         last_version = int(request.match_info["last_version"])
-        return create_json_response(await read_quality(self._context.metadata, last_version))
+        return create_json_response(await read_quality(self._context.model, last_version))
 
     async def get_last_change(self, request: web.Request) -> web.Response:
         change_id, _ = await read_last_change(self._context.metadata)
         return create_json_response(change_id)
 
     async def get_settings_revision(self, request: web.Request) -> web.Response:
-        return create_json_response((await read_view(self._context)).revisions[CONTROL_KEY])
+        return create_json_response((await read_view(self._context)).revisions.settings)
 
     async def update_settings(self, request: web.Request) -> web.Response:
         """Answer null if the optional query parameter `revision` is out of date."""
@@ -154,8 +150,8 @@ class OperatorHandlers:
             request, self._context.metadata, assignments, "enrollment"
         ) as guard:
             secrets = await self._registrar.enroll(body, guard, report)
-        view, (secrets_entry,) = await read_view_with(self._context, [SECRETS_KEY])
-        cluster_secrets = decode_secrets(secrets_entry)
+        view, results = await read_view_with(self._context, [SECRETS_QUERY])
+        cluster_secrets = results.get_result(SECRETS_QUERY)
         if not body.is_dry_run:
             _logger.info("devices_enrolled", device_count=len(secrets), caller=request.remote)
         response = EnrollmentResponse(
@@ -214,7 +210,7 @@ class OperatorHandlers:
 
     async def get_device_records(self, request: web.Request) -> web.Response:
         numbers = await read_json_body(request, DeviceNumbers)
-        devices = await read_devices(self._context.metadata, numbers)
+        devices = await self._context.devices.read_devices(numbers)
         return create_json_response([FlatRecord.from_record(device.record) for device in devices])
 
     async def list_devices(self, request: web.Request) -> web.Response:
@@ -223,9 +219,10 @@ class OperatorHandlers:
         states = msgspec.convert(request.query.getall("state", []), set[DeviceState])
         classifier = DeviceClassifier(await read_view(self._context))
         first_number = int(request.match_info["first_number"])
+        numbers = range(first_number, first_number + DEVICE_PAGE_SIZE)
         devices = [
             device
-            for device in await read_device_page(self._context.metadata, first_number)
+            for device in await self._context.devices.read_range(numbers)
             if site in (None, device.record.enrollment.site)
             and (not states or classifier.get_state(device.record) in states)
         ]
@@ -237,7 +234,7 @@ class OperatorHandlers:
         return web.json_response(text=self._context.manifest.to_json())
 
     async def get_initial_weights(self, request: web.Request) -> web.StreamResponse:
-        if model := await read_stored_model(self._context.metadata):
+        if model := await self._context.model.read_stored_model():
             if blob := model.initial_weights:
                 return web.Response(body=await self._context.blobs.read(blob))
             if model.digest == compute_model_digest(decompress_manifest(model.manifest)):
@@ -263,7 +260,7 @@ class OperatorHandlers:
     async def list_staged_updates(self, request: web.Request) -> web.Response:
         version = (await read_view(self._context)).head.version
         staged = []
-        for segment in (await read_segments(self._context.metadata, version)).values():
+        for segment in (await self._context.model.read_segments(version)).values():
             try:
                 blob = memoryview(await self._context.blobs.read(segment.blob))
             except BlobUnavailableError as error:

@@ -15,22 +15,20 @@ from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
 from sparsefed.coordinator.leader.merge import Merge
-from sparsefed.coordinator.state.records import (
-    HEAD_KEY,
-    MODEL_HEALTH_KEY,
+from sparsefed.coordinator.models.records import (
     ErrorReports,
     Head,
     ModelHealth,
     StoredQuality,
     VersionQuality,
     VersionRecord,
-    decode_value,
-    encode_value,
-    get_quality_key,
 )
-from sparsefed.coordinator.state.versions import is_version_retained
+from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.models.versions import is_version_retained
+from sparsefed.coordinator.state.transactions import (
+    run_queries,
+)
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.metadata import Entry, MetadataStore
 
 MINIMUM_REPORT_COUNT = 5
 WARM_UP_VERSION_COUNT = 100
@@ -41,7 +39,6 @@ ReportsByDevice = Mapping[tuple[int, int], Mapping[int, int] | Iterable[tuple[in
 
 _HISTORY_LENGTH = 2000  # Fits one read and one transaction.
 _UNPRUNED_DEVICE_COUNT = 128
-_TRANSACTION_BYTES = 1 << 20
 # The newest share of the comparisons decides, but at least this many if there are that many.
 _RECENT_COMPARISON_SHARE = 0.25
 _RECENT_COMPARISON_COUNT = 32
@@ -118,19 +115,17 @@ def assess_model(
 
 
 async def update_model_health(
-    metadata: MetadataStore, comparisons: Sequence[Comparison], untrained_version: int = 0
+    model: ModelStore, comparisons: Sequence[Comparison], untrained_version: int = 0
 ) -> None:
     """Store the result of `assess_model`, and log the start and the end of an alert."""
-    entry, head_entry = await metadata.read([MODEL_HEALTH_KEY, HEAD_KEY])
-    previous = decode_value(ModelHealth, entry.value) if entry else None
-    health = previous
-    if health and head_entry:
-        health = _reset_unpublished_versions(health, decode_value(Head, head_entry.value))
+    results = await run_queries(model.metadata, [model.health, model.head])
+    health = previous = results.get_result(model.health)
+    if health and (head := results.get_result(model.head)):
+        health = _reset_unpublished_versions(health, head)
     health = assess_model(comparisons, health, untrained_version)
     if health is None or health == previous:
         return
-    revisions = {MODEL_HEALTH_KEY: entry.revision if entry else 0}
-    if not await metadata.transact(revisions, {MODEL_HEALTH_KEY: encode_value(health)}):
+    if not await model.write_health(health, results.get_revision(model.health)):
         return
     was_worse = previous is not None and previous.is_worse
     if health.is_worse and not was_worse:
@@ -158,7 +153,7 @@ def get_last_good_version(health: ModelHealth, head: Head) -> int:
 
 
 async def store_quality(
-    metadata: MetadataStore,
+    model: ModelStore,
     reports: Mapping[int, Mapping[int, ErrorReports]],
     device_percents: ReportsByDevice | None = None,
     scan_revision: int = 0,
@@ -169,10 +164,9 @@ async def store_quality(
     """
     first_version = max(reports, default=0) - _HISTORY_LENGTH + 1
     versions = sorted(version for version in reports if version >= first_version)
-    entries, changes = await metadata.read(list(map(get_quality_key, versions))), []
-    for version, entry in zip(versions, entries, strict=True):
-        stored = decode_value(StoredQuality, entry.value) if entry else StoredQuality(version, {})
-        record, revision = stored, entry.revision if entry else 0
+    changes = []
+    for stored, revision in await model.read_quality(versions):
+        record, version = stored, stored.version
         if stored.pruned_counts and revision > scan_revision:
             continue  # An earlier scan than the pruning one would count the pruned devices again.
         for tier, sample in reports[version].items():
@@ -180,7 +174,7 @@ async def store_quality(
             record = _merge_sample(record, tier, sample, percents)
         if record != stored:
             changes.append((record, revision))
-    await _write_records(metadata, changes)
+    await model.write_quality(changes)
 
 
 def _merge_sample(
@@ -210,24 +204,24 @@ def _merge_sample(
 
 
 async def prune_quality(
-    metadata: MetadataStore, last_version: int, device_percents: ReportsByDevice, scan_revision: int
+    model: ModelStore, last_version: int, device_percents: ReportsByDevice, scan_revision: int
 ) -> None:
     """Remove from the long lists each device whose latest report is now on another version.
 
     Those lists then have a device once, instead of once for each of its reports.
     """
     changes = []
-    for entry in await _read_history(metadata, last_version):
-        if entry.revision > scan_revision:
+    for stored, revision in await _read_history(model, last_version):
+        if revision > scan_revision:
             continue  # A later scan may have added devices.
-        record = stored = decode_value(StoredQuality, entry.value)
+        record = stored
         for tier, numbers in stored.device_numbers.items():
             if len(numbers) > _UNPRUNED_DEVICE_COUNT:
                 percents = dict(device_percents.get((record.version, tier), ()))
                 record = _keep_devices(record, tier, [item for item in numbers if item in percents])
         if record != stored:
-            changes.append((record, entry.revision))
-    await _write_records(metadata, changes)
+            changes.append((record, revision))
+    await model.write_quality(changes)
 
 
 def _keep_devices(record: StoredQuality, tier: int, numbers: list[int]) -> StoredQuality:
@@ -240,32 +234,15 @@ def _keep_devices(record: StoredQuality, tier: int, numbers: list[int]) -> Store
     )
 
 
-async def _write_records(
-    metadata: MetadataStore, changes: Sequence[tuple[StoredQuality, int]]
-) -> None:
-    """Write each record over the given revision. After a conflict, a later scan repeats that."""
-    comparisons, puts, size = {}, {}, 0
-    for count, (record, revision) in enumerate(changes, 1):
-        key = get_quality_key(record.version)
-        comparisons[key], puts[key] = revision, encode_value(record)
-        size += len(puts[key])
-        if size >= _TRANSACTION_BYTES or count == len(changes):
-            await metadata.transact(comparisons, puts)
-            comparisons, puts, size = {}, {}, 0
-
-
-async def _read_history(metadata: MetadataStore, last_version: int) -> list[Entry]:
+async def _read_history(model: ModelStore, last_version: int) -> list[tuple[StoredQuality, int]]:
     stop = last_version + 1
-    return await metadata.read_range(
-        get_quality_key(max(stop - _HISTORY_LENGTH, 0)), get_quality_key(stop)
-    )
+    return await model.read_quality_range(range(max(stop - _HISTORY_LENGTH, 0), stop))
 
 
-async def read_quality(metadata: MetadataStore, last_version: int) -> list[VersionQuality]:
+async def read_quality(model: ModelStore, last_version: int) -> list[VersionQuality]:
     """Return the history that ends with `last_version`, oldest first."""
-    entries = await _read_history(metadata, last_version)
-    records = (decode_value(StoredQuality, entry.value) for entry in entries)
-    return [VersionQuality(record.version, record.tiers) for record in records]
+    history = await _read_history(model, last_version)
+    return [VersionQuality(record.version, record.tiers) for record, _ in history]
 
 
 def pool_reports(

@@ -11,12 +11,14 @@ import msgspec
 import xxhash
 
 from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.state.transactions import RecordQuery
 from sparsefed.protocol.credentials import generate_enrollment_id
 from sparsefed.storage.metadata import MetadataStore, get_prefix_end, scan_pages
 
 REVOCATIONS_PATH = "/v1/credentials/revocations"
 LAST_PAGE_KEY = "cluster/last-revocation"
 """Holds the name of the last page that was written, so that nodes can watch one key."""
+LAST_PAGE_QUERY = RecordQuery(LAST_PAGE_KEY, lambda entry: entry)
 PAGE_PREFIX = "cluster/revocation/"
 
 _PAGE_SIZE = 1000

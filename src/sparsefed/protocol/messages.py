@@ -101,6 +101,8 @@ class UpdateHeader:
     digest: bytes
     fingerprint: int | None = field(default=None, compare=False)
     """In an upload: `compute_fingerprint` of the device's model and epoch, without checksums."""
+    model_id: int = DEFAULT_MODEL_ID
+    """In an upload. A pending update belongs to the model of its check-in."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -159,6 +161,8 @@ class CheckIn:
     """`slack.compute_segment_bytes` of the budget with which the device has connected."""
     is_day_running: bool = False
     """The device's uptime proves that `day` has not ended, so `spent_bytes` holds on any day."""
+    model_id: int = DEFAULT_MODEL_ID
+    """The model to which the sequence, the transfer number and the versions belong."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -261,6 +265,8 @@ class Reply:
     move_tag: bytes = b""
     """In the reply to a check-in of a unit that has ever moved: the start of its location digest.
     A device with another one deletes its rows."""
+    model_id: int = DEFAULT_MODEL_ID
+    """That of the request."""
 
 
 @dataclass(frozen=True, slots=True)

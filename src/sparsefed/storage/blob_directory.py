@@ -21,7 +21,7 @@ from sparsefed.storage.blobs import (
 )
 from sparsefed.storage.checksummed_store import CorruptionHandler
 
-KEY_PATTERN = re.compile(r"[a-z_]{1,40}/\d{1,18}/[0-9a-f]{32}")
+KEY_PATTERN = re.compile(r"[a-z0-9_]{1,40}/\d{1,18}/[0-9a-f]{32}")
 # No write takes this long, so an older temporary file belongs to a process that crashed.
 TEMPORARY_FILE_LIFETIME_SECONDS = 600
 _CHUNK_BYTES = 1 << 20

@@ -49,7 +49,7 @@ class BlobStore(Protocol):
     """Durable storage for segments, checkpoints and deltas."""
 
     async def write(self, kind: str, version: int, data: BlobData) -> BlobPointer:
-        """Return once `data` is durable on a write quorum. `kind` matches `[a-z_]{1,40}`.
+        """Return once `data` is durable on a write quorum. `kind` matches `[a-z0-9_]{1,40}`.
 
         The caller must not modify `data` afterwards: slower replicas may still be reading it.
         """

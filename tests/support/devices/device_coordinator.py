@@ -9,12 +9,15 @@ from msgspec.structs import replace
 
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.downloads.differences import DifferenceStore
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY
 from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.leader.publisher import Publisher
+from sparsefed.coordinator.models.epochs import create_epoch
+from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
+from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.epochs import create_epoch
-from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.network.listening import create_server_socket
@@ -84,7 +87,7 @@ class ThreadedCoordinator:
         return self._run(DifferenceStore(self._context).read_lattice(version))
 
     def read_versions(self):
-        return self._run(read_versions(self._context.metadata, 1, self.view.head.version))
+        return self._run(self._context.model.read_versions(1, self.view.head.version))
 
     def read_record(self, device_number):
         return self._run(self._harness.read_record(self._harness.devices[device_number]))
@@ -92,15 +95,15 @@ class ThreadedCoordinator:
     def copy_metadata(self):
         """Return every value but the clock's. No blob is ever deleted here."""
         entries = self._run(self._context.metadata.read_range("", "~"))
-        return {entry.key: entry.value for entry in entries if entry.key != records.CLOCK_KEY}
+        return {entry.key: entry.value for entry in entries if entry.key != CLOCK_KEY}
 
     def restore_metadata(self, values, is_new_epoch=True):
         """Restore `values` under the running gateway: from a backup, or as copied files."""
         deleted_ranges = [get_key_range(key) for key in self.copy_metadata().keys() - values]
         if is_new_epoch:
-            head = records.decode_value(records.Head, values[records.HEAD_KEY])
+            head = records.decode_value(Head, values[HEAD_KEY])
             epoch = create_epoch(compute_model_digest(self.manifest), head.version)
-            values = values | {records.EPOCH_KEY: records.encode_value(epoch)}
+            values = values | {EPOCH_KEY: records.encode_value(epoch)}
         self._run(self._context.metadata.transact({}, values, deleted_ranges))
         self._harness.publisher = Publisher(self._context)
 
@@ -108,7 +111,7 @@ class ThreadedCoordinator:
         """Change the budget, and keep the sizes that were planned for the old one."""
         control = self.view.control
         control = replace(control, plan=replace(control.plan, daily_bytes=daily_bytes))
-        puts = {records.CONTROL_KEY: records.encode_value(control)}
+        puts = encode_control(control)
         self._run(self._context.metadata.transact({}, puts))
 
     def _run(self, coroutine):

@@ -29,9 +29,11 @@ def wrap_function(module_name, path):
 
 
 def omit_record_comparison():
-    @wrap_function("coordinator.state.commits", "_get_comparisons")
-    def compare_nothing(original, writes):
-        return {}
+    @wrap_function("coordinator.devices.store", "DeviceStore.set_records")
+    def compare_nothing(original, self, transaction, devices):
+        comparisons = dict(transaction.comparisons)
+        original(self, transaction, devices)
+        transaction.comparisons = comparisons
 
 
 def acknowledge_before_write_quorum():
@@ -55,7 +57,7 @@ def vote_with_old_disk():
 
 
 def discard_updates_on_abort():
-    from sparsefed.coordinator.state.records import get_segment_prefix
+    from sparsefed.coordinator.models.keys import get_segment_prefix
     from sparsefed.storage.metadata import get_prefix_end
 
     @wrap_function("coordinator.leader.rounds", "write_head")

@@ -2,7 +2,7 @@
 
 from sparsefed.coordinator.downloads import differences
 from sparsefed.coordinator.leader import retention
-from sparsefed.coordinator.state import version_archive
+from sparsefed.coordinator.models import version_archive
 
 
 def shorten_retention():

@@ -13,8 +13,9 @@ import structlog
 
 from sparsefed.cluster.node.life_cycle import Event
 from sparsefed.cluster.node.runtime import Node
+from sparsefed.coordinator.models.records import StoredModel
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import EPOCH_KEY, MODEL_KEY, StoredModel, decode_value
+from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.view import ModelChangedError, read_view
 from sparsefed.files import write_atomically
 from sparsefed.model.manifest import Manifest
@@ -42,8 +43,8 @@ async def reload_if_replaced(node: Node, context: CoordinatorContext) -> None:
     try:
         await read_view(context)
     except ModelChangedError:
-        (entry,) = await context.metadata.read([MODEL_KEY])
-        write_atomically(node.cache_directory / _FILE_NAME, [entry.value] if entry else [])
+        model = await context.model.read_stored_model()
+        write_atomically(node.cache_directory / _FILE_NAME, [encode_value(model)] if model else [])
         _logger.info("model_reload_requested")
         node.life_cycle.apply_event(Event.MODEL_REPLACED)
         await asyncio.Future()
@@ -51,4 +52,4 @@ async def reload_if_replaced(node: Node, context: CoordinatorContext) -> None:
 
 async def watch_model(node: Node, context: CoordinatorContext) -> None:
     reload_model = partial(reload_if_replaced, node, context)
-    await repeat_on_change(context.metadata, [EPOCH_KEY], reload_model, _POLL_SECONDS)
+    await repeat_on_change(context.metadata, [context.model.epoch.key], reload_model, _POLL_SECONDS)

@@ -8,7 +8,7 @@ import structlog
 from sparsefed.cluster.node.life_cycle import Event
 from sparsefed.cluster.node.membership import describe_refused_edit
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.migration.metadata import INCARNATION_VALUE
+from sparsefed.coordinator.migration.formats import INCARNATION_VALUE
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import MetadataStore

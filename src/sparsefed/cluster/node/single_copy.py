@@ -6,7 +6,9 @@ import tempfile
 from pathlib import Path
 
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.coordinator.state.records import HEAD_KEY, Head, decode_value
+from sparsefed.coordinator.models.keys import HEAD_KEY
+from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.state.records import decode_value
 from sparsefed.errors import InputError
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import get_blob_version

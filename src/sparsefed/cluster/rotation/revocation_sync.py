@@ -6,8 +6,9 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
+from sparsefed.coordinator.devices.store import DeviceStore
 from sparsefed.errors import InputError
-from sparsefed.operations.registry import DEVICE_PAGE_SIZE, read_device_page
+from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.operations.revocations import (
     LAST_PAGE_KEY,
     compute_page_name,
@@ -57,8 +58,8 @@ async def maintain_revocation_files(config: ClusterConfig, metadata: MetadataSto
 
 
 async def _record_revoked_devices(metadata: MetadataStore) -> None:
-    first_number = 0
-    while devices := await read_device_page(metadata, first_number):
+    store, first_number = DeviceStore(metadata), 0
+    while devices := await store.read_range(range(first_number, first_number + DEVICE_PAGE_SIZE)):
         if records := {
             item.number: item.record for item in devices if item.record.enrollment.revoked
         }:

@@ -10,8 +10,9 @@ from sparsefed.cluster.node.life_cycle import INITIALIZED_PHASES, Event
 from sparsefed.cluster.node.runtime import Node
 from sparsefed.cluster.node.single_copy import report_corruption
 from sparsefed.cluster.node.stores import ReplicatedStores
-from sparsefed.coordinator.leader.retention import list_live_blobs
-from sparsefed.coordinator.state.records import CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY
+from sparsefed.coordinator.models.live_blobs import list_live_blobs
+from sparsefed.coordinator.models.store import ModelStore
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.storage.blob_directory import BlobDirectory
 from sparsefed.storage.blobs import BlobPointer, BlobUnavailableError, CorruptBlobError
 from sparsefed.storage.metadata import MetadataStore, MetadataUnavailableError
@@ -38,7 +39,7 @@ async def maintain_local_blobs(node: Node, metadata: MetadataStore) -> None:
     scrub_time = time.monotonic()
     while True:
         try:
-            watermarks, pointers = await list_live_blobs(metadata)
+            watermarks, pointers = await list_live_blobs(ModelStore(metadata))
             # Only this task deletes blobs, so none of `pointers` is gone for a good reason.
             await asyncio.to_thread(_check_blobs_exist, directory, pointers)
             if time.monotonic() >= scrub_time:
@@ -76,7 +77,9 @@ async def maintain_blobs(node: Node, stores: ReplicatedStores, registered: async
     # is listed below, or can never commit.
     await registered.wait()
     await node.life_cycle.wait_for_phase(*INITIALIZED_PHASES)
-    async with watch_keys(stores.metadata, [CHECKPOINT_KEY, EPOCH_KEY, MEMBERSHIP_KEY]) as watch:
+    model = ModelStore(stores.metadata)
+    keys = [model.checkpoint.key, model.epoch.key, MEMBERSHIP_KEY]
+    async with watch_keys(stores.metadata, keys) as watch:
         await _repeat_repair(node, stores, watch)
 
 
@@ -91,7 +94,7 @@ async def _repeat_repair(node: Node, stores: ReplicatedStores, watch: Watch) -> 
             missing_count = await repair_blobs(
                 stores.blobs,
                 directory,
-                partial(list_live_blobs, stores.metadata),
+                partial(list_live_blobs, ModelStore(stores.metadata)),
                 verify_existing=is_scrub,
             )
         except MetadataUnavailableError:

@@ -46,8 +46,6 @@ from sparsefed.coordinator.leader.loop import Leader
 from sparsefed.coordinator.migration.metadata import MigrationPendingError, migrate_metadata
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
-from sparsefed.coordinator.state.epochs import register_model
-from sparsefed.coordinator.state.records import HEAD_KEY
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
 from sparsefed.errors import InputError
 from sparsefed.model.digest import compute_model_digest
@@ -147,9 +145,9 @@ async def _initialize_cluster(
             await check_secret(node, credentials)
             await credentials.encrypt_plain_values()
             await store_saved_revocations(config, context.metadata)
-            if not any(await context.metadata.read([HEAD_KEY])):
+            if not await context.model.read_head():
                 check_lattice(context.manifest, config.settings)
-            await register_model(context.metadata, compute_digest())
+            await context.model.register_model(compute_digest())
             await initialize_cluster(context, config.settings, config.simulated_start_time)
             with suppress(RestoreInProgressError):
                 await reload_if_replaced(node, context)

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.state.cluster_time import get_day_end, get_day_start
-from sparsefed.coordinator.state.records import Clock
 from sparsefed.units import SECONDS_PER_DAY
 
 TOLERANCE_SECONDS = 2.0

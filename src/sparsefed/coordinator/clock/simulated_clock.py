@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.clock.budget_day import advance_budget_day
 from sparsefed.coordinator.clock.driver import RoundTime
+from sparsefed.coordinator.fleet.records import Clock, Window
 from sparsefed.coordinator.state.cluster_time import get_day_end
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Clock, Window
 from sparsefed.coordinator.state.view import ClusterView, write_clock
 from sparsefed.storage.watches import Watch
 

@@ -17,6 +17,7 @@ from sparsefed.coordinator.clock.budget_day import (
 )
 from sparsefed.coordinator.clock.driver import RoundTime
 from sparsefed.coordinator.fleet.activity import get_backoff_end
+from sparsefed.coordinator.fleet.records import Boot, Clock
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,
     find_cluster_time,
@@ -24,7 +25,6 @@ from sparsefed.coordinator.state.cluster_time import (
     get_earliest_time,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Boot, Clock
 from sparsefed.coordinator.state.view import ClusterView, read_view, write_clock
 from sparsefed.storage.watches import Watch
 

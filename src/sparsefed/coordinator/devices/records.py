@@ -213,6 +213,12 @@ class StoredRecord(Record, frozen=True):
     """By model ID. A model is absent until the device has progress with it."""
 
 
+class DeviceCounts(Record, frozen=True):
+    """Each enrollment compares and writes it, so no number, rank, ID or key is issued twice."""
+
+    by_tier: dict[int, int]
+
+
 class LookupPage(Record, frozen=True):
     """The devices of one enrollment, or of one batch of a migration or restore. It is immutable."""
 

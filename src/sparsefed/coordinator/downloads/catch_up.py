@@ -12,8 +12,8 @@ from sparsefed.coordinator.downloads.differences import (
     is_difference_available,
 )
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED, RejectedVersions
-from sparsefed.coordinator.state.records import Head
-from sparsefed.coordinator.state.versions import is_version_retained
+from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.versions import is_version_retained
 from sparsefed.protocol.messages import Part, ShellProgress
 
 ANCHOR_INTERVAL = 32

@@ -11,14 +11,13 @@ from numpy.typing import NDArray
 from sparsefed.compression.codec import add_payload, decode_blocks, encode_dense, encode_sparse
 from sparsefed.coordinator.downloads.file_cache import FileCache
 from sparsefed.coordinator.downloads.task_cache import TaskCache
-from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Head, VersionRecord
-from sparsefed.coordinator.state.version_archive import read_version_history
-from sparsefed.coordinator.state.versions import (
+from sparsefed.coordinator.models.records import Head, VersionRecord
+from sparsefed.coordinator.models.version_archive import read_version_history
+from sparsefed.coordinator.models.versions import (
     is_version_retained,
     read_payloads,
-    read_snapshots,
 )
+from sparsefed.coordinator.state.context import CoordinatorContext
 
 SNAPSHOT_INTERVAL = 64
 
@@ -121,7 +120,7 @@ class DifferenceStore:
 
     async def _read_shell(self, shell: int, version: int) -> Lattice:
         lattice, start_version = self._create_shell(shell), self._zero_version
-        snapshots = await read_snapshots(self._context.metadata)
+        snapshots = await self._context.model.read_snapshots()
         if earlier := [snapshot for snapshot in snapshots if snapshot.version <= version]:
             start_version = earlier[-1].version
             payloads = await read_payloads(self._context.blobs, earlier[-1].lattice)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from sparsefed.coordinator.state.records import VersionRecord
+from sparsefed.coordinator.models.records import VersionRecord
 
 
 @dataclass(frozen=True)

@@ -1,1 +1,1 @@
-"""The one scan of all device records, which the leader and the operator API share."""
+"""The store of what all models share, and the totals of the fleet's devices."""

@@ -3,12 +3,10 @@
 import asyncio
 import time
 
-from sparsefed.coordinator.devices.records import decode_record
 from sparsefed.coordinator.fleet.summary import FleetScan
+from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Head, get_device_key
-from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import ClusterView
 
 # A page occupies the event loop, which the leader shares, for about 15 ms.
@@ -53,10 +51,10 @@ class FleetScanner:
                 self._reset_version, view.head.version - view.head.model_age
             )
             for start in range(0, sum(view.control.device_counts.values()), _PAGE_SIZE):
-                # A limit would not do: etcd visits every key up to the range's end to count them.
-                keys = get_device_key(start), get_device_key(start + _PAGE_SIZE)
-                for entry in await self._context.metadata.read_range(*keys):
-                    scan.add_device(decode_record(entry.value))
+                for record in await self._context.devices.scan_range(
+                    range(start, start + _PAGE_SIZE)
+                ):
+                    scan.add_device(record)
             self.latest, self.start_time, self.end_time = scan, start_time, time.monotonic()
             return scan
 
@@ -68,7 +66,7 @@ class FleetScanner:
     async def _find_rollback_version(self, head: Head) -> int:
         """Return the version of the newest rollback, or 0."""
         first_version = max(self._searched_version + 1, head.oldest_version)
-        for record in await read_versions(self._context.metadata, first_version, head.version):
+        for record in await self._context.model.read_versions(first_version, head.version):
             if record.rollback_target is not None:
                 self._rollback_version = record.version
                 if record.rollback_target == 0:

@@ -26,7 +26,7 @@ from sparsefed.coordinator.fleet.activity import (
     get_held_version,
 )
 from sparsefed.coordinator.fleet.index import OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE, DeviceIndex
-from sparsefed.coordinator.state.records import ErrorReports
+from sparsefed.coordinator.models.records import ErrorReports
 from sparsefed.coordinator.state.surges import (
     AlarmSums,
     SurgeTotals,

@@ -7,7 +7,9 @@ from typing import NamedTuple
 import structlog
 
 from sparsefed.coordinator.clock.request_time import DEFAULT_REQUEST_CLOCK, RequestClock
-from sparsefed.coordinator.devices.records import DeviceRecord, decode_record
+from sparsefed.coordinator.devices.commits import RecordWrite, UpdateWrite, Write, commit_writes
+from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.downloads.differences import DifferenceKey, DifferenceStore
 from sparsefed.coordinator.gateway import ledger
 from sparsefed.coordinator.gateway.batching import Batcher
@@ -22,25 +24,15 @@ from sparsefed.coordinator.gateway.pacing import Pacer
 from sparsefed.coordinator.gateway.publication_wait import PublicationWait
 from sparsefed.coordinator.gateway.quarantine import log_transition
 from sparsefed.coordinator.gateway.verdicts import decide_upload
-from sparsefed.coordinator.state.cluster_secrets import decode_secrets
-from sparsefed.coordinator.state.commits import RecordWrite, UpdateWrite, Write, commit_writes
+from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.epochs import decode_epoch
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    EPOCH_KEY,
-    HEAD_KEY,
-    SECRETS_KEY,
-    ClusterSecrets,
-    get_device_key,
-    get_version_key,
-)
+from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import AuthenticationError
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
-from sparsefed.storage.metadata import Entry, FailoverError
+from sparsefed.storage.metadata import FailoverError
 
 _READ_BATCH_SIZE = 128
 _WRITE_BATCH_SIZE = 256
@@ -102,6 +94,7 @@ class Admission:
         """Return the reply and the bytes of its parts, which the ledger has been charged for."""
         if not check_in.shells:
             raise DecodeError("the check-in names no shell")
+        self._check_model(check_in)
         return await self.pacer.track_call(self._admit_check_in(sender, check_in, clock))
 
     async def handle_upload(
@@ -114,6 +107,7 @@ class Admission:
         """Return the verdict. An acknowledged payload is durable on a write quorum."""
         if len(payload) != header.size or compute_digest(payload) != header.digest:
             raise DecodeError("the payload does not have the declared size and digest")
+        self._check_model(header)
         return await self.pacer.track_call(self._admit_upload(sender, header, payload, clock))
 
     async def is_upload_size_allowed(self, size: int) -> bool:
@@ -121,6 +115,10 @@ class Admission:
         if size > self._upload_limit:
             self._update_upload_limit(await read_view(self._context))
         return size <= self._upload_limit
+
+    def _check_model(self, message: CheckIn | UpdateHeader) -> None:
+        if message.model_id != self._context.model_id:
+            raise DecodeError(f"the cluster has no model with the ID {message.model_id}")
 
     async def _admit_check_in(
         self, sender: Sender, check_in: CheckIn, clock: RequestClock
@@ -168,7 +166,7 @@ class Admission:
             decision = decide_upload(read.context, read.record, header, payload, read.cache.screen)
             if decision.stages_update and decision.record is not None:
                 write = _create_write(device_number, read, decision.record)
-                head_revision = read.context.view.revisions[HEAD_KEY]
+                head_revision = read.context.view.revisions.head
                 slot = _get_scheduled_slot(read)
                 update = UpdateWrite(write, head_revision, header, payload, slot)
                 is_committed = await self._commit_write(update)
@@ -226,8 +224,8 @@ class Admission:
     async def _read(self, sender: Sender, clock: RequestClock, is_retry: bool) -> _Read:
         # A simulation runs its devices on a few threads, each of which waits for this response.
         is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
-        view, cache, entry = await self._reads.submit(sender.device_number, is_urgent)
-        record, revision = _decode_enrolled_record(view, sender, entry)
+        view, cache, device = await self._reads.submit(sender.device_number, is_urgent)
+        record, revision = _check_enrollment(view, sender, device)
         if has_new_secret := record.enrollment.secret_generation < sender.secret_generation:
             # The secret is from `enroll`. Its first use retires the device's earlier ones.
             record = record.replace_enrollment(
@@ -246,39 +244,38 @@ class Admission:
 
     async def _read_records(
         self, numbers: list[int]
-    ) -> list[tuple[ClusterView, EpochCache, Entry | None]]:
-        cache = self._epoch_cache
+    ) -> list[tuple[ClusterView, EpochCache, StoredDevice | None]]:
+        cache, model = self._epoch_cache, self._context.model
         # Batches overlap, so `cache.newest` can advance during the read.
         expected = cache.newest if cache else VersionEntry()
-        version_keys = get_version_key(expected.version), get_version_key(expected.version + 1)
-        keys = [SECRETS_KEY, EPOCH_KEY, *version_keys, *map(get_device_key, numbers)]
+        version, next_version = map(model.query_version, (expected.version, expected.version + 1))
+        devices = list(map(self._context.devices.query_device, numbers))
         start_time = time.monotonic()
-        view, all_entries = await read_view_with(self._context, keys)
-        secrets_entry, epoch_entry, version_entry, next_version_entry, *entries = all_entries
+        view, results = await read_view_with(
+            self._context, [SECRETS_QUERY, model.epoch, version, next_version, *devices]
+        )
         if self._secrets is not None:
-            self._secrets.record_read(decode_secrets(secrets_entry), start_time)
-        epoch = decode_epoch(epoch_entry)
+            self._secrets.record_read(results.get_result(SECRETS_QUERY), start_time)
+        epoch, version_entry = results.get_result(model.epoch), results.get_result(version)
         if cache is None or epoch != cache.epoch or version_entry != expected.entry:
             cache = self._epoch_cache = EpochCache(self._context, epoch)
-        await cache.record_head(view.head, next_version_entry)
+        await cache.record_head(view.head, results.get_result(next_version))
         self._update_upload_limit(view)
         self.pacer.limit_delay(view.control.plan.round_seconds)
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
-        return [(view, cache, entry) for entry in entries]
+        return [(view, cache, results.get_result(query)) for query in devices]
 
     def _update_upload_limit(self, view: ClusterView) -> None:
         self._upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)
 
 
-def _decode_enrolled_record(
-    view: ClusterView, sender: Sender, entry: Entry | None
+def _check_enrollment(
+    view: ClusterView, sender: Sender, device: StoredDevice | None
 ) -> tuple[DeviceRecord, int]:
     """Return the record of `sender` and its revision."""
-    if entry is not None:
-        record = decode_record(entry.value)
-        if record.enrollment.enrollment_id == sender.enrollment_id:
-            return record, entry.revision
+    if device is not None and device.record.enrollment.enrollment_id == sender.enrollment_id:
+        return device.record, device.revision
     # The signature proves that this cluster issued the secret, so it has lost the record.
     cause = f"the metadata has lost the enrollment of device {sender.device_number}"
     if not any(view.control.device_counts.values()):
@@ -288,10 +285,8 @@ def _decode_enrolled_record(
 
 
 def _create_write(device_number: int, read: _Read, record: DeviceRecord) -> RecordWrite:
-    view = read.context.view
-    return RecordWrite(
-        device_number, read.revision, record, view.control, view.revisions[CONTROL_KEY]
-    )
+    device = StoredDevice(device_number, record, read.revision)
+    return RecordWrite(device, read.context.view.revisions.settings)
 
 
 async def _read_parts(differences: DifferenceStore, reply: Reply) -> list[memoryview]:

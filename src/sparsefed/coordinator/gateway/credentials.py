@@ -12,23 +12,17 @@ from typing import NamedTuple, NoReturn
 
 import structlog
 
-from sparsefed.coordinator.devices.records import DeviceRecord, decode_record, encode_record
+from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.state.cluster_secrets import (
     MAXIMUM_CACHE_SECONDS,
-    decode_secrets,
+    SECRETS_QUERY,
     read_secrets,
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.device_lookup import StoredDevice
-from sparsefed.coordinator.state.epochs import decode_epoch
-from sparsefed.coordinator.state.records import (
-    EPOCH_KEY,
-    RESTORE_KEY,
-    SECRETS_KEY,
-    ClusterSecrets,
-    get_device_key,
-)
+from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.coordinator.state.transactions import run_queries
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
@@ -125,14 +119,16 @@ class DeviceCredentials:
         """Return a secret that invalidates all earlier ones of the unit, and its factory key."""
         factory_key, holders = await self._verify_factory_key(request, channel_binding)
         holder = min(holders, key=lambda device: device.record.enrollment.revoked)
-        epoch_entry, restore_entry = await self._context.metadata.read([EPOCH_KEY, RESTORE_KEY])
+        epoch_query, restore_query = self._context.model.epoch, self._context.fleet.restore
+        results = await run_queries(self._context.metadata, [epoch_query, restore_query])
+        epoch, restore = results.get_result(epoch_query), results.get_result(restore_query)
         device_id = holder.record.enrollment.device_id
         unit_ids = [
             device.record.enrollment.unit_id
-            for device in await self._context.device_lookup.find_id_holders(device_id)
+            for device in await self._context.devices.find_id_holders(device_id)
         ]
         # Only a restore loses a record. A rebuilt cluster is another one.
-        claim = request.claim if isinstance(request, FactoryProof) and restore_entry else None
+        claim = request.claim if isinstance(request, FactoryProof) and restore else None
         while True:
             read = await self._read_device(holder.number)
             if read.record.enrollment.nonce_digest == compute_digest(request.nonce):
@@ -148,8 +144,8 @@ class DeviceCredentials:
         is_used = _is_used(read.record)
         return dataclasses.replace(
             credential,
-            is_first_contact=decode_epoch(epoch_entry).epoch_id == 0 and not is_used,
-            is_renumbered=len(unit_ids) == 1 and (restore_entry is not None or is_used),
+            is_first_contact=epoch.epoch_id == 0 and not is_used,
+            is_renumbered=len(unit_ids) == 1 and (restore is not None or is_used),
         ), factory_key
 
     async def _verify_factory_key(
@@ -161,7 +157,7 @@ class DeviceCredentials:
         else:
             selector = request.key_selector
         view = await read_view(self._context)
-        if not (holders := await self._context.device_lookup.find_selector_holders({selector})):
+        if not (holders := await self._context.devices.find_selector_holders({selector})):
             _refuse_unknown_device(view, Rejection.UNKNOWN_FACTORY_KEY)
         if isinstance(request, FactoryEnrollment):
             return request.factory_key, holders
@@ -179,15 +175,13 @@ class DeviceCredentials:
         return read
 
     async def _read_device(self, number: int) -> _Read:
-        keys = [SECRETS_KEY, get_device_key(number)]
-        view, (secrets_entry, entry) = await read_view_with(self._context, keys)
-        if entry is None:
+        query = self._context.devices.query_device(number)
+        view, results = await read_view_with(self._context, [SECRETS_QUERY, query])
+        if (device := results.get_result(query)) is None:
             _refuse_unknown_device(view, Rejection.INVALID_SECRET)
-        record = decode_record(entry.value)
-        if record.enrollment.revoked:
+        if device.record.enrollment.revoked:
             raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)
-        secrets = decode_secrets(secrets_entry)
-        return _Read(number, record, entry.revision, secrets, view)
+        return _Read(*device, results.get_result(SECRETS_QUERY), view)
 
     async def _issue_secret(
         self, read: _Read, record: DeviceRecord, nonce: bytes
@@ -196,9 +190,8 @@ class DeviceCredentials:
         record = record.replace_enrollment(
             secret_generation=read.secrets.generation, nonce_digest=compute_digest(nonce)
         )
-        key = get_device_key(read.number)
-        if await self._context.metadata.transact(
-            {key: read.revision}, {key: encode_record(record)}
+        if await self._context.devices.write_records(
+            [StoredDevice(read.number, record, read.revision)]
         ):
             return _create_credential(read, record)
         return None

@@ -64,5 +64,6 @@ class RequestContext:
             transfer_number=record.progress.transfer.number,
             next_check_in=self.view.convert_to_utc(self.get_next_check_in(record)),
             round_seconds=plan.round_seconds,
+            model_id=record.model_id,
             **fields,
         )

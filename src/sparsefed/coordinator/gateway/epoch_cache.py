@@ -8,15 +8,10 @@ import structlog
 from sparsefed.aggregation.screening import UpdateScreen
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.downloads.rollbacks import NONE_REJECTED
+from sparsefed.coordinator.models.records import Epoch, Head, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
-    Epoch,
-    Head,
-    VersionRecord,
-    decode_value,
-    get_version_key,
-)
-from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.records import decode_value
+from sparsefed.coordinator.state.transactions import run_query
 from sparsefed.protocol.messages import CheckIn, Identity, UpdateHeader, compute_fingerprint
 from sparsefed.storage.metadata import Entry
 
@@ -39,7 +34,7 @@ class EpochCache:
         self.screen = UpdateScreen(context.manifest.shell_bounds[1])
         self._shell_count = context.manifest.shell_count
         self._highest_lost_version = 0
-        self._metadata = context.metadata
+        self._model = context.model
         self.newest = VersionEntry()
         self.rejected = NONE_REJECTED
         """By the rollbacks up to `newest`."""
@@ -52,9 +47,10 @@ class EpochCache:
         if head.version <= self.newest.version:
             return
         first_version = max(self.newest.version, head.oldest_version) + 1
-        records = await read_versions(self._metadata, first_version, head.version - 1)
-        if entry is None or entry.key != get_version_key(head.version):
-            (entry,) = await self._metadata.read([get_version_key(head.version)])
+        records = await self._model.read_versions(first_version, head.version - 1)
+        query = self._model.query_version(head.version)
+        if entry is None or entry.key != query.key:
+            entry = await run_query(self._model.metadata, query)
         if head.version <= self.newest.version:  # A concurrent call has advanced it.
             return
         if entry is not None:

@@ -5,7 +5,6 @@ import contextlib
 import time
 
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import HEAD_KEY
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.storage.metadata import MetadataUnavailableError
 from sparsefed.storage.watches import watch_keys
@@ -20,14 +19,14 @@ _POLL_SECONDS = 0.5
 
 class PublicationWait:
     def __init__(self, context: CoordinatorContext) -> None:
-        self._metadata = context.metadata
+        self._metadata, self._head_key = context.metadata, context.model.head.key
         self._task: asyncio.Task[None] | None = None
         self._waiting_count = self._sealed_revision = 0
         self._deadline = 0.0
 
     async def wait_for_new_head(self, view: ClusterView) -> bool:
         """Return True once the sealed `view.head` may have changed, or False after the timeout."""
-        head, sealed_revision = view.head, view.revisions[HEAD_KEY]
+        head, sealed_revision = view.head, view.revisions.head
         if sealed_revision != self._sealed_revision:
             self._sealed_revision = sealed_revision
             seconds = _TIMEOUT_SECONDS
@@ -51,9 +50,9 @@ class PublicationWait:
 
     async def _watch_head(self, sealed_revision: int) -> None:
         with contextlib.suppress(MetadataUnavailableError):
-            async with watch_keys(self._metadata, [HEAD_KEY]) as watch:
+            async with watch_keys(self._metadata, [self._head_key]) as watch:
                 while True:
-                    [entry] = await self._metadata.read([HEAD_KEY])
+                    [entry] = await self._metadata.read([self._head_key])
                     if entry is None or entry.revision != sealed_revision:
                         return
                     await watch.wait_for_change(_POLL_SECONDS)

@@ -12,9 +12,9 @@ import msgspec
 import structlog
 
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.models.segments import Segments, count_bytes
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest
-from sparsefed.coordinator.state.segments import Segments, count_bytes
 from sparsefed.storage.blobs import BlobData, BlobUnavailableError
 from sparsefed.storage.hedging import discard_outcome
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import CONTROL_KEY, encode_value
+from sparsefed.coordinator.state.control import write_observations
 from sparsefed.coordinator.state.view import ClusterView
 
 # Of the logarithm of a rate. Each write makes concurrent transactions on the record repeat.
@@ -39,6 +39,5 @@ async def update_fleet_values(
     )
     if control == view.control:
         return False
-    puts = {CONTROL_KEY: encode_value(control)}
-    await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts)
+    await write_observations(context, view, control)
     return True

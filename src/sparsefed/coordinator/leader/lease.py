@@ -6,9 +6,10 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from sparsefed.coordinator.fleet.records import Lease
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import LEASE_KEY, Lease, decode_value, encode_value
-from sparsefed.storage.metadata import Entry, MetadataUnavailableError, get_key_range
+from sparsefed.coordinator.state.records import decode_value
+from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 from sparsefed.storage.watches import Watch, watch_keys
 
 _RENEWAL_SECONDS = 1.0
@@ -32,7 +33,7 @@ class LeaderLease:
     def __init__(self, context: CoordinatorContext) -> None:
         self.renewal_count = 0
         self._context = context
-        self._metadata = context.metadata
+        self._metadata, self._key = context.metadata, context.fleet.lease.key
         self._revision = 0
         self._observed_time = time.monotonic()
         self._is_resigning = False
@@ -41,7 +42,7 @@ class LeaderLease:
     async def acquire(self) -> None:
         """Return once this node holds the lease."""
         self._is_resigning = False
-        async with watch_keys(self._metadata, [LEASE_KEY]) as watch:
+        async with watch_keys(self._metadata, [self._key]) as watch:
             while True:
                 try:
                     entry = await self._read_entry()
@@ -74,8 +75,7 @@ class LeaderLease:
             is_release_due = self._context.is_node_slow() and time.monotonic() >= release_time
             with suppress(MetadataUnavailableError):
                 if is_release_due or self._is_resigning:
-                    comparisons = {LEASE_KEY: self._revision}
-                    await self._metadata.transact(comparisons, {}, [get_key_range(LEASE_KEY)])
+                    await self._context.fleet.delete_lease(self._revision)
                 elif await self._write_lease():
                     self.renewal_count += 1
                     continue
@@ -102,13 +102,13 @@ class LeaderLease:
             self._observe_revision(watch.revision)
 
     async def _read_entry(self) -> Entry | None:
-        [entry] = await self._metadata.read([LEASE_KEY])
+        [entry] = await self._metadata.read([self._key])
         self._observe_revision(entry.revision if entry else 0)
         return entry
 
     async def _write_lease(self) -> bool:
-        puts = {LEASE_KEY: encode_value(Lease(self._context.node_name))}
-        if revision := await self._metadata.transact({LEASE_KEY: self._revision}, puts):
+        lease = Lease(self._context.node_name)
+        if revision := await self._context.fleet.write_lease(lease, self._revision):
             self._observe_revision(revision)
         return revision is not None
 

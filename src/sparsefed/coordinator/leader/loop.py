@@ -17,9 +17,8 @@ from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import advance_round
+from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import CLOCK_KEY, CONTROL_KEY, HEAD_KEY, SEGMENT_PREFIX
-from sparsefed.coordinator.state.segments import count_updates
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
@@ -65,9 +64,10 @@ class Leader:
 
     async def _run_rounds(self) -> None:
         publisher = Publisher(self._context)
-        keys = HEAD_KEY, CONTROL_KEY, CLOCK_KEY
+        fleet, model = self._context.fleet, self._context.model
+        keys = model.head.key, model.plan.key, fleet.settings.key, fleet.clock.key
         async with (
-            watch_keys(self._context.metadata, keys, [SEGMENT_PREFIX]) as watch,
+            watch_keys(self._context.metadata, keys, [model.segment_prefix]) as watch,
             asyncio.TaskGroup() as group,
         ):
             tasks = [

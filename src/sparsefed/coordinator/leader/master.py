@@ -16,17 +16,11 @@ from sparsefed.coordinator.downloads.differences import Lattice
 from sparsefed.coordinator.leader.checkpoint_format import CheckpointBuffer, restore_state
 from sparsefed.coordinator.leader.distributed_merge import DistributedMerge
 from sparsefed.coordinator.leader.merge import Merge
+from sparsefed.coordinator.models.records import Head, VersionRecord
+from sparsefed.coordinator.models.segments import count_bytes
+from sparsefed.coordinator.models.versions import read_payloads
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
-    CHECKPOINT_KEY,
-    HEAD_KEY,
-    Checkpoint,
-    Head,
-    VersionRecord,
-    decode_value,
-)
-from sparsefed.coordinator.state.segments import count_bytes, read_segments
-from sparsefed.coordinator.state.versions import read_payloads, read_versions
+from sparsefed.coordinator.state.transactions import run_queries
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_shell_checksum
 
@@ -119,16 +113,15 @@ async def load_master(
     context: CoordinatorContext, version: int, distributed_merge: DistributedMerge
 ) -> MasterModel:
     """Return the model at `version`, or at the checkpoint's version if that is later."""
-    head_entry, entry = await context.metadata.read([HEAD_KEY, CHECKPOINT_KEY])
-    head = decode_value(Head, head_entry.value) if head_entry else Head()
+    results = await run_queries(context.metadata, [context.model.head, context.model.checkpoint])
+    head = results.get_result(context.model.head) or Head()
     model = await asyncio.to_thread(MasterModel, context.manifest, head.version - head.model_age)
-    if entry is not None:
-        checkpoint = decode_value(Checkpoint, entry.value)
+    if checkpoint := results.get_result(context.model.checkpoint):
         data = await context.blobs.read(checkpoint.blob)
         await asyncio.to_thread(model.restore_checkpoint, checkpoint.version, data)
         del data  # The replay needs as much memory for its sum.
-    for record in await read_versions(context.metadata, model.version + 1, version):
-        segments = await read_segments(context.metadata, model.version)
+    for record in await context.model.read_versions(model.version + 1, version):
+        segments = await context.model.read_segments(model.version)
         merge = await distributed_merge.compute_sum(segments)
         moves = await read_payloads(context.blobs, record.moves)
         await asyncio.to_thread(model.replay, record, merge, moves)

@@ -8,9 +8,9 @@ import xxhash
 from numpy.typing import NDArray
 
 from sparsefed.compression.codec import BLOCK_SIZE, add_payload, encode_dense
+from sparsefed.coordinator.models.records import Segment
+from sparsefed.coordinator.models.segments import Segments, count_bytes, count_updates
 from sparsefed.coordinator.state.partial_sums import PartialSum, Sums, compute_magnitude
-from sparsefed.coordinator.state.records import Segment
-from sparsefed.coordinator.state.segments import Segments, count_bytes, count_updates
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobData, BlobStore, BlobUnavailableError

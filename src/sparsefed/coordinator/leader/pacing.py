@@ -1,4 +1,4 @@
-"""Changes the pace as the model ages, and the recipe once every node has been upgraded."""
+"""Changes the pace as the model ages, and replaces a plan that a migration has outdated."""
 
 import dataclasses
 
@@ -7,17 +7,12 @@ from msgspec.structs import replace
 
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
-from sparsefed.budget.recipe import upgrade_recipe
 from sparsefed.coordinator.fleet.activity import WITHOUT_DATA
 from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import get_day_start
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import refresh_plan
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    encode_value,
-)
+from sparsefed.coordinator.state.control import refresh_plan, write_observations
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -35,17 +30,12 @@ async def update_pace(
     """Return True if the control record in `view` is out of date, and must be read again."""
     progress = await _measure_progress(fleet, view, now)
     control = view.control
-    if not control.release:
-        recipe = control.settings.recipe and upgrade_recipe(control.settings.recipe)
-        settings = replace(control.settings, recipe=recipe)
-        control = replace(control, settings=settings, release=300)
-    elif progress is not None:
+    if progress is not None:
         control = replace(control, progress=progress)
-    else:
+    elif not control.is_plan_outdated:
         return False
     control = refresh_plan(context.manifest, dataclasses.replace(view, control=control, time=now))
-    puts = {CONTROL_KEY: encode_value(control)}
-    is_written = await context.metadata.transact(view.get_comparisons(CONTROL_KEY), puts)
+    is_written = await write_observations(context, view, control)
     if is_written and control.plan.pace != view.control.plan.pace:
         plan = control.plan
         _logger.info(

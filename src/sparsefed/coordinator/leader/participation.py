@@ -18,11 +18,11 @@ from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
+from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import refresh_plan
-from sparsefed.coordinator.state.records import CONTROL_KEY, Control, Head, encode_value
-from sparsefed.coordinator.state.segments import count_updates
-from sparsefed.coordinator.state.versions import read_versions
+from sparsefed.coordinator.state.control import refresh_plan, write_observations
+from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.view import ClusterView
 
 # A scan takes about 20 microseconds per device, so scans take at most about 2% of the time.
@@ -206,7 +206,7 @@ class ParticipationMonitor:
         """If so, silent devices have probably had no slot yet, or only one during an outage."""
         plan, version = view.control.plan, view.head.version
         first_version = max(version - _RECENT_VERSION_COUNT, view.head.oldest_version, 1)
-        records = await read_versions(self._context.metadata, first_version, version)
+        records = await self._context.model.read_versions(first_version, version)
         if first_version == 1:
             records = records[:1] + records  # Version 0 has no record.
         # A version collects the updates of all the rounds since its predecessor.
@@ -219,10 +219,8 @@ class ParticipationMonitor:
     async def _write_plan(self, view: ClusterView, control: Control, now: float) -> bool:
         previous_plan = view.control.plan
         view = dataclasses.replace(view, control=control, time=now)
-        manifest, metadata = self._context.manifest, self._context.metadata
-        control = refresh_plan(manifest, view)
-        puts = {CONTROL_KEY: encode_value(control)}
-        if await metadata.transact(view.get_comparisons(CONTROL_KEY), puts) is None:
+        control = refresh_plan(self._context.manifest, view)
+        if not await write_observations(self._context, view, control):
             return False
         if control.plan != previous_plan:
             counts = control.participant_counts or control.device_counts

@@ -12,28 +12,16 @@ from sparsefed.coordinator.leader.master import MasterModel, load_master
 from sparsefed.coordinator.leader.merge import Merge
 from sparsefed.coordinator.leader.replacement import publish_replacement
 from sparsefed.coordinator.leader.round_events import RoundEvent
-from sparsefed.coordinator.state import head_transitions
+from sparsefed.coordinator.models import head_transitions
+from sparsefed.coordinator.models.live_blobs import MOVES_KIND
+from sparsefed.coordinator.models.records import Head, VersionRecord
+from sparsefed.coordinator.models.segments import Segments, count_updates
+from sparsefed.coordinator.models.version_archive import archive_versions
+from sparsefed.coordinator.models.versions import write_payloads
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    HEAD_KEY,
-    SNAPSHOT_PREFIX,
-    Control,
-    Head,
-    VersionRecord,
-    encode_value,
-    get_snapshot_key,
-    get_version_key,
-)
-from sparsefed.coordinator.state.segments import Segments, count_updates, read_segments
-from sparsefed.coordinator.state.transactions import (
-    ControlCondition,
-    read_record,
-    transact_under_control,
-)
-from sparsefed.coordinator.state.version_archive import archive_versions
-from sparsefed.coordinator.state.versions import write_payloads
-from sparsefed.coordinator.state.view import ClusterView, write_head
+from sparsefed.coordinator.state.records import Control
+from sparsefed.coordinator.state.transactions import Transaction
+from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
 from sparsefed.storage.blobs import BlobUnavailableError
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -55,7 +43,7 @@ class Publisher:
         self._checkpoint_task: asyncio.Task[None] | None = None
 
     async def read_segments(self, version: int) -> Segments:
-        self.segments = await read_segments(self._context.metadata, version, self.segments)
+        self.segments = await self._context.model.read_segments(version, self.segments)
         return self.segments
 
     def is_prepared(self, base_version: int) -> bool:
@@ -109,7 +97,7 @@ class Publisher:
     ) -> bool:
         version, context = model.version, self._context
         stored_moves, snapshot, checksums = await asyncio.gather(
-            write_payloads(context.blobs, retention.MOVES_KIND, version, moves),
+            write_payloads(context, MOVES_KIND, version, moves),
             retention.write_snapshot(context, model),
             asyncio.to_thread(model.compute_checksums),
         )
@@ -124,19 +112,14 @@ class Publisher:
             quorum=0 if view.head.rollback else view.head.sealed_quorum,
             rollback_target=rollback_target,
         )
-        oldest_version = await retention.find_oldest_version(context.metadata, view.head)
-        head = _create_next_head(view.head, record, oldest_version)
-        comparisons = view.get_comparisons(HEAD_KEY) | stored_moves.blob.get_comparisons()
-        puts = {HEAD_KEY: encode_value(head), get_version_key(version): encode_value(record)}
-        if snapshot is not None:
-            comparisons |= snapshot.lattice.blob.get_comparisons()
-            puts[get_snapshot_key(version)] = encode_value(snapshot)
-        expired = [(SNAPSHOT_PREFIX, get_snapshot_key(head.oldest_version))]
-        condition = _create_condition(view, record.update_counts[0])
-        if await transact_under_control(context.metadata, condition, comparisons, puts, expired):
+        oldest_version = await retention.find_oldest_version(context.model, view.head)
+        head, transaction = _create_next_head(view.head, record, oldest_version), Transaction()
+        context.model.set_head(transaction, head, view.revisions.head)
+        context.model.add_version(transaction, record, snapshot, head.oldest_version)
+        if await _commit_version(context, view, transaction, record.update_counts[0]):
             return True
         # If an earlier attempt or leader has published the same result, no replay is needed.
-        stored = await read_record(context.metadata, get_version_key(version), VersionRecord)
+        stored = next(iter(await context.model.read_versions(version, version)), None)
         return bool(stored and stored == replace(record, time=stored.time, moves=stored.moves))
 
     async def _load_model(self, version: int) -> MasterModel:
@@ -178,14 +161,25 @@ def _lacks_quorum(head: Head, update_count: int, control: Control) -> bool:
     return needs_quorum and 0 < update_count < control.plan.quorum
 
 
-def _create_condition(view: ClusterView, update_count: int) -> ControlCondition:
-    """Return what the publication of the sealed `view.head` assumes about the settings."""
-
-    def is_met_by(control: Control) -> bool:
-        has_same_recipe = control.settings.recipe == view.control.settings.recipe
-        return has_same_recipe and not _lacks_quorum(view.head, update_count, control)
-
-    return ControlCondition(view.revisions[CONTROL_KEY], is_met_by)
+async def _commit_version(
+    context: CoordinatorContext, view: ClusterView, transaction: Transaction, update_count: int
+) -> bool:
+    """Commit under the recipe of `view`. Another change of the settings must not cost a replay."""
+    recipe = view.control.settings.recipe
+    while True:
+        transaction.compare_revision(context.fleet.settings, view.revisions.settings)
+        if view.head.rollback:  # Otherwise the seal has checked the quorum.
+            transaction.compare_revision(context.model.plan, view.revisions.plan)
+        if await transaction.commit_across_failovers(context.metadata):
+            return True
+        old, view = view.revisions, await read_view(context)
+        if (
+            view.revisions.head != old.head
+            or (view.revisions.settings, view.revisions.plan) == (old.settings, old.plan)
+            or view.control.settings.recipe != recipe
+            or _lacks_quorum(view.head, update_count, view.control)
+        ):
+            return False
 
 
 def _create_next_head(head: Head, record: VersionRecord, oldest_version: int) -> Head:

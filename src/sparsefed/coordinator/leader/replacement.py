@@ -14,17 +14,25 @@ from sparsefed.budget.settings import Settings, apply_changes
 from sparsefed.coordinator.leader.checkpoint_format import check_checkpoint_size
 from sparsefed.coordinator.leader.master import MasterModel
 from sparsefed.coordinator.leader.merge import Merge
-from sparsefed.coordinator.leader.retention import (
+from sparsefed.coordinator.models import head_transitions
+from sparsefed.coordinator.models.epochs import create_epoch
+from sparsefed.coordinator.models.live_blobs import (
     CHECKPOINT_KIND,
     MOVES_KIND,
     PREVIOUS_CHECKPOINT_KIND,
 )
-from sparsefed.coordinator.state import head_transitions, records
+from sparsefed.coordinator.models.records import (
+    PreviousModel,
+    Replacement,
+    StoredModel,
+    VersionRecord,
+)
+from sparsefed.coordinator.models.versions import write_payloads
+from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.control import apply_settings
-from sparsefed.coordinator.state.epochs import create_epoch, read_epoch, read_stored_model
+from sparsefed.coordinator.state.control import apply_settings, set_plan
+from sparsefed.coordinator.state.control_parts import split_control
 from sparsefed.coordinator.state.site_budgets import check_sites
-from sparsefed.coordinator.state.versions import write_payloads
 from sparsefed.coordinator.state.view import ClusterView, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
@@ -37,7 +45,7 @@ def plan_new_model(
     manifest: Manifest,
     view: ClusterView,
     changes: dict[str, Any],
-    resumed: records.PreviousModel | None,
+    resumed: PreviousModel | None,
 ) -> records.Control:
     """Return the control record with which `manifest` starts, or raise InputError."""
     settings, control = view.control.settings, replace(view.control, progress=Progress(Pace.FAST))
@@ -56,13 +64,13 @@ def plan_new_model(
 async def publish_replacement(
     context: CoordinatorContext,
     view: ClusterView,
-    replacement: records.Replacement,
+    replacement: Replacement,
     replaced_master: MasterModel,
 ) -> None:
     """Try it in one transaction. The sealed head of `view` must have no staged update."""
     manifest, version = decompress_manifest(replacement.model.manifest), view.head.version + 1
-    epoch = await read_epoch(context.metadata)
-    replaced = await read_stored_model(context.metadata) or records.StoredModel(
+    epoch = await context.model.read_epoch()
+    replaced = await context.model.read_stored_model() or StoredModel(
         0, epoch.model_digest, compress_manifest(context.manifest), replacement.first_model_weights
     )
     if replaced.version != view.head.model_version:  # Another leader has published it.
@@ -85,46 +93,45 @@ async def publish_replacement(
         del data
         payloads = await asyncio.to_thread(master.encode_snapshot)
     state = await asyncio.to_thread(master.encode_checkpoint)
-    checkpoint = await context.blobs.write(CHECKPOINT_KIND, version, state)
-    moves = await write_payloads(context.blobs, MOVES_KIND, version, payloads)
+    checkpoint = await context.write_blob(CHECKPOINT_KIND, version, state)
+    moves = await write_payloads(context, MOVES_KIND, version, payloads)
     head = head_transitions.publish_replacement(view.head, resumed.age if resumed else 0)
     digest = replacement.model.digest
-    values = {
-        records.HEAD_KEY: head,
-        records.CONTROL_KEY: control,
-        records.EPOCH_KEY: create_epoch(digest, version, epoch.list_model_digests()),
-        records.MODEL_KEY: replace(replacement.model, version=version, previous=previous),
-        records.CHECKPOINT_KEY: records.Checkpoint(version, checkpoint),
-        records.MODEL_HEALTH_KEY: records.ModelHealth(version, is_worse=False, last_good_version=0),
-        records.get_version_key(version): records.VersionRecord(
-            version=version,
-            time=view.time,
-            update_counts=merge.count_shell_updates(),
-            sum_digests=await asyncio.to_thread(merge.compute_digests),
-            checksums=await asyncio.to_thread(master.compute_checksums),
-            moves=moves,
-            recipe=control.plan.recipe,
-            quorum=0,
-            rollback_target=resumed.version if resumed else 0,
-        ),
-    }
-    comparisons |= view.get_comparisons(records.HEAD_KEY, records.CONTROL_KEY)
-    if await context.metadata.transact(
-        comparisons | checkpoint.get_comparisons() | moves.blob.get_comparisons(),
-        {key: records.encode_value(value) for key, value in values.items()},
-        [(records.SNAPSHOT_PREFIX, records.get_snapshot_key(version))],
-    ):
+    record = VersionRecord(
+        version=version,
+        time=view.time,
+        update_counts=merge.count_shell_updates(),
+        sum_digests=await asyncio.to_thread(merge.compute_digests),
+        checksums=await asyncio.to_thread(master.compute_checksums),
+        moves=moves,
+        recipe=control.plan.recipe,
+        quorum=0,
+        rollback_target=resumed.version if resumed else 0,
+    )
+    transaction, parts = set_plan(context, view, control), split_control(control)
+    transaction.comparisons |= comparisons
+    context.fleet.set_settings(transaction, parts.settings)
+    context.model.set_observations(transaction, parts.observations)
+    context.model.set_head(transaction, head, view.revisions.head)
+    context.model.add_version(transaction, record, None, version)
+    context.model.start_model(
+        transaction,
+        replace(replacement.model, version=version, previous=previous),
+        create_epoch(digest, version, epoch.list_model_digests()),
+        checkpoint,
+    )
+    if await transaction.commit(context.metadata):
         _logger.info("model_replaced", version=version, model_digest=digest.hex())
 
 
 async def _retain_model(
     context: CoordinatorContext,
     view: ClusterView,
-    model: records.StoredModel,
+    model: StoredModel,
     master: MasterModel,
     successor_settings: Settings,
     is_undo: bool,
-) -> tuple[records.PreviousModel, dict[str, int]]:
+) -> tuple[PreviousModel, dict[str, int]]:
     """Return the target of the next undo, and the comparisons that make its new blob durable."""
     head, settings, previous = view.head, view.control.settings, model.previous
     if previous and previous.age and not head.model_age and not is_undo:
@@ -132,8 +139,8 @@ async def _retain_model(
         settings = _revert_settings(settings, previous)
         return replace(previous, settings=settings, successor_settings=successor_settings), {}
     state = await asyncio.to_thread(master.encode_checkpoint)
-    checkpoint = await context.blobs.write(PREVIOUS_CHECKPOINT_KIND, head.version, state)
-    previous = records.PreviousModel(
+    checkpoint = await context.write_blob(PREVIOUS_CHECKPOINT_KIND, head.version, state)
+    previous = PreviousModel(
         version=head.version,
         age=head.model_age,
         digest=model.digest,
@@ -148,7 +155,7 @@ async def _retain_model(
     return previous, checkpoint.get_comparisons()
 
 
-def _revert_settings(settings: Settings, previous: records.PreviousModel) -> Settings:
+def _revert_settings(settings: Settings, previous: PreviousModel) -> Settings:
     """Return the settings of `previous`, with what an operator has changed after its end."""
     first_values = asdict(previous.successor_settings)
     changes = {name: v for name, v in asdict(settings).items() if v != first_values[name]}

@@ -6,10 +6,10 @@ import structlog
 
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.round_events import RoundEvent
-from sparsefed.coordinator.state import head_transitions
+from sparsefed.coordinator.models import head_transitions
+from sparsefed.coordinator.models.records import Head
+from sparsefed.coordinator.models.segments import Segments, count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import Head
-from sparsefed.coordinator.state.segments import Segments, count_updates
 from sparsefed.coordinator.state.view import ClusterView, write_head
 
 _TOLERATED_SEAL_DELAY_SECONDS = 1.0

@@ -8,7 +8,7 @@ reads any other record. Metadata without `MetadataFormat` is empty or of a relea
 2. Begin: take the control record away, without which no earlier release serves or leads, and
    raise the membership's format, with which none starts.
 3. Convert the devices, in batches.
-4. Delete the obsolete keys, and write the converted control record.
+4. Delete the obsolete keys, and write the records that replace the control record.
 
 Each transaction compares and advances `MetadataFormat`, which says what comes next. So any node
 can continue after a kill, several can try at once, and one that was paused commits nothing.
@@ -20,18 +20,23 @@ import msgspec
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.coordinator.devices.records import encode_record
-from sparsefed.coordinator.migration.devices import convert_record
-from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.device_lookup import create_page_puts
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    FORMAT_KEY,
-    MEMBERSHIP_KEY,
-    Record,
-    decode_value,
-    encode_value,
+from sparsefed.coordinator.devices.keys import (
+    DEVICE_PREFIX,
+    LOOKUP_PREFIX,
+    get_device_key,
+    get_lookup_key,
 )
+from sparsefed.coordinator.devices.lookup import create_page_puts
+from sparsefed.coordinator.devices.records import encode_record
+from sparsefed.coordinator.migration.control import CONTROL_KEY, convert_control
+from sparsefed.coordinator.migration.devices import convert_record
+from sparsefed.coordinator.migration.formats import (
+    FORMAT_KEY,
+    INCARNATION_VALUE,
+    METADATA_FORMAT,
+    MetadataFormat,
+)
+from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value, encode_value
 from sparsefed.errors import InputError
 from sparsefed.storage.blobs import get_incarnation_key
 from sparsefed.storage.metadata import (
@@ -43,9 +48,6 @@ from sparsefed.storage.metadata import (
     get_prefix_end,
 )
 
-METADATA_FORMAT = 4
-"""It continues the format versions of the membership, which had that role before."""
-INCARNATION_VALUE = b"%d" % METADATA_FORMAT
 OBSOLETE_PREFIXES = ("device_id/", "factory/")
 """Releases before 0.3.0 indexed the devices with one key per ID and per factory key."""
 
@@ -54,14 +56,6 @@ _BATCH_SIZE = 2000
 _BACKOFF_SECONDS = 1.0
 
 _logger = structlog.get_logger()
-
-
-class MetadataFormat(Record, frozen=True):
-    format_version: int
-    batch_index: int | None = None
-    """The next batch of devices to convert. None once the migration is complete."""
-    control: bytes | None = None
-    """The earlier release's control record. It has none in a new cluster or during a restore."""
 
 
 class MigrationPendingError(MetadataUnavailableError):
@@ -122,11 +116,11 @@ async def _run_step(
 ) -> bool:
     """Return False after a conflict."""
     first_number = batch_index * _BATCH_SIZE
-    start, end = map(records.get_device_key, (first_number, first_number + _BATCH_SIZE))
+    start, end = map(get_device_key, (first_number, first_number + _BATCH_SIZE))
     comparisons, delete_ranges = {FORMAT_KEY: entry.revision}, list[KeyRange]()
     if entries := await metadata.read_range(start, end):
         devices = {
-            int(item.key.removeprefix(records.DEVICE_PREFIX)): convert_record(item.value)
+            int(item.key.removeprefix(DEVICE_PREFIX)): convert_record(item.value)
             for item in entries
         }
         puts = create_page_puts(batch_index, devices)
@@ -137,11 +131,9 @@ async def _run_step(
     else:
         puts = {FORMAT_KEY: encode_value(MetadataFormat(METADATA_FORMAT))}
         if progress.control:
-            puts[CONTROL_KEY] = progress.control
+            puts |= convert_control(progress.control)
         delete_ranges = [(prefix, get_prefix_end(prefix)) for prefix in OBSOLETE_PREFIXES]
-        delete_ranges.append(
-            (records.get_lookup_key(batch_index), get_prefix_end(records.LOOKUP_PREFIX))
-        )
+        delete_ranges.append((get_lookup_key(batch_index), get_prefix_end(LOOKUP_PREFIX)))
     is_committed = await metadata.transact(comparisons, puts, delete_ranges) is not None
     if is_committed and not entries and progress.control:
         _logger.info("migration_finished", format_version=METADATA_FORMAT)

@@ -1,1 +1,1 @@
-"""The stored state that gateways and the leader share."""
+"""What spans the stores: their codec and schema, one view of all, and changes to several."""

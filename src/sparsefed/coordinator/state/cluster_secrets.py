@@ -12,7 +12,7 @@ from sparsefed.coordinator.state.records import (
     RetiredSecret,
     decode_value,
 )
-from sparsefed.coordinator.state.transactions import update_record
+from sparsefed.coordinator.state.transactions import RecordQuery, run_query, update_record
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
@@ -29,9 +29,11 @@ def decode_secrets(entry: Entry | None) -> ClusterSecrets:
     return decode_value(ClusterSecrets, entry.value)
 
 
+SECRETS_QUERY = RecordQuery(SECRETS_KEY, decode_secrets)
+
+
 async def read_secrets(context: CoordinatorContext) -> ClusterSecrets:
-    (entry,) = await context.metadata.read([SECRETS_KEY])
-    return decode_secrets(entry)
+    return await run_query(context.metadata, SECRETS_QUERY)
 
 
 def have_same_history(first: ClusterSecrets, second: ClusterSecrets) -> bool:

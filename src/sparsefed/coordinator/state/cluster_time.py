@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from sparsefed.coordinator.state.records import Clock
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.units import SECONDS_PER_DAY
 
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")

@@ -5,10 +5,13 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
 
-from sparsefed.coordinator.state.device_lookup import DeviceLookup
+from sparsefed.coordinator.devices.store import DeviceStore
+from sparsefed.coordinator.fleet.store import FleetStore
+from sparsefed.coordinator.models.store import ModelStore
 from sparsefed.coordinator.state.partial_sums import MergePeers
 from sparsefed.model.manifest import Manifest
-from sparsefed.storage.blobs import BlobStore
+from sparsefed.protocol.messages import DEFAULT_MODEL_ID
+from sparsefed.storage.blobs import BlobData, BlobPointer, BlobStore
 from sparsefed.storage.metadata import MetadataStore
 
 
@@ -27,13 +30,27 @@ class CoordinatorContext:
     """The `Head.model_version` that `manifest` belongs to."""
     is_quorum_slow: Callable[[], bool] = bool
     """Whether each write waits for a slow disk."""
+    model_id: int = DEFAULT_MODEL_ID
+    """Of the model that `manifest` and the stores belong to."""
 
     @cached_property
-    def device_lookup(self) -> DeviceLookup:
-        return DeviceLookup(self.metadata)
+    def fleet(self) -> FleetStore:
+        return FleetStore(self.metadata)
+
+    @cached_property
+    def devices(self) -> DeviceStore:
+        return DeviceStore(self.metadata, self.model_id)
+
+    @cached_property
+    def model(self) -> ModelStore:
+        return ModelStore(self.metadata, self.model_id)
+
+    async def write_blob(self, kind: str, version: int, data: BlobData) -> BlobPointer:
+        """Write a blob of this model, which no other model's garbage collection deletes."""
+        return await self.blobs.write(self.model.get_blob_kind(kind), version, data)
 
     def replace_metadata(self, metadata: MetadataStore) -> "CoordinatorContext":
         """Return a copy that uses `metadata`, a wrapper of the same store, and the same caches."""
         context = replace(self, metadata=metadata)
-        vars(context)["device_lookup"] = self.device_lookup
+        vars(context)["devices"] = self.devices.replace_metadata(metadata)
         return context

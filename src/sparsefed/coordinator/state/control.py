@@ -12,22 +12,16 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import check_cohort_size, check_upload_budget, create_plan
 from sparsefed.budget.progress import Progress
 from sparsefed.budget.settings import Settings
+from sparsefed.coordinator.fleet.records import Clock, Window
+from sparsefed.coordinator.models.head_transitions import request_rollback
+from sparsefed.coordinator.models.records import Head, Rollback
+from sparsefed.coordinator.models.versions import check_version_is_retained
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.head_transitions import request_rollback
-from sparsefed.coordinator.state.records import (
-    CLOCK_KEY,
-    CONTROL_KEY,
-    HEAD_KEY,
-    Clock,
-    Control,
-    Head,
-    Rollback,
-    Window,
-    encode_value,
-)
+from sparsefed.coordinator.state.control_parts import split_control
+from sparsefed.coordinator.state.records import Control
 from sparsefed.coordinator.state.site_budgets import check_sites_after_change
-from sparsefed.coordinator.state.versions import check_version_is_retained, read_versions
-from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
+from sparsefed.coordinator.state.transactions import Transaction
+from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
@@ -44,19 +38,45 @@ async def initialize_cluster(
     context: CoordinatorContext, settings: Settings, simulated_start_time: float | None
 ) -> None:
     """Create the cluster-wide records, unless they exist."""
-    if any(await context.metadata.read([HEAD_KEY])):
+    if await context.model.read_head():
         return  # `settings` are no longer in force, and need not fit this release.
     start = time.time() if simulated_start_time is None else simulated_start_time
     window = None if simulated_start_time is None else Window(-1, start, start)
     device_counts = dict.fromkeys(TIERS, 0)
     plan = create_plan(context.manifest, settings, device_counts, pace=Pace.FAST)
     control = Control(settings, device_counts, plan, start, progress=Progress(Pace.FAST))
-    puts = {
-        HEAD_KEY: encode_value(Head()),
-        CONTROL_KEY: encode_value(control),
-        CLOCK_KEY: encode_value(Clock(int(start // SECONDS_PER_DAY), window=window)),
-    }
-    await context.metadata.transact({HEAD_KEY: 0}, puts)
+    transaction, parts = Transaction(), split_control(control)
+    context.model.set_head(transaction, Head(), revision=0)
+    context.fleet.set_clock(transaction, Clock(int(start // SECONDS_PER_DAY), window=window))
+    context.fleet.set_settings(transaction, parts.settings)
+    context.devices.set_counts(transaction, parts.counts)
+    context.model.set_observations(transaction, parts.observations)
+    context.model.set_plan(transaction, parts.plan)
+    await transaction.commit(context.metadata)
+
+
+def compare_control(context: CoordinatorContext, view: ClusterView) -> Transaction:
+    """Return a transaction that commits only if no part of `view.control` has changed."""
+    transaction = compare_plan(context, view)
+    transaction.compare_revision(context.devices.counts, view.revisions.counts)
+    transaction.compare_revision(context.model.observations, view.revisions.observations)
+    return transaction
+
+
+def set_plan(context: CoordinatorContext, view: ClusterView, control: Control) -> Transaction:
+    """Return the transaction for the plan of `control`. The caller adds the input that changed."""
+    transaction = compare_control(context, view)
+    context.model.set_plan(transaction, split_control(control).plan)
+    return transaction
+
+
+async def write_observations(
+    context: CoordinatorContext, view: ClusterView, control: Control
+) -> bool:
+    """Store the leader's observations and their plan. Return False if `view` is out of date."""
+    transaction = set_plan(context, view, control)
+    context.model.set_observations(transaction, split_control(control).observations)
+    return await transaction.commit(context.metadata)
 
 
 def replan_control(
@@ -75,7 +95,12 @@ def replan_control(
     has_same_rounds = plan.round_seconds == control.plan.round_seconds
     origin = control.schedule_origin if has_same_rounds else view.time
     return replace(
-        control, settings=settings, device_counts=device_counts, plan=plan, schedule_origin=origin
+        control,
+        settings=settings,
+        device_counts=device_counts,
+        plan=plan,
+        schedule_origin=origin,
+        is_plan_outdated=False,
     )
 
 
@@ -90,7 +115,7 @@ def refresh_plan(manifest: Manifest, view: ClusterView) -> Control:
     except InputError as error:
         remedy = "change the settings with 'sparsefed configure'"
         _logger.warning("previous_plan_kept", error=str(error), remedy=remedy)
-        return control
+        return replace(control, is_plan_outdated=False)
 
 
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:
@@ -142,19 +167,21 @@ async def change_settings(
 ) -> Control | None:
     """Apply `change` to the current settings. Raise InputError if the result cannot fit.
 
-    Return None, and change nothing, if the control record is no longer at `observed_revision`.
+    Return None, and change nothing, if the settings are no longer at `observed_revision`.
     `explicit_changes` has the fields that `change` sets, which a pending replacement must keep.
     """
     while True:
         view = await read_view(context)
-        if observed_revision not in (None, view.revisions[CONTROL_KEY]):
+        if observed_revision not in (None, view.revisions.settings):
             return None
         settings = change(view.control.settings)
         control = apply_settings_to_current_model(context.manifest, view, settings)
-        puts = {CONTROL_KEY: encode_value(control)}
+        transaction = set_plan(context, view, control)
+        context.fleet.set_settings(transaction, split_control(control).settings)
+        transaction.compare_revision(context.model.head, view.revisions.head)
         if (head := amend_replacement(view.head, explicit_changes or {})) != view.head:
-            puts[HEAD_KEY] = encode_value(head)
-        if await context.metadata.transact(view.get_comparisons(CONTROL_KEY, HEAD_KEY), puts):
+            context.model.set_head(transaction, head, view.revisions.head)
+        if await transaction.commit(context.metadata):
             return control
 
 
@@ -175,7 +202,7 @@ async def roll_back(
         head = view.head
         if head.model_version > observed_version:
             raise InputError(REPLACED_MODEL_MESSAGE)
-        records = await read_versions(context.metadata, observed_version + 1, head.version)
+        records = await context.model.read_versions(observed_version + 1, head.version)
         if rollbacks := [record for record in records if record.rollback_target is not None]:
             if (last := rollbacks[-1]).rollback_target == target_version:
                 return last.version

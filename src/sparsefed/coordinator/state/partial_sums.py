@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.state.segments import Segments
+from sparsefed.coordinator.models.segments import Segments
 from sparsefed.storage.blobs import BlobData
 
 _CHUNK_SIZE = 1 << 13

@@ -11,8 +11,59 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from sparsefed.coordinator.devices.records import LookupPage, StoredRecord
+from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY, DEVICE_PREFIX, LOOKUP_PREFIX
+from sparsefed.coordinator.devices.records import (
+    DeviceCounts,
+    LookupPage,
+    StoredRecord,
+)
+from sparsefed.coordinator.fleet.keys import (
+    CLOCK_KEY,
+    LEASE_KEY,
+    RESTORE_KEY,
+    SETTINGS_KEY,
+    SITES_KEY,
+)
+from sparsefed.coordinator.fleet.records import (
+    Clock,
+    Lease,
+    Restore,
+    Sites,
+    StoredSettings,
+)
+from sparsefed.coordinator.models.keys import (
+    ARCHIVE_PREFIX,
+    BLOB_HOLD_PREFIX,
+    CHECKPOINT_KEY,
+    EPOCH_KEY,
+    HEAD_KEY,
+    MODEL_HEALTH_KEY,
+    MODEL_KEY,
+    OBSERVATIONS_KEY,
+    PLAN_KEY,
+    QUALITY_PREFIX,
+    SEGMENT_PREFIX,
+    SNAPSHOT_PREFIX,
+    VERSION_PREFIX,
+)
+from sparsefed.coordinator.models.records import (
+    BlobHold,
+    Checkpoint,
+    Epoch,
+    Head,
+    ModelHealth,
+    Observations,
+    Segment,
+    Snapshot,
+    StoredModel,
+    StoredPlan,
+    StoredQuality,
+    VersionArchive,
+    VersionRecord,
+)
 from sparsefed.coordinator.state import records
+from sparsefed.coordinator.state.control_parts import ControlParts, join_control, split_control
+from sparsefed.coordinator.state.records import Control, decode_value, encode_value
 from sparsefed.storage.blobs import BlobPointer
 
 
@@ -48,25 +99,28 @@ def _exclude_key(record_type: type[records.Record] | None) -> KeySchema:
 
 
 SCHEMA = {
-    records.HEAD_KEY: KeySchema(records.Head, BackupPolicy.HEADER),
-    records.CONTROL_KEY: KeySchema(records.Control, BackupPolicy.HEADER),
-    records.CLOCK_KEY: KeySchema(records.Clock, BackupPolicy.HEADER),
-    records.EPOCH_KEY: KeySchema(records.Epoch, BackupPolicy.HEADER),
-    records.CHECKPOINT_KEY: KeySchema(records.Checkpoint),
-    records.MODEL_KEY: KeySchema(records.StoredModel),
-    records.MODEL_HEALTH_KEY: KeySchema(records.ModelHealth),
-    records.SITES_KEY: KeySchema(records.Sites),
-    records.SEGMENT_PREFIX: KeySchema(records.Segment, group=SnapshotGroup.VERSIONS),
-    records.VERSION_PREFIX: KeySchema(records.VersionRecord, group=SnapshotGroup.VERSIONS),
-    records.ARCHIVE_PREFIX: KeySchema(records.VersionArchive, group=SnapshotGroup.VERSIONS),
-    records.SNAPSHOT_PREFIX: KeySchema(records.Snapshot, group=SnapshotGroup.VERSIONS),
-    records.QUALITY_PREFIX: KeySchema(records.StoredQuality, group=SnapshotGroup.VERSIONS),
-    records.DEVICE_PREFIX: KeySchema(StoredRecord, BackupPolicy.PAGED, None),
-    records.LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
+    HEAD_KEY: KeySchema(Head, BackupPolicy.HEADER),
+    SETTINGS_KEY: KeySchema(StoredSettings, BackupPolicy.HEADER),
+    DEVICE_COUNTS_KEY: KeySchema(DeviceCounts, BackupPolicy.HEADER),
+    OBSERVATIONS_KEY: KeySchema(Observations, BackupPolicy.HEADER),
+    PLAN_KEY: KeySchema(StoredPlan, BackupPolicy.HEADER),
+    CLOCK_KEY: KeySchema(Clock, BackupPolicy.HEADER),
+    EPOCH_KEY: KeySchema(Epoch, BackupPolicy.HEADER),
+    CHECKPOINT_KEY: KeySchema(Checkpoint),
+    MODEL_KEY: KeySchema(StoredModel),
+    MODEL_HEALTH_KEY: KeySchema(ModelHealth),
+    SITES_KEY: KeySchema(Sites),
+    SEGMENT_PREFIX: KeySchema(Segment, group=SnapshotGroup.VERSIONS),
+    VERSION_PREFIX: KeySchema(VersionRecord, group=SnapshotGroup.VERSIONS),
+    ARCHIVE_PREFIX: KeySchema(VersionArchive, group=SnapshotGroup.VERSIONS),
+    SNAPSHOT_PREFIX: KeySchema(Snapshot, group=SnapshotGroup.VERSIONS),
+    QUALITY_PREFIX: KeySchema(StoredQuality, group=SnapshotGroup.VERSIONS),
+    DEVICE_PREFIX: KeySchema(StoredRecord, BackupPolicy.PAGED, None),
+    LOOKUP_PREFIX: KeySchema(LookupPage, BackupPolicy.DERIVED, None),
     records.TOKENS_KEY: _exclude_key(records.NamedTokens),
-    records.LEASE_KEY: _exclude_key(records.Lease),
-    records.RESTORE_KEY: _exclude_key(records.Restore),
-    records.BLOB_HOLD_PREFIX: _exclude_key(records.BlobHold),
+    LEASE_KEY: _exclude_key(Lease),
+    RESTORE_KEY: _exclude_key(Restore),
+    BLOB_HOLD_PREFIX: _exclude_key(BlobHold),
     records.INCARNATION_PREFIX: _exclude_key(None),
     "cluster/": _exclude_key(None),
 }
@@ -88,6 +142,23 @@ def select_values(values: Mapping[str, bytes], *policies: BackupPolicy) -> dict[
 
 def list_keys(group: SnapshotGroup) -> list[str]:
     return [key for key, schema in SCHEMA.items() if schema.group is group]
+
+
+def encode_control(control: Control) -> dict[str, bytes]:
+    """Return the values by key, for a migration or a restore of the default model."""
+    keys = SETTINGS_KEY, DEVICE_COUNTS_KEY, OBSERVATIONS_KEY, PLAN_KEY
+    return dict(zip(keys, map(encode_value, split_control(control)), strict=True))
+
+
+def decode_control(values: Mapping[str, bytes]) -> Control:
+    return join_control(
+        ControlParts(
+            decode_value(StoredSettings, values[SETTINGS_KEY]),
+            decode_value(DeviceCounts, values[DEVICE_COUNTS_KEY]),
+            decode_value(Observations, values[OBSERVATIONS_KEY]),
+            decode_value(StoredPlan, values[PLAN_KEY]),
+        )
+    )
 
 
 def can_hold_pointers(key: str) -> bool:

@@ -3,7 +3,7 @@
 etcd blocks writes while it counts every key up to a range's end, whatever the request's limit.
 """
 
-from sparsefed.coordinator.state.records import get_device_key
+from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.storage.metadata import MetadataStore
 
 _RANGE_SIZE = 2048

@@ -1,28 +1,87 @@
-"""Compare-and-swap loops."""
+"""Reads and transactions that span several stores, and compare-and-swap loops."""
 
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Generic, NamedTuple, TypeVar
 
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    Control,
-    RecordT,
-    decode_value,
-    encode_value,
-)
+from sparsefed.coordinator.state.records import RecordT, decode_value, encode_value
+from sparsefed.storage.blobs import BlobPointer
 from sparsefed.storage.metadata import Entry, FailoverError, KeyRange, MetadataStore
 
 _FAILOVER_RETRY_COUNT = 4
-_CONTROL_ATTEMPT_COUNT = 32
+
+ResultT = TypeVar("ResultT", covariant=True)
 
 
-class ControlCondition(NamedTuple):
-    """What a decision has assumed about the control record."""
+class RecordQuery(NamedTuple, Generic[ResultT]):
+    """A store's description of one read. Queries of several stores can share a snapshot."""
 
-    revision: int
-    """Of the record that the decision has read."""
-    is_met_by: Callable[[Control], bool]
-    """Whether the decision is also valid under a later record."""
+    key: str
+    decode: Callable[[Entry | None], ResultT]
+
+
+def query_record(key: str, record_type: type[RecordT]) -> RecordQuery[RecordT | None]:
+    return RecordQuery(key, lambda entry: decode_value(record_type, entry.value) if entry else None)
+
+
+class QueryResults:
+    """The entries of some queries, from one linearizable snapshot."""
+
+    def __init__(self, entries: Mapping[str, Entry | None]) -> None:
+        self.entries = entries
+
+    def get_result(self, query: RecordQuery[ResultT]) -> ResultT:
+        return query.decode(self.entries[query.key])
+
+    def get_revision(self, query: RecordQuery[object]) -> int:
+        """Return 0 for an absent record."""
+        return entry.revision if (entry := self.entries[query.key]) else 0
+
+
+async def run_queries(
+    metadata: MetadataStore, queries: Iterable[RecordQuery[object]]
+) -> QueryResults:
+    keys = [query.key for query in queries]
+    return QueryResults(dict(zip(keys, await metadata.read(keys), strict=True)))
+
+
+async def run_query(metadata: MetadataStore, query: RecordQuery[ResultT]) -> ResultT:
+    (entry,) = await metadata.read([query.key])
+    return query.decode(entry)
+
+
+@dataclass
+class Transaction:
+    """Collects the comparisons and the writes of several stores, which commit together."""
+
+    comparisons: dict[str, int] = field(default_factory=dict)
+    puts: dict[str, bytes] = field(default_factory=dict)
+    delete_ranges: list[KeyRange] = field(default_factory=list)
+
+    def compare_revision(self, query: RecordQuery[object], revision: int) -> None:
+        self.comparisons[query.key] = revision
+
+    def compare_replicas(self, blob: BlobPointer) -> None:
+        """Every transaction that stores the pointer of a newly written blob needs this."""
+        self.comparisons |= blob.get_comparisons()
+
+    async def commit(self, metadata: MetadataStore) -> bool:
+        """Return False, and write nothing, if a comparison fails."""
+        return await metadata.transact(self.comparisons, self.puts, self.delete_ranges) is not None
+
+    async def commit_across_failovers(
+        self, metadata: MetadataStore, report_failover: Callable[[], None] = lambda: None
+    ) -> bool:
+        """`puts` must change a key of `comparisons`, so that at most one attempt commits.
+
+        After False, an earlier attempt may have committed.
+        """
+        for _ in range(_FAILOVER_RETRY_COUNT):
+            try:
+                return await self.commit(metadata)
+            except FailoverError:
+                report_failover()
+        return await self.commit(metadata)
 
 
 async def read_record(
@@ -50,53 +109,3 @@ async def update_record(
         return encode_value(change(decode_value(type(default), entry.value) if entry else default))
 
     return decode_value(type(default), await update_value(metadata, key, change_entry))
-
-
-async def transact_across_failovers(
-    metadata: MetadataStore,
-    comparisons: dict[str, int],
-    puts: dict[str, bytes],
-    delete_ranges: Sequence[KeyRange] = (),
-    report_failover: Callable[[], None] = lambda: None,
-) -> int | None:
-    """`puts` must change a key of `comparisons`, so that at most one attempt commits.
-
-    After None, an earlier attempt may have committed.
-    """
-    for _ in range(_FAILOVER_RETRY_COUNT):
-        try:
-            return await metadata.transact(comparisons, puts, delete_ranges)
-        except FailoverError:
-            report_failover()
-    return await metadata.transact(comparisons, puts, delete_ranges)
-
-
-async def transact_under_control(
-    metadata: MetadataStore,
-    condition: ControlCondition,
-    comparisons: dict[str, int],
-    puts: dict[str, bytes],
-    delete_ranges: Sequence[KeyRange] = (),
-    report_failover: Callable[[], None] = lambda: None,
-) -> int | None:
-    """Like `transact_across_failovers`, but commit only while `condition` is met.
-
-    Each enrollment changes the control record, and must not invalidate an expensive decision.
-    """
-    control_revision = condition.revision
-    for _ in range(_CONTROL_ATTEMPT_COUNT):
-        if revision := await transact_across_failovers(
-            metadata,
-            comparisons | {CONTROL_KEY: control_revision},
-            puts,
-            delete_ranges,
-            report_failover,
-        ):
-            return revision
-        (entry,) = await metadata.read([CONTROL_KEY])
-        if entry is None or entry.revision == control_revision:
-            break
-        if not condition.is_met_by(decode_value(Control, entry.value)):
-            break
-        control_revision = entry.revision
-    return None

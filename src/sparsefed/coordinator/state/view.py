@@ -3,27 +3,26 @@
 import dataclasses
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import overload
+from typing import NamedTuple, overload
 
 from cachetools import LRUCache
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.fleet.records import Clock, Sites
+from sparsefed.coordinator.migration.formats import is_migration_pending
+from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_time import find_cluster_time, get_earliest_time
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
-    CLOCK_KEY,
-    CONTROL_KEY,
-    HEAD_KEY,
-    SITES_KEY,
-    Clock,
-    Control,
-    Head,
-    Sites,
-    decode_value,
-    encode_value,
-)
+from sparsefed.coordinator.state.control_parts import ControlParts, join_control
+from sparsefed.coordinator.state.records import Control, decode_value
 from sparsefed.coordinator.state.scheduler import Schedule
+from sparsefed.coordinator.state.transactions import (
+    QueryResults,
+    RecordQuery,
+    Transaction,
+    run_queries,
+)
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.metadata import Entry, MetadataUnavailableError
 
@@ -40,13 +39,23 @@ class RestoreInProgressError(MetadataUnavailableError):
     MESSAGE = "a restore has not finished; if it was interrupted, repeat 'sparsefed restore'"
 
 
+class Revisions(NamedTuple):
+    """Of the records of a view, for the comparisons of a transaction."""
+
+    head: int = 0
+    clock: int = 0
+    settings: int = 0
+    counts: int = 0
+    observations: int = 0
+    plan: int = 0
+
+
 @dataclass(frozen=True)
 class ClusterView:
     head: Head
     control: Control
     clock: Clock
-    revisions: dict[str, int]
-    """By key, for the comparisons of a transaction."""
+    revisions: Revisions
     time: float
     """The cluster's time at the read; on a simulated clock, the start of the window."""
     has_exact_time: bool = True
@@ -78,9 +87,6 @@ class ClusterView:
         """Return a stored time in Unix seconds, for operators and devices."""
         return None if cluster_time is None else cluster_time + self.clock.utc_offset
 
-    def get_comparisons(self, *keys: str) -> dict[str, int]:
-        return {key: self.revisions[key] for key in keys}
-
 
 async def read_view(context: CoordinatorContext) -> ClusterView:
     view, _ = await read_view_with(context, ())
@@ -88,40 +94,40 @@ async def read_view(context: CoordinatorContext) -> ClusterView:
 
 
 async def read_view_with(
-    context: CoordinatorContext, keys: Sequence[str]
-) -> tuple[ClusterView, list[Entry | None]]:
-    """Read the view and `keys` in one linearizable snapshot."""
-    head, control, clock, *entries = await context.metadata.read(
-        [HEAD_KEY, CONTROL_KEY, CLOCK_KEY, *keys]
-    )
-    if head is not None and control is None:
+    context: CoordinatorContext, queries: Sequence[RecordQuery[object]]
+) -> tuple[ClusterView, QueryResults]:
+    """Read the view and `queries` in one linearizable snapshot."""
+    fleet, devices, model = context.fleet, context.devices, context.model
+    view_queries: list[RecordQuery[object]] = [model.head, fleet.clock, fleet.settings]
+    view_queries += [devices.counts, model.observations, model.plan]
+    results = await run_queries(context.metadata, [*view_queries, *queries])
+    head, settings = results.get_result(model.head), results.get_result(fleet.settings)
+    if head is not None and settings is None:
+        if await is_migration_pending(context.metadata):
+            raise MetadataUnavailableError("the metadata has not been migrated yet")
         raise RestoreInProgressError(RestoreInProgressError.MESSAGE)
-    if head is None or control is None or clock is None:
+    clock, counts = results.get_result(fleet.clock), results.get_result(devices.counts)
+    observations, plan = results.get_result(model.observations), results.get_result(model.plan)
+    if not (head and clock and settings and counts and observations and plan):
         raise MetadataUnavailableError("the cluster is not initialized yet")
-    head_record, control_record = (
-        decode_value(Head, head.value),
-        decode_value(Control, control.value),
-    )
-    if head_record.model_version != context.model_version:
+    if head.model_version != context.model_version:
         raise ModelChangedError("the node is loading the cluster's new model")
-    digest = control_record.sites_digest
+    digest = settings.sites_digest
     if (sites := _sites_by_digest.get(digest) if digest else {}) is None:
-        if SITES_KEY not in keys:
-            view, entries = await read_view_with(context, [*keys, SITES_KEY])
-            return view, entries[:-1]
-        sites = _cache_sites(entries[keys.index(SITES_KEY)])
-    clock_record = decode_value(Clock, clock.value)
-    now = find_cluster_time(clock_record, context.node_name)
+        if fleet.sites.key not in results.entries:
+            return await read_view_with(context, [*queries, fleet.sites])
+        sites = _cache_sites(results.entries[fleet.sites.key])
+    now = find_cluster_time(clock, context.node_name)
     view = ClusterView(
-        head=head_record,
-        control=control_record,
-        clock=clock_record,
-        revisions={entry.key: entry.revision for entry in (head, control, clock)},
-        time=get_earliest_time(clock_record) if now is None else now,
+        head=head,
+        control=join_control(ControlParts(settings, counts, observations, plan)),
+        clock=clock,
+        revisions=Revisions(*map(results.get_revision, view_queries)),
+        time=get_earliest_time(clock) if now is None else now,
         has_exact_time=now is not None,
         sites=sites,
     )
-    return view, entries
+    return view, results
 
 
 def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
@@ -132,13 +138,23 @@ def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
     return sites
 
 
+def compare_plan(context: CoordinatorContext, view: ClusterView) -> Transaction:
+    """Return a transaction that commits only under the settings and the plan of `view`."""
+    transaction = Transaction()
+    transaction.compare_revision(context.fleet.settings, view.revisions.settings)
+    transaction.compare_revision(context.model.plan, view.revisions.plan)
+    return transaction
+
+
 async def write_head(context: CoordinatorContext, view: ClusterView, head: Head) -> bool:
-    """Replace the head of `view`. Return False if it or the control record has changed since."""
-    comparisons, puts = view.get_comparisons(HEAD_KEY, CONTROL_KEY), {HEAD_KEY: encode_value(head)}
-    return await context.metadata.transact(comparisons, puts) is not None
+    """Replace the head of `view`. Return False if it, the settings or the plan have changed."""
+    context.model.set_head(transaction := compare_plan(context, view), head, view.revisions.head)
+    return await transaction.commit(context.metadata)
 
 
 async def write_clock(context: CoordinatorContext, view: ClusterView, clock: Clock) -> bool:
     """Replace the clock of `view`. Return False if it has changed since."""
-    puts = {CLOCK_KEY: encode_value(clock)}
-    return await context.metadata.transact(view.get_comparisons(CLOCK_KEY), puts) is not None
+    transaction = Transaction()
+    transaction.compare_revision(context.fleet.clock, view.revisions.clock)
+    context.fleet.set_clock(transaction, clock)
+    return await transaction.commit(context.metadata)

@@ -17,9 +17,10 @@ from typing import IO
 import msgspec
 import xxhash
 
+from sparsefed.coordinator.migration.control import convert_header_values
 from sparsefed.errors import InputError
 from sparsefed.files import get_descriptor_path
-from sparsefed.operations.backup.messages import BackupPart
+from sparsefed.operations.backup.messages import BackupHeader, BackupPart
 from sparsefed.process.output_files import STANDARD_STREAM, write_output
 
 _SIGNATURE = b"sparsefed backup"
@@ -99,4 +100,7 @@ def read_archive(path: Path) -> Iterator[BackupPart]:
                 )
             if not size:
                 return
-            yield msgspec.msgpack.decode(data, type=BackupPart)
+            part = msgspec.msgpack.decode(data, type=BackupPart)
+            if isinstance(part, BackupHeader):
+                part = msgspec.structs.replace(part, values=convert_header_values(part.values))
+            yield part

@@ -6,8 +6,8 @@ record after a restore, unless it lacks the acknowledgement of an update that th
 
 from collections.abc import Mapping
 
+from sparsefed.coordinator.devices.keys import DEVICE_PREFIX
 from sparsefed.coordinator.devices.records import Receipt, decode_record, encode_record
-from sparsefed.coordinator.state.records import DEVICE_PREFIX
 
 
 def create_device_entries(

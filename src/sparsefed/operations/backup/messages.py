@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from sparsefed.coordinator.devices.records import Receipt
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.state import records
 from sparsefed.storage.blobs import MAXIMUM_BLOB_BYTES, BlobPointer
 
@@ -61,7 +62,7 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """Covers the backup and the operator's changes, so equal IDs write equal values."""
     header: BackupHeader
     setting_changes: dict[str, Any]
-    simulated_clock: records.Clock | None
+    simulated_clock: Clock | None
     """Where a simulation continues. A real clock catches up by itself."""
     model: bytes | None = None
     """The backup's value of `MODEL_KEY`, against which the settings are checked."""

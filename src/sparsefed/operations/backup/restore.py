@@ -1,7 +1,7 @@
 """Writes a backup into an empty cluster. Every step can be repeated, on any node.
 
-The first transaction deletes the control record, without which no node serves or leads, and the
-last one writes it together with a new epoch. All others compare the restore's own record.
+The first transaction deletes the settings, without which no node serves or leads, and the last one
+writes them together with a new epoch. All others compare the restore's own record.
 """
 
 import asyncio
@@ -11,6 +11,15 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from sparsefed.budget.settings import apply_changes
+from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
+from sparsefed.coordinator.devices.records import (
+    DeviceCounts,
+)
+from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY
+from sparsefed.coordinator.fleet.records import Clock, Restore, Sites
+from sparsefed.coordinator.models.epochs import create_epoch
+from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY
+from sparsefed.coordinator.models.records import Epoch, Head, StoredModel
 from sparsefed.coordinator.state.cluster_secrets import (
     have_same_history,
     limit_overlaps,
@@ -19,28 +28,20 @@ from sparsefed.coordinator.state.cluster_secrets import (
 )
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import amend_replacement, apply_settings
-from sparsefed.coordinator.state.epochs import create_epoch, read_epoch
 from sparsefed.coordinator.state.records import (
-    CLOCK_KEY,
-    CONTROL_KEY,
-    EPOCH_KEY,
-    HEAD_KEY,
     LAST_BACKUP_KEY,
-    RESTORE_KEY,
     SECRETS_KEY,
-    Clock,
     ClusterSecrets,
-    Control,
-    Epoch,
-    Head,
-    Restore,
-    Sites,
-    StoredModel,
     decode_value,
     encode_value,
 )
-from sparsefed.coordinator.state.schema import BackupPolicy, select_values
-from sparsefed.coordinator.state.view import ClusterView
+from sparsefed.coordinator.state.schema import (
+    BackupPolicy,
+    decode_control,
+    encode_control,
+    select_values,
+)
+from sparsefed.coordinator.state.view import ClusterView, Revisions
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
     BackupHeader,
@@ -66,9 +67,9 @@ def decode_view(header: BackupHeader) -> ClusterView:
     """Return the cluster-wide records at the time of the backup."""
     return ClusterView(
         head=decode_value(Head, header.values[HEAD_KEY]),
-        control=decode_value(Control, header.values[CONTROL_KEY]),
+        control=decode_control(header.values),
         clock=decode_value(Clock, header.values[CLOCK_KEY]),
-        revisions={},
+        revisions=Revisions(),
         time=header.time,
     )
 
@@ -92,14 +93,18 @@ class Restorer:
             HEAD_KEY: request.header.values[HEAD_KEY],
         }
         while True:
-            entry, head, control = await self._metadata.read([RESTORE_KEY, HEAD_KEY, CONTROL_KEY])
+            entry, head, settings, counts = await self._metadata.read(
+                [RESTORE_KEY, HEAD_KEY, SETTINGS_KEY, DEVICE_COUNTS_KEY]
+            )
             previous = decode_value(Restore, entry.value) if entry else None
             comparisons = {RESTORE_KEY: entry.revision if entry else 0}
-            if head and control:
+            if head and settings and counts:
                 if previous and previous.restore_id == request.restore_id:
                     return False
-                _check_empty(decode_value(Head, head.value), decode_value(Control, control.value))
-                comparisons |= {HEAD_KEY: head.revision, CONTROL_KEY: control.revision}
+                _check_empty(
+                    decode_value(Head, head.value), decode_value(DeviceCounts, counts.value)
+                )
+                comparisons |= {item.key: item.revision for item in (head, settings, counts)}
             elif previous is None:
                 raise MetadataUnavailableError("the cluster is not initialized yet")
             elif previous.backup_id != backup_id:
@@ -109,7 +114,7 @@ class Restorer:
                 )
             # Not earlier: after a complete restore, a pending replacement changes the model.
             await self._create_final_values(request)
-            if await self._metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]):
+            if await self._metadata.transact(comparisons, puts, [get_key_range(SETTINGS_KEY)]):
                 return True
 
     async def write_blobs(self, restore_id: str, blobs: Mapping[str, memoryview]) -> dict[str, int]:
@@ -138,8 +143,10 @@ class Restorer:
             raise InputError("a node restarted or another restore began; repeat the restore")
 
     async def finish_restore(self, request: RestoreRequest) -> None:
-        entry, control, secrets = await self._metadata.read([RESTORE_KEY, CONTROL_KEY, SECRETS_KEY])
-        if control and _is_restore(entry, request.restore_id):
+        entry, settings, secrets = await self._metadata.read(
+            [RESTORE_KEY, SETTINGS_KEY, SECRETS_KEY]
+        )
+        if settings and _is_restore(entry, request.restore_id):
             return  # The response to an earlier attempt was lost.
         comparisons = await self._read_comparisons(request.restore_id)
         for page in request.revocation_pages:  # After a conflict, the last transaction fails too.
@@ -150,10 +157,10 @@ class Restorer:
 
     async def _read_comparisons(self, restore_id: str) -> dict[str, int]:
         """Return comparisons that hold only while the restore `restore_id` is in progress."""
-        entry, control = await self._metadata.read([RESTORE_KEY, CONTROL_KEY])
-        if entry is None or control or not _is_restore(entry, restore_id):
+        entry, settings = await self._metadata.read([RESTORE_KEY, SETTINGS_KEY])
+        if entry is None or settings or not _is_restore(entry, restore_id):
             raise InputError("another restore has replaced or finished this one")
-        return {RESTORE_KEY: entry.revision, CONTROL_KEY: 0}
+        return {RESTORE_KEY: entry.revision, SETTINGS_KEY: 0}
 
     async def _create_final_values(self, request: RestoreRequest) -> dict[str, bytes]:
         """Raise InputError if the backup does not fit this cluster, or the settings do not fit."""
@@ -161,7 +168,7 @@ class Restorer:
         secrets = await self._merge_secrets(request)
         await self._check_rotations(request)
         epoch = decode_value(Epoch, header.values[EPOCH_KEY])
-        if (await read_epoch(self._metadata)).model_digest not in epoch.list_model_digests():
+        if (await self._context.model.read_epoch()).model_digest not in epoch.list_model_digests():
             raise InputError("the backup is of another manifest.json or initial_weights.npy")
         (entry,) = await self._metadata.read([CLOCK_KEY])
         clock = request.simulated_clock or view.clock
@@ -181,13 +188,14 @@ class Restorer:
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         values = {
             HEAD_KEY: amend_replacement(view.head, request.setting_changes),
-            CONTROL_KEY: control,
             CLOCK_KEY: clock,
             EPOCH_KEY: epoch,
             SECRETS_KEY: secrets,
-            LAST_BACKUP_KEY: header.configuration,
+            LAST_BACKUP_KEY: header.configuration
+            and replace(header.configuration, backup_time=header.time),
         }
-        return {key: encode_value(record) for key, record in values.items() if record}
+        puts = {key: encode_value(record) for key, record in values.items() if record}
+        return puts | encode_control(control)
 
     async def _merge_secrets(self, request: RestoreRequest) -> ClusterSecrets:
         """End each overlap that the nodes, the operator's directory or the backup has ended."""
@@ -246,8 +254,8 @@ def _is_restore(entry: Entry | None, restore_id: str) -> bool:
     return entry is not None and decode_value(Restore, entry.value).restore_id == restore_id
 
 
-def _check_empty(head: Head, control: Control) -> None:
-    if (device_count := sum(control.device_counts.values())) or head.version:
+def _check_empty(head: Head, counts: DeviceCounts) -> None:
+    if (device_count := sum(counts.by_tier.values())) or head.version:
         raise InputError(
             f"the cluster is not empty: it has {device_count:,} devices and version "
             f"{head.version}. A restore needs empty data directories on all nodes"

@@ -9,16 +9,10 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from sparsefed.coordinator.state.blob_holds import HOLD_VERSION_COUNT, delete_hold, renew_hold
+from sparsefed.coordinator.models.blob_holds import HOLD_VERSION_COUNT, delete_hold, renew_hold
 from sparsefed.coordinator.state.cluster_secrets import get_restricted_overlap_end, read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.epochs import read_epoch
-from sparsefed.coordinator.state.records import (
-    LAST_BACKUP_KEY,
-    ConfigurationState,
-    encode_value,
-    get_device_key,
-)
+from sparsefed.coordinator.state.records import LAST_BACKUP_KEY, ConfigurationState, encode_value
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.backup import messages
@@ -75,7 +69,7 @@ class BackupRoutes:
 
     async def _renew_hold(self, request: web.Request) -> bool:
         head = (await read_view(self._context)).head
-        return await renew_hold(self._context.metadata, request.match_info["id"], head.version)
+        return await renew_hold(self._context.model, request.match_info["id"], head.version)
 
     async def _read_blobs(self, request: web.Request) -> web.StreamResponse:
         pointers = await _read_request(request, list[BlobPointer])
@@ -97,14 +91,13 @@ class BackupRoutes:
     async def _read_page(self, request: web.Request) -> web.StreamResponse:
         await self._renew_hold(request)
         first = int(request.match_info["number"])
-        start, end = get_device_key(first), get_device_key(first + messages.RECORD_PAGE_SIZE)
-        entries = await self._context.metadata.read_range(start, end)
-        return await _send_response(request, {entry.key: entry.value for entry in entries})
+        numbers = range(first, first + messages.RECORD_PAGE_SIZE)
+        return await _send_response(request, await self._context.devices.export_range(numbers))
 
     async def _end_backup(self, request: web.Request) -> web.StreamResponse:
         """The request has the header's `configuration` if the backup is complete."""
         metadata = self._context.metadata
-        await delete_hold(metadata, request.match_info["id"])
+        await delete_hold(self._context.model, request.match_info["id"])
         if request.can_read_body:
             state = await _read_request(request, ConfigurationState)
             async with guard_change(request, metadata, {"last backup": state}) as guard:
@@ -150,7 +143,7 @@ class BackupRoutes:
         return create_json_response((await read_view(self._context)).clock)
 
     async def _get_epoch(self, request: web.Request) -> web.Response:
-        return create_json_response(await read_epoch(self._context.metadata))
+        return create_json_response(await self._context.model.read_epoch())
 
 
 async def _read_request(request: web.Request, body_type: type[BodyT]) -> BodyT:

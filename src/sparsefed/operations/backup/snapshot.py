@@ -5,15 +5,18 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import Receipt
-from sparsefed.coordinator.leader.retention import (
+from sparsefed.coordinator.models.blob_holds import create_hold
+from sparsefed.coordinator.models.keys import SEGMENT_PREFIX, get_segment_prefix, get_version_key
+from sparsefed.coordinator.models.live_blobs import (
+    SEGMENT_KIND,
     compute_watermarks,
     list_live_blobs,
     list_required_blobs,
 )
+from sparsefed.coordinator.models.records import BlobHold, Segment, StagedUpdate, VersionRecord
+from sparsefed.coordinator.models.version_archive import read_archives
 from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.blob_holds import create_hold
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
-from sparsefed.coordinator.state.commits import SEGMENT_KIND
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.schema import (
     BackupPolicy,
@@ -21,7 +24,7 @@ from sparsefed.coordinator.state.schema import (
     list_keys,
     select_values,
 )
-from sparsefed.coordinator.state.version_archive import read_archives
+from sparsefed.coordinator.state.transactions import RecordQuery
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
@@ -36,15 +39,15 @@ from sparsefed.version import VERSION_CODE
 
 _PAGE_SIZE = 512  # A segment has several kilobytes.
 
-Updates = dict[int, list[records.StagedUpdate]]
+Updates = dict[int, list[StagedUpdate]]
 """By base version, in increasing order."""
 
 
 async def begin_backup(context: CoordinatorContext, backup_id: str) -> int:
     """Hold all blobs and segments from now on. Return the head's version."""
     version = (await read_view(context)).head.version
-    watermarks, _ = await list_live_blobs(context.metadata)
-    await create_hold(context.metadata, backup_id, records.BlobHold(version, watermarks))
+    watermarks, _ = await list_live_blobs(context.model)
+    await create_hold(context.model, backup_id, BlobHold(version, watermarks))
     return (await read_view(context)).head.version
 
 
@@ -62,13 +65,13 @@ async def read_contents(
     digest = compute_credential_digest(secret, node.device_authority_certificate)
     header_values = select_values(values, BackupPolicy.HEADER)
     watermarks = compute_watermarks(values)
-    first_segment_key = records.get_segment_prefix(watermarks[SEGMENT_KIND])
+    first_segment_key = get_segment_prefix(watermarks[SEGMENT_KIND])
     return BackupContents(
         BackupHeader(backup_id, view.time, digest, header_values, configuration, VERSION_CODE),
         {
             key: value
             for key, value in select_values(values, BackupPolicy.COPIED).items()
-            if not records.SEGMENT_PREFIX <= key < first_segment_key
+            if not SEGMENT_PREFIX <= key < first_segment_key
         },
         list({item.key: item for item in list_required_blobs(values, watermarks)}.values()),
         {
@@ -82,19 +85,16 @@ async def read_contents(
 def list_updates(values: Mapping[str, bytes], first_version: int, head_version: int) -> Updates:
     updates: Updates = {version: [] for version in range(first_version, head_version + 1)}
     for key, value in values.items():
-        if (
-            key.startswith(records.SEGMENT_PREFIX)
-            and (version := int(key.split("/")[1])) in updates
-        ):
-            updates[version] += records.decode_value(records.Segment, value).updates
+        if key.startswith(SEGMENT_PREFIX) and (version := int(key.split("/")[1])) in updates:
+            updates[version] += records.decode_value(Segment, value).updates
     return updates
 
 
 def find_incomplete_version(values: Mapping[str, bytes], updates: Updates) -> int | None:
     """Return a version whose successor in `values` was built from other than its `updates`."""
     for version, items in updates.items():
-        if value := values.get(records.get_version_key(version + 1)):
-            successor = records.decode_value(records.VersionRecord, value)
+        if value := values.get(get_version_key(version + 1)):
+            successor = records.decode_value(VersionRecord, value)
             if successor.update_counts[0] != len(items):
                 return version
     return None
@@ -104,8 +104,10 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
     """A segment that arrives meanwhile may be included or not, because it brings its receipts."""
     metadata = context.metadata
     while True:
-        archives = await read_archives(metadata)
-        view, entries = await read_view_with(context, list_keys(SnapshotGroup.HEAD))
+        archives = await read_archives(context.model)
+        queries = [RecordQuery(key, lambda entry: entry) for key in list_keys(SnapshotGroup.HEAD)]
+        view, results = await read_view_with(context, queries)
+        entries = list(map(results.get_result, queries))
         ranges = [
             (key, f"{key}{view.head.version + 1:010}") for key in list_keys(SnapshotGroup.VERSIONS)
         ]
@@ -115,5 +117,5 @@ async def _read_snapshot(context: CoordinatorContext) -> tuple[ClusterView, dict
         # A publication that moves the retention window deletes the oldest snapshot, and a new
         # archive deletes version records.
         is_same_window = (await read_view(context)).head.oldest_version == view.head.oldest_version
-        if is_same_window and await read_archives(metadata) == archives:
+        if is_same_window and await read_archives(context.model) == archives:
             return view, {entry.key: entry.value for entry in entries if entry}

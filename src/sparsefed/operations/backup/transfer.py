@@ -11,7 +11,10 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import MODEL_KEY, SITES_KEY, Clock, ConfigurationState
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.fleet.records import Clock
+from sparsefed.coordinator.models.keys import MODEL_KEY
+from sparsefed.coordinator.state.records import ConfigurationState
 from sparsefed.coordinator.state.view import ClusterView
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import read_archive, write_archive

@@ -5,23 +5,27 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.keys import DEVICE_PREFIX, LOOKUP_PREFIX
+from sparsefed.coordinator.devices.lookup import create_page_puts
 from sparsefed.coordinator.devices.records import (
     encode_record,
 )
-from sparsefed.coordinator.leader.retention import (
+from sparsefed.coordinator.fleet.keys import SITES_KEY
+from sparsefed.coordinator.migration.devices import convert_record
+from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
+from sparsefed.coordinator.models.head_transitions import cancel_rollback
+from sparsefed.coordinator.models.keys import EPOCH_KEY, HEAD_KEY, MODEL_KEY, get_version_key
+from sparsefed.coordinator.models.live_blobs import (
     MOVES_KIND,
+    SEGMENT_KIND,
     compute_watermarks,
     list_required_blobs,
 )
-from sparsefed.coordinator.migration.devices import convert_record
-from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
-from sparsefed.coordinator.state import records
-from sparsefed.coordinator.state.commits import SEGMENT_KIND
-from sparsefed.coordinator.state.device_lookup import create_page_puts
-from sparsefed.coordinator.state.head_transitions import cancel_rollback
+from sparsefed.coordinator.models.records import Epoch, StoredModel
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.schema import (
     BackupPolicy,
+    encode_control,
     find_schema,
     list_pointers,
     select_values,
@@ -48,7 +52,7 @@ class BackupIndex:
         """The current number of each device ID."""
         self.repairs: list[str] = []
         """A sentence for each change that was made to `header` or `values`."""
-        epoch = decode_value(records.Epoch, header.values[records.EPOCH_KEY])
+        epoch = decode_value(Epoch, header.values[EPOCH_KEY])
         self.revocation_history = RevocationHistory(revocations, epoch.epoch_id)
         self._name = name
         self._blob_sizes: dict[str, int] = {}
@@ -72,12 +76,12 @@ class BackupIndex:
     def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
         """Return the values of `batch` as a restore writes them. Call it once per batch."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
-        if records.MODEL_KEY in values:
-            values[records.MODEL_KEY] = self.values[records.MODEL_KEY]  # It may be repaired.
+        if MODEL_KEY in values:
+            values[MODEL_KEY] = self.values[MODEL_KEY]  # It may be repaired.
         devices = {}
         for key, value in batch.values.items():
-            if key.startswith(records.DEVICE_PREFIX):
-                number = int(key.removeprefix(records.DEVICE_PREFIX))
+            if key.startswith(DEVICE_PREFIX):
+                number = int(key.removeprefix(DEVICE_PREFIX))
                 record = devices[number] = convert_record(value)
                 # A record may have been read before the transaction that replaced its device.
                 is_replaced = number != self.device_numbers[record.enrollment.device_id]
@@ -94,13 +98,13 @@ class BackupIndex:
         return values
 
     def _add_entry(self, key: str, value: bytes) -> None:
-        if key.startswith((*OBSOLETE_PREFIXES, records.LOOKUP_PREFIX)):
+        if key.startswith((*OBSOLETE_PREFIXES, LOOKUP_PREFIX)):
             return
         if find_schema(key) is None:
             raise InputError(f"{self._name} was written by a later release: it has the key {key!r}")
-        if key.startswith(records.DEVICE_PREFIX):
+        if key.startswith(DEVICE_PREFIX):
             self._record_count += 1
-            number = int(key.removeprefix(records.DEVICE_PREFIX))
+            number = int(key.removeprefix(DEVICE_PREFIX))
             record = convert_record(value)
             self.revocation_history.add_record(number, record)
             # The replacement of a revoked device has the same ID and a higher number.
@@ -114,12 +118,12 @@ class BackupIndex:
     def _repair_header(self) -> None:
         """0.2.0 read the sites after the head, and omitted the blobs that the head points to."""
         view, values = decode_view(self.header), self.values
-        sites = values.get(records.SITES_KEY)
+        sites = values.get(SITES_KEY)
         if sites and (digest := compute_digest(sites)) != view.control.sites_digest:
-            values[records.CONTROL_KEY] = encode_value(replace(view.control, sites_digest=digest))
+            values |= encode_control(replace(view.control, sites_digest=digest))
             self.repairs.append("A site changed during the backup. Its later settings apply.")
-        if self._find_missing_blob(list_pointers(records.HEAD_KEY, values[records.HEAD_KEY])):
-            values[records.HEAD_KEY] = encode_value(cancel_rollback(view.head))
+        if self._find_missing_blob(list_pointers(HEAD_KEY, values[HEAD_KEY])):
+            values[HEAD_KEY] = encode_value(cancel_rollback(view.head))
             self.repairs.append(
                 "The backup lacks the weights of a model replacement that was in progress. "
                 "Repeat 'sparsefed replace-model' after the restore."
@@ -130,13 +134,13 @@ class BackupIndex:
 
     def _repair_previous_model(self) -> None:
         """0.2.0 omitted the blobs of a model that a leader of 0.3.0 had kept for an undo."""
-        if (value := self.values.get(records.MODEL_KEY)) is None:
+        if (value := self.values.get(MODEL_KEY)) is None:
             return
-        model = decode_value(records.StoredModel, value)
+        model = decode_value(StoredModel, value)
         if (previous := model.previous) and self._find_missing_blob(
             filter(None, [previous.checkpoint, previous.initial_weights])
         ):
-            self.values[records.MODEL_KEY] = encode_value(replace(model, previous=None))
+            self.values[MODEL_KEY] = encode_value(replace(model, previous=None))
             self.repairs.append(
                 "The backup lacks the previous model, so 'replace-model --undo' is not available."
             )
@@ -144,11 +148,11 @@ class BackupIndex:
     def _check_references(self) -> None:
         view, watermarks = decode_view(self.header), compute_watermarks(self.values)
         versions = range(max(watermarks[MOVES_KIND], 1), view.head.version + 1)
-        keys = set(map(records.get_version_key, versions))
+        keys = set(map(get_version_key, versions))
         if view.control.sites_digest:
-            keys.add(records.SITES_KEY)
+            keys.add(SITES_KEY)
         if view.head.model_version:
-            keys.add(records.MODEL_KEY)
+            keys.add(MODEL_KEY)
         if missing_keys := keys - self.values.keys():
             self._refuse_backup(f"the record {min(missing_keys)!r}")
         if self._record_count != (device_count := count_devices(view)):

@@ -11,22 +11,12 @@ from sparsefed.budget.plan import Plan
 from sparsefed.budget.recipe import PRESETS
 from sparsefed.budget.settings import Settings
 from sparsefed.coordinator.leader.replacement import plan_new_model
+from sparsefed.coordinator.models.head_transitions import cancel_rollback, request_replacement
+from sparsefed.coordinator.models.records import Head, Replacement, StoredModel
+from sparsefed.coordinator.models.segments import count_updates
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import REPLACED_MODEL_MESSAGE
-from sparsefed.coordinator.state.epochs import read_epoch, read_stored_model
-from sparsefed.coordinator.state.head_transitions import cancel_rollback, request_replacement
-from sparsefed.coordinator.state.records import (
-    CONTROL_KEY,
-    HEAD_KEY,
-    Head,
-    Replacement,
-    StoredModel,
-    encode_value,
-)
-from sparsefed.coordinator.state.segments import count_updates, read_segments
-from sparsefed.coordinator.state.transactions import read_record
-from sparsefed.coordinator.state.versions import read_versions
-from sparsefed.coordinator.state.view import ClusterView, read_view, write_head
+from sparsefed.coordinator.state.view import ClusterView, compare_plan, read_view, write_head
 from sparsefed.errors import InputError
 from sparsefed.model.conventions import check_new_manifest
 from sparsefed.model.digest import compute_model_digest
@@ -56,8 +46,8 @@ async def request_new_model(
     check_new_manifest(manifest, has_initial_weights=request.initial_weights is not None)
     weights = _decode_weights(request.initial_weights, manifest)
     digest = await asyncio.to_thread(compute_model_digest, manifest, weights)
-    head = await read_record(context.metadata, HEAD_KEY, Head) or Head()
-    is_current = (await read_epoch(context.metadata)).model_digest == digest
+    head = await context.model.read_head() or Head()
+    is_current = (await context.model.read_epoch()).model_digest == digest
     if is_current and not (
         head.replacement and head.model_version == request.observed_model_version
     ):
@@ -79,10 +69,10 @@ async def request_new_model(
     weights_blob = first_blob = None
     if weights is not None:
         np.save(content := io.BytesIO(), weights)
-        weights_blob = await context.blobs.write(_WEIGHTS_BLOB_KIND, 0, content.getbuffer())
+        weights_blob = await context.write_blob(_WEIGHTS_BLOB_KIND, 0, content.getbuffer())
     if first_weights_path and not view.head.model_version:
         data = await asyncio.to_thread(first_weights_path.read_bytes)
-        first_blob = await context.blobs.write(_WEIGHTS_BLOB_KIND, 0, data)
+        first_blob = await context.write_blob(_WEIGHTS_BLOB_KIND, 0, data)
     model = StoredModel(0, digest, compressed_manifest, weights_blob)
     replacement = Replacement(model, changes, first_model_weights=first_blob)
     await _seal_head(context, replacement, request.allow_below_quorum)
@@ -91,11 +81,11 @@ async def request_new_model(
 
 async def request_undo(context: CoordinatorContext, request: UndoRequest) -> bool:
     """Seal the head for the previous model. Return False if an earlier attempt has published it."""
-    view, current = await read_view(context), await read_stored_model(context.metadata)
+    view, current = await read_view(context), await context.model.read_stored_model()
     if current is None or current.previous is None:
         raise InputError(REPLACED_MODEL_MESSAGE)
     if current.version != request.observed_model_version:
-        records = await read_versions(context.metadata, current.version, current.version)
+        records = await context.model.read_versions(current.version, current.version)
         target_version = records[0].rollback_target if records else None
         # An ordinary replacement has the target 0 too.
         if target_version == request.previous_model_version and (target_version or current.is_undo):
@@ -133,7 +123,7 @@ async def _cancel_other_replacement(
 async def _can_seal(
     context: CoordinatorContext, view: ClusterView, allow_below_quorum: bool
 ) -> bool:
-    staged_count = count_updates(await read_segments(context.metadata, view.head.version))
+    staged_count = count_updates(await context.model.read_segments(view.head.version))
     lacks_quorum = 0 < staged_count < view.control.plan.quorum and not allow_below_quorum
     return not view.head.sealed and not lacks_quorum
 
@@ -144,12 +134,13 @@ async def _seal_head(
     """Try it once. The client repeats its request until the model is published."""
     if (view := await read_view(context)).head.sealed:
         return
-    comparisons = view.get_comparisons(HEAD_KEY, CONTROL_KEY)
+    transaction = compare_plan(context, view)
     for blob in (replacement.model.initial_weights, replacement.first_model_weights):
         if blob and not replacement.is_undo:  # The blobs of an undo are already committed.
-            comparisons |= blob.get_comparisons()
+            transaction.compare_replicas(blob)
     head = request_replacement(view.head, replacement, allow_below_quorum)
-    await context.metadata.transact(comparisons, {HEAD_KEY: encode_value(head)})
+    context.model.set_head(transaction, head, view.revisions.head)
+    await transaction.commit(context.metadata)
 
 
 def _keep_budget(view: ClusterView) -> dict[str, object]:

@@ -1,17 +1,16 @@
 """Changes one site's settings. No device record is read or written."""
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
+from sparsefed.coordinator.fleet.records import Sites
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import CONTROL_KEY, SITES_KEY, Sites, encode_value
 from sparsefed.coordinator.state.site_budgets import check_sites
-from sparsefed.coordinator.state.view import read_view
+from sparsefed.coordinator.state.view import compare_plan, read_view
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.messages import SiteRequest
 from sparsefed.operations.enrollment import check_name
-from sparsefed.protocol.messages import compute_digest
 
 _MAXIMUM_SITE_COUNT = 25_000
 
@@ -32,8 +31,10 @@ async def change_site(context: CoordinatorContext, request: SiteRequest) -> Site
         check_name("site", request.site)
     if len(sites) > _MAXIMUM_SITE_COUNT:
         raise InputError(f"at most {_MAXIMUM_SITE_COUNT:,} sites can have their own settings")
-    value = encode_value(Sites(sites))
-    control = replace(view.control, sites_digest=compute_digest(value))
-    puts = {SITES_KEY: value, CONTROL_KEY: encode_value(control)}
-    is_committed = await context.metadata.transact({CONTROL_KEY: request.observed_revision}, puts)
-    return settings if is_committed else None
+    if view.revisions.settings != request.observed_revision:
+        return None
+    transaction = compare_plan(context, view)
+    context.fleet.set_sites(transaction, view.control.settings, Sites(sites))
+    # After a change of the plan alone, `request.observed_revision` is still valid.
+    is_committed = await transaction.commit(context.metadata)
+    return settings if is_committed else await change_site(context, request)

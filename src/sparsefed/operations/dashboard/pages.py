@@ -12,9 +12,8 @@ from aiohttp import web
 from sparsefed.coordinator.fleet.activity import DeviceClassifier
 from sparsefed.coordinator.fleet.index import DeviceIndex, fold_text
 from sparsefed.coordinator.fleet.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
+from sparsefed.coordinator.models.records import VersionQuality, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import VersionQuality, VersionRecord
-from sparsefed.coordinator.state.versions import read_versions
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.errors import InputError
 from sparsefed.operations import presentation
@@ -38,7 +37,6 @@ from sparsefed.operations.health.unavailability import (
 )
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.quality import MINIMUM_REPORT_COUNT, pool_reports, read_quality
-from sparsefed.operations.registry import read_devices
 from sparsefed.protocol.tiers import TIERS
 from sparsefed.storage.metadata import MetadataUnavailableError
 
@@ -134,13 +132,13 @@ class Dashboard:
     async def _find_device(self, device_id: str) -> DeviceStatus | None:
         if not device_id:
             return None
-        device = (await self._context.device_lookup.find_by_ids([device_id])).get(device_id)
+        device = (await self._context.devices.find_by_ids([device_id])).get(device_id)
         classifier = DeviceClassifier(await read_view(self._context))
         return describe_device(device, classifier) if device else None
 
     async def _read_devices(self, index: DeviceIndex, query: Query) -> dict[str, Any]:
         numbers = index.find_numbers(query.site, query.condition, query.search)
-        devices = await read_devices(self._context.metadata, numbers[query.rows].tolist())
+        devices = await self._context.devices.read_devices(numbers[query.rows].tolist())
         classifier = DeviceClassifier(await read_view(self._context))
         statuses = [describe_device(device, classifier) for device in devices]
         return {"devices": statuses, "device_count": len(numbers)}
@@ -148,11 +146,11 @@ class Dashboard:
     async def _read_charts(
         self, status: ClusterStatus, fleet: FleetSummary | None
     ) -> dict[str, Any]:
-        metadata = self._context.metadata
+        model = self._context.model
         first_version = max(status.version - _RECENT_VERSION_COUNT + 1, 1)
-        versions = await read_versions(metadata, first_version, status.version)
+        versions = await model.read_versions(first_version, status.version)
         return {
-            "quality_chart": _create_quality_chart(await read_quality(metadata, status.version)),
+            "quality_chart": _create_quality_chart(await read_quality(model, status.version)),
             "update_chart": _create_update_chart(versions),
             "budget_chart": fleet and _create_budget_chart(fleet),
             "lag_chart": fleet and _create_lag_chart(fleet),

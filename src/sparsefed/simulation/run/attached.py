@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
-from sparsefed.coordinator.state.records import Window
+from sparsefed.coordinator.fleet.records import Window
 from sparsefed.errors import InputError
 from sparsefed.simulation.run.clock import ClockClient
 from sparsefed.simulation.run.local_run import RunOptions

@@ -6,7 +6,7 @@ from typing import Self
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, create_operator_client
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions
-from sparsefed.coordinator.state.records import Window
+from sparsefed.coordinator.fleet.records import Window
 from sparsefed.operations.connection import ClusterUnavailableError
 
 _JOINING_WINDOW_INDEX = -1

@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from sparsefed.coordinator.state.records import Window
+from sparsefed.coordinator.fleet.records import Window
 from sparsefed.simulation.run.shard_pool import ShardPool
 
 

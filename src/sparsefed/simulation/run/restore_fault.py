@@ -4,10 +4,11 @@ from functools import partial
 from pathlib import Path
 
 from sparsefed.audit.collector import record_backup_start, record_lost_cluster, record_restore
-from sparsefed.coordinator.state.records import Clock, Segment, decode_value, get_segment_prefix
+from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.operations.backup.archive import read_archive
 from sparsefed.operations.backup.messages import EntryBatch
+from sparsefed.operations.backup.snapshot import list_updates
 from sparsefed.operations.backup.transfer import create_backup, restore_backup
 from sparsefed.simulation.run.clock_gate import ClockGate
 from sparsefed.simulation.run.shard_pool import ShardPool
@@ -37,14 +38,9 @@ def wipe_and_restore_cluster(cluster: LocalCluster, shards: ShardPool) -> None:
 
 def _read_staged_digests(path: Path, version: int) -> dict[int, bytes]:
     """The cluster cannot be asked, because it publishes a sealed version at once."""
-    return {
-        update.device_number: update.digest
-        for part in read_archive(path)
-        if isinstance(part, EntryBatch)
-        for key, value in part.values.items()
-        if key.startswith(get_segment_prefix(version))
-        for update in decode_value(Segment, value).updates
-    }
+    parts = (part for part in read_archive(path) if isinstance(part, EntryBatch))
+    updates = (list_updates(part.values, version, version)[version] for part in parts)
+    return {update.device_number: update.digest for items in updates for update in items}
 
 
 def _get_backup_path(cluster: LocalCluster) -> Path:

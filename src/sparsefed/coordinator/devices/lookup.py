@@ -12,13 +12,13 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from sparsefed.coordinator.devices.records import DeviceRecord, LookupPage, decode_record
-from sparsefed.coordinator.state import records
+from sparsefed.coordinator.devices.keys import LOOKUP_PREFIX, get_lookup_key
+from sparsefed.coordinator.devices.records import DeviceRecord, LookupPage
 from sparsefed.coordinator.state.records import decode_value, encode_value
 from sparsefed.coordinator.state.shared_read import SharedRead
+from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.protocol.factory_proof import compute_key_selector
 from sparsefed.storage.metadata import (
-    MAXIMUM_OPERATION_COUNT,
     Entry,
     MetadataStore,
     get_prefix_end,
@@ -29,22 +29,11 @@ _NUMBER_MASK = 2**32 - 1
 _PAGES_PER_READ = 128
 
 
-class StoredDevice(NamedTuple):
-    number: int
-    record: DeviceRecord
-    revision: int
-
-
 class _Table(NamedTuple):
     items: NDArray[np.uint64] = np.empty(0, np.uint64)
     """Those of all pages, in ascending order."""
     last_page: Entry | None = None
     page_count: int = 0
-
-
-def decode_device(entry: Entry) -> StoredDevice:
-    number = int(entry.key.removeprefix(records.DEVICE_PREFIX))
-    return StoredDevice(number, decode_record(entry.value), entry.revision)
 
 
 def create_page_puts(page_index: int, devices: Mapping[int, DeviceRecord]) -> dict[str, bytes]:
@@ -60,7 +49,7 @@ def create_page_puts(page_index: int, devices: Mapping[int, DeviceRecord]) -> di
     hashes = _hash_names([name for name, _ in items])
     values = hashes | np.array([number for _, number in items], np.uint64)
     page = LookupPage(values.astype("<u8").tobytes())
-    return {records.get_lookup_key(page_index): encode_value(page)}
+    return {get_lookup_key(page_index): encode_value(page)}
 
 
 class DeviceLookup:
@@ -69,60 +58,33 @@ class DeviceLookup:
         self._table = _Table()
         self._current_table = SharedRead(self._update_table)
 
-    async def find_by_ids(self, device_ids: Collection[str]) -> dict[str, StoredDevice]:
-        """Return those that are enrolled. A replacement has the same ID and a higher number."""
-        expected_ids = set(device_ids)
-        devices = await self._read_candidates(list(map(_get_id_name, device_ids)))
-        return {
-            item.record.enrollment.device_id: item
-            for item in devices
-            if item.record.enrollment.device_id in expected_ids
-        }
+    async def find_by_ids(self, device_ids: Collection[str]) -> list[int]:
+        """Return the candidates' numbers in ascending order."""
+        return await self._find_numbers(list(map(_get_id_name, device_ids)))
 
-    async def find_key_holders(self, digests: Collection[bytes]) -> list[StoredDevice]:
-        """Return the devices with these factory keys. At most one per key is not revoked."""
-        return await self.find_selector_holders(set(map(compute_key_selector, digests)))
+    async def find_by_selectors(self, selectors: Collection[bytes]) -> list[int]:
+        """Like `find_by_ids`, for the results of `compute_key_selector`."""
+        return await self._find_numbers(list(map(_get_factory_key_name, selectors)))
 
-    async def find_selector_holders(self, selectors: Collection[bytes]) -> list[StoredDevice]:
-        """Like `find_key_holders`, for the results of `compute_key_selector`."""
-        devices = await self._read_candidates(list(map(_get_factory_key_name, selectors)))
-        return [
-            device
-            for device in devices
-            if (digest := device.record.enrollment.factory_key_digest)
-            and compute_key_selector(digest) in selectors
-        ]
-
-    async def find_id_holders(self, device_id: str) -> list[StoredDevice]:
-        """Return every device that has had `device_id`, ordered by number."""
-        devices = await self._read_candidates([_get_id_name(device_id)])
-        return [device for device in devices if device.record.enrollment.device_id == device_id]
-
-    def create_writes(
-        self, devices: Mapping[int, DeviceRecord]
-    ) -> tuple[dict[str, int], dict[str, bytes]]:
-        """Return the comparisons and puts that add `devices` after the pages of the last search."""
+    def add_page(self, transaction: Transaction, devices: Mapping[int, DeviceRecord]) -> None:
+        """Append `devices` to the pages that the last search has read."""
         puts = create_page_puts(self._table.page_count, devices)
-        return dict.fromkeys(puts, 0), puts
+        transaction.comparisons |= dict.fromkeys(puts, 0)
+        transaction.puts |= puts
 
-    async def _read_candidates(self, names: list[str]) -> list[StoredDevice]:
-        """Return the devices of `names` and of those with equal hashes, ordered by number."""
+    async def _find_numbers(self, names: list[str]) -> list[int]:
         if not names:
             return []
         table, hashes = await self._current_table.read(), _hash_names(names)
         starts = table.items.searchsorted(hashes).tolist()
         stops = table.items.searchsorted(hashes | _NUMBER_MASK, "right").tolist()
-        numbers = {table.items.item(i) & _NUMBER_MASK for r in map(range, starts, stops) for i in r}
-        keys, devices = list(map(records.get_device_key, sorted(numbers))), list[StoredDevice]()
-        for start in range(0, len(keys), MAXIMUM_OPERATION_COUNT):
-            batch = await self._metadata.read(keys[start : start + MAXIMUM_OPERATION_COUNT])
-            devices += map(decode_device, filter(None, batch))
-        return devices
+        ranges = map(range, starts, stops)
+        return sorted({table.items.item(i) & _NUMBER_MASK for indices in ranges for i in indices})
 
     async def _update_table(self) -> _Table:
         table, entries = self._table, list[Entry]()
-        start = table.last_page.key if table.last_page else records.LOOKUP_PREFIX
-        key_range = start, get_prefix_end(records.LOOKUP_PREFIX)
+        start = table.last_page.key if table.last_page else LOOKUP_PREFIX
+        key_range = start, get_prefix_end(LOOKUP_PREFIX)
         async for batch in scan_pages(self._metadata, key_range, _PAGES_PER_READ):
             entries += batch
         if table.last_page and (not entries or entries.pop(0) != table.last_page):

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from sparsefed.coordinator.state.records import Head, Replacement, Rollback
+from sparsefed.coordinator.models.records import Head, Replacement, Rollback
 
 
 class HeadState(Enum):

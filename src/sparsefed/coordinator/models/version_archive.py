@@ -10,21 +10,19 @@ import zlib
 
 import msgspec
 
-from sparsefed.coordinator.state.context import CoordinatorContext
-from sparsefed.coordinator.state.records import (
+from sparsefed.coordinator.models.keys import (
     ARCHIVE_PREFIX,
     QUALITY_PREFIX,
     VERSION_PREFIX,
-    VersionArchive,
-    VersionRecord,
-    decode_value,
-    encode_value,
     get_archive_key,
     get_quality_key,
     get_version_key,
 )
-from sparsefed.coordinator.state.versions import VERSION_PAGE_SIZE, read_versions
-from sparsefed.storage.metadata import MetadataStore, scan_prefix
+from sparsefed.coordinator.models.records import VersionArchive, VersionRecord
+from sparsefed.coordinator.models.store import VERSION_PAGE_SIZE, ModelStore
+from sparsefed.coordinator.state.context import CoordinatorContext
+from sparsefed.coordinator.state.records import decode_value, encode_value
+from sparsefed.storage.metadata import scan_prefix
 
 _BLOB_KIND = "archive"
 _BLOB_FORMAT_VERSION = b"\x01"
@@ -35,27 +33,30 @@ async def archive_versions(context: CoordinatorContext, oldest_version: int) -> 
 
     A conflict ends the work, and the next call continues it.
     """
-    metadata = context.metadata
-    end_key = get_version_key(_get_page_start(oldest_version))
-    while entries := await metadata.read_range(VERSION_PREFIX, end_key, VERSION_PAGE_SIZE):
+    metadata, prefix = context.metadata, context.model.key_prefix
+    end_key = prefix + get_version_key(_get_page_start(oldest_version))
+    while entries := await metadata.read_range(prefix + VERSION_PREFIX, end_key, VERSION_PAGE_SIZE):
         first_version = decode_value(VersionRecord, entries[0].value).version
         page_start = _get_page_start(first_version)
-        stop_key = get_version_key(page_start + VERSION_PAGE_SIZE)
+        stop_key = prefix + get_version_key(page_start + VERSION_PAGE_SIZE)
         values = msgspec.msgpack.encode([entry.value for entry in entries if entry.key < stop_key])
         data = _BLOB_FORMAT_VERSION + await asyncio.to_thread(zlib.compress, values)
-        blob = await context.blobs.write(_BLOB_KIND, page_start, data)
-        key = get_archive_key(page_start)
+        blob = await context.write_blob(_BLOB_KIND, page_start, data)
+        key = prefix + get_archive_key(page_start)
         if not await metadata.transact(
             {key: 0} | blob.get_comparisons(),
             {key: encode_value(VersionArchive(first_version, blob))},
             # The quality history reaches one page further back than the retention window.
-            [(VERSION_PREFIX, stop_key), (QUALITY_PREFIX, get_quality_key(page_start))],
+            [
+                (prefix + VERSION_PREFIX, stop_key),
+                (prefix + QUALITY_PREFIX, prefix + get_quality_key(page_start)),
+            ],
         ):
             return
 
 
-async def read_archives(metadata: MetadataStore) -> list[VersionArchive]:
-    entries = scan_prefix(metadata, ARCHIVE_PREFIX)
+async def read_archives(model: ModelStore) -> list[VersionArchive]:
+    entries = scan_prefix(model.metadata, model.key_prefix + ARCHIVE_PREFIX)
     return [decode_value(VersionArchive, entry.value) async for entry in entries]
 
 
@@ -69,13 +70,14 @@ async def read_version_history(
             max(first, page_start, 1), min(last + 1, page_start + VERSION_PAGE_SIZE)
         ):
             # A page moves in one transaction, so reading in this order cannot miss it.
-            page = await read_versions(context.metadata, versions[0], versions[-1])
+            page = await context.model.read_versions(versions[0], versions[-1])
             records += page or await _read_archived_page(context, versions)
     return records
 
 
 async def _read_archived_page(context: CoordinatorContext, versions: range) -> list[VersionRecord]:
-    [entry] = await context.metadata.read([get_archive_key(_get_page_start(versions.start))])
+    key = context.model.key_prefix + get_archive_key(_get_page_start(versions.start))
+    [entry] = await context.metadata.read([key])
     if entry is None:
         return []
     archive = decode_value(VersionArchive, entry.value)

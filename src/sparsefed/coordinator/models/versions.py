@@ -3,21 +3,10 @@
 import itertools
 from collections.abc import Sequence
 
-from sparsefed.coordinator.state.records import (
-    SNAPSHOT_PREFIX,
-    Head,
-    ShellPayloads,
-    Snapshot,
-    VersionRecord,
-    decode_value,
-    get_version_key,
-)
+from sparsefed.coordinator.models.records import Head, ShellPayloads
+from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobStore
-from sparsefed.storage.metadata import MetadataStore, scan_prefix
-
-VERSION_PAGE_SIZE = 1024
-"""The records of one range read, and of one archive. The stored archives depend on it."""
 
 _BLOB_FORMAT_VERSION = b"\x01"
 
@@ -35,26 +24,10 @@ def check_version_is_retained(head: Head, version: int) -> None:
         )
 
 
-async def read_versions(metadata: MetadataStore, first: int, last: int) -> list[VersionRecord]:
-    """Return the records of the versions `first` to `last`, inclusive, that are not archived."""
-    records = []
-    for start in range(max(first, 1), last + 1, VERSION_PAGE_SIZE):
-        stop = min(start + VERSION_PAGE_SIZE, last + 1)
-        entries = await metadata.read_range(get_version_key(start), get_version_key(stop))
-        records += [decode_value(VersionRecord, entry.value) for entry in entries]
-    return records
-
-
-async def read_snapshots(metadata: MetadataStore) -> list[Snapshot]:
-    """Return the retained snapshots, oldest first."""
-    entries = scan_prefix(metadata, SNAPSHOT_PREFIX)
-    return [decode_value(Snapshot, entry.value) async for entry in entries]
-
-
 async def write_payloads(
-    blobs: BlobStore, kind: str, version: int, payloads: Sequence[bytes]
+    context: CoordinatorContext, kind: str, version: int, payloads: Sequence[bytes]
 ) -> ShellPayloads:
-    pointer = await blobs.write(kind, version, join_payloads(payloads))
+    pointer = await context.write_blob(kind, version, join_payloads(payloads))
     return ShellPayloads(pointer, [len(payload) for payload in payloads])
 
 

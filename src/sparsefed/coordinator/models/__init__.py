@@ -1,0 +1,1 @@
+"""The store of each model: its head, plan, staged updates and versions."""
