@@ -1,4 +1,4 @@
-"""Upgrades three nodes one at a time, under load and through crashes, and checks P1 to P5.
+"""Upgrades three nodes under load, with crashes and misplaced releases, and checks P1 to P5.
 
 python -m tools.upgrade_check PREVIOUS/.venv/bin/python
 """
@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from sparsefed.campaign.operations.greedy_device import GreedyDevice
@@ -17,14 +18,12 @@ from sparsefed.campaign.recording.checks import CHECKS, count_acknowledged
 from sparsefed.campaign.recording.deployment import SMALL_CLUSTER_OPTIONS, Deployment
 from sparsefed.campaign.recording.probes import wait_until_resolved
 from sparsefed.campaign.recording.record import read_records
-from sparsefed.cluster.node.membership import MembershipCache
 from sparsefed.local_cluster.faults import FaultInjector
 from sparsefed.local_cluster.local_node import LocalNode
-from sparsefed.version import VERSION_CODE
 from tools.promise_check.report import run_checks
 
-# More than the interval of checkpoints, so that the next leader reads one from this leader.
-LEADERSHIP_VERSION_COUNT = 20
+KILL_COUNT = 3
+MAXIMUM_KILL_DELAY_SECONDS = 6.0
 FAILURE_EVENTS = ('"process_failed"', '"request_failed"', "Traceback")
 
 
@@ -41,44 +40,42 @@ class Upgrade:
         deployment.wait_for_training()
         self._injector.take_snapshots(self._nodes)
 
-    def mix_releases(self) -> None:
+    def upgrade_nodes(self) -> None:
         first, second, last = self._nodes
-        with self._check_step("the first node is upgraded, and leads"):
-            self._install_release(first, sys.executable)
-            self._let_node_lead(first)
         assert not list(self._greedy_device.spend_budget())
-        with self._check_step("it crashes, and the previous release continues alone"):
-            first.kill()
-        with self._check_step("it returns with the previous release"):
-            self._install_release(first, self._previous_python)
-        with self._check_step("two nodes are upgraded, and all three crash"):
-            for node in (first, second):
-                self._install_release(node, sys.executable)
-            self._inject_fault("kill_all", [])
-        with self._check_step("both releases' commands change the mixed cluster"):
-            self._run_commands()
+        with self._check_step("one node is upgraded alone, and waits while the others serve"):
+            restart_node(first, sys.executable)
+            wait_until_resolved(partial(self._describe_missing_wait, first))
+        with self._check_step("it returns to the previous release"):
+            restart_node(first, self._previous_python)
+            self._cluster.wait_until_ready()
+        with self._check_step("all nodes stop, are upgraded, and crash while they start"):
+            self._cluster.stop()
+            for node in self._nodes:
+                node.python = sys.executable
             self._deployment.python = sys.executable
-            self._run_commands()
-        with self._check_step("the last node loses its disk, rejoins and leads"):
-            self._inject_fault("wipe", [last])
-            self._let_node_lead(last)
+            for _ in range(KILL_COUNT):
+                self._cluster.start()
+                time.sleep(self._deployment.generator.uniform(0, MAXIMUM_KILL_DELAY_SECONDS))
+                for node in self._nodes:
+                    node.kill()
+            self._cluster.start()
+            self._cluster.wait_until_ready()
         assert not list(self._greedy_device.spend_budget())
         assert self._greedy_device.refusal_count == 2, "the budget was not exhausted"
-        assert not any(map(has_active_release, self._nodes)), "the release is active too early"
-
-    def finish_upgrade(self) -> None:
-        first, _, last = self._nodes
-        with self._check_step("it crashes and is upgraded, which activates the release"):
-            last.kill()
-            self._install_release(last, sys.executable)
-            wait_until_resolved(lambda: [n.name for n in self._nodes if not has_active_release(n)])
         with self._check_step("the previous release no longer starts"):
-            first.drain()
-            first.python = self._previous_python
-            first.start()
-            wait_until_resolved(lambda: first.is_running and "the previous release runs")
-            assert "incompatible release" in first.log_path.read_text().splitlines()[-1]
-            self._install_release(first, sys.executable)
+            restart_node(second, self._previous_python)
+            wait_until_resolved(lambda: second.is_running and "the previous release runs")
+            assert "incompatible release" in second.log_path.read_text().splitlines()[-1]
+            restart_node(second, sys.executable)
+            self._cluster.wait_until_ready()
+        with self._check_step("a node loses its disk, and rejoins"):
+            self._inject_fault("wipe", [last])
+
+    def operate_cluster(self) -> None:
+        first = self._nodes[0]
+        with self._check_step("the commands change the cluster"):
+            self._run_commands()
         with self._check_step("all crash, and one returns with its disk from before the upgrade"):
             self._inject_fault("restore_old_disk_and_kill_all", [first])
         with self._check_step("the agents are upgraded"):
@@ -99,24 +96,14 @@ class Upgrade:
         head = self._deployment.recorder.branches[-1].head
         print(f"{time.monotonic() - start:3.0f} s, version {head}: {description}", flush=True)
 
-    def _install_release(self, node: LocalNode, python: str) -> None:
-        node.drain()
-        node.python = python
-        node.start()
-        self._cluster.wait_until_ready()
+    def _describe_missing_wait(self, node: LocalNode) -> str | None:
+        reason = self._cluster.get_unready_reason(node.name)
+        return None if reason and "metadata format" in reason else f"{node.name} says {reason!r}"
 
     def _inject_fault(self, name: str, victims: list[LocalNode]) -> None:
         self._injector.inject_fault(name, victims)
         self._cluster.start()
         self._cluster.wait_until_ready()
-
-    def _let_node_lead(self, node: LocalNode) -> None:
-        while (name := self._deployment.get_status()["leader"]) != node.name:
-            if leader := self._cluster.nodes.get(name):
-                self._install_release(leader, leader.python)
-        branch = self._deployment.recorder.branches[-1]
-        last_version = branch.head + LEADERSHIP_VERSION_COUNT
-        wait_until_resolved(lambda: branch.head < last_version and f"no version {last_version}")
 
     def _run_commands(self) -> None:
         run_command, path = self._deployment.run_command, self._deployment.directory / "backup"
@@ -128,9 +115,10 @@ class Upgrade:
         run_command("restore", path, "--verify-only")
 
 
-def has_active_release(node: LocalNode) -> bool:
-    cache = MembershipCache(node.data_directory / "membership.json", ())
-    return cache.load().release == VERSION_CODE
+def restart_node(node: LocalNode, python: str) -> None:
+    node.drain()
+    node.python = python
+    node.start()
 
 
 def main() -> int:
@@ -143,8 +131,8 @@ def main() -> int:
     print(f"After a failure, the logs stay in {directory}.", flush=True)
     with Deployment(directory, arguments.seed, arguments.python) as deployment:
         upgrade = Upgrade(deployment, arguments.agent_count)
-        upgrade.mix_releases()
-        upgrade.finish_upgrade()
+        upgrade.upgrade_nodes()
+        upgrade.operate_cluster()
         deployment.save_records()
     branches, agents = read_records(directory)
     print(f"{count_acknowledged(agents)} updates were acknowledged.")
