@@ -26,3 +26,11 @@ def _freeze_heap():
     """
     gc.collect()
     gc.freeze()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def _redirect_journals(tmp_path_factory):
+    """An agent that a test abandons would leave its journal in shared memory until a reboot."""
+    from sparsefed.samples import journal  # NumPy must see OPENBLAS_NUM_THREADS.
+
+    journal.JOURNAL_PARENT_DIRECTORY = tmp_path_factory.mktemp("journals")

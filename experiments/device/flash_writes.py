@@ -7,6 +7,7 @@ versions of this one device as large as the planner allows.
 """
 
 import argparse
+import math
 import os
 import subprocess
 import tempfile
@@ -15,7 +16,6 @@ from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
-from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS, TelemetryHistory
 from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
@@ -27,6 +27,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.protocol.messages import Verdict
 from sparsefed.protocol.tiers import get_shell_count
+from sparsefed.samples.row_log import RowLog
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.devices.device_coordinator import ThreadedCoordinator
@@ -76,13 +77,16 @@ def run_device(device, manifest, directory, arguments):
     device.trainer = NoiseTrainer(1e-5) if arguments.noise else Forecaster(manifest, get_telemetry)
     write_first_meter(device.storage, device.credential)
     device.reboot()
-    history = TelemetryHistory(device.storage, CONFIG.columns)
+    history, stored_time = RowLog(device.storage, CONFIG.columns), -math.inf
     written_bytes = read_written_bytes(directory)
     for day in range(1, arguments.days + 1):
         earlier_bytes, device.observer.counts, peak_size = written_bytes, Counter(), 0
         while device.wake_time < start_time + day * SECONDS_PER_DAY:
             device.run_step()
-            history.save_rows(get_telemetry(), SAVE_INTERVAL_SECONDS)
+            rows = get_telemetry()
+            is_new, stored_time = rows.timestamps > stored_time, rows.end_time
+            history.append_rows(rows.timestamps[is_new], rows.values[is_new], rows.interval_seconds)
+            history.commit(rows.interval_seconds)
             written_bytes = read_written_bytes(directory)
             sizes = [path.stat().st_size for path in device.storage.directory.iterdir()]
             peak_size = max(peak_size, sum(sizes))

@@ -13,9 +13,12 @@ from pathlib import Path
 import numpy as np
 
 from sparsefed.cli.main import main as run_command
+from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.samples.csv_rows import CsvRows
+from sparsefed.samples.row_log import RowLog
 from sparsefed.simulation.scenario.traffic import generate_telemetry
-from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.reader import read_telemetry
 from tests.simulation.test_evaluate import COLUMNS, write_export
 
@@ -43,10 +46,11 @@ def print_cpu_seconds(name, operation):
 def time_poll(path):
     lines = generate_lines(28 * ROWS_PER_DAY + 3)
     path.write_text(HEADER + "".join(lines[:-3]))
-    follower, new_lines = TelemetryFollower(path, COLUMNS), iter(lines[-3:])
-    follower.poll()
+    source = CsvRows(path, ReadOptions(), RowLog(MemoryStorage(), COLUMNS), time.monotonic)
+    new_lines = iter(lines[-3:])
+    source.read_rows()
     with path.open("a", buffering=1) as file:
-        print_cpu_seconds("poll", lambda: (file.write(next(new_lines)), follower.poll()))
+        print_cpu_seconds("poll", lambda: (file.write(next(new_lines)), source.read_rows()))
 
 
 def time_evaluate(directory):

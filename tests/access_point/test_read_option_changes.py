@@ -5,11 +5,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from sparsefed.access_point.history import TelemetryHistory
 from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.samples.row_log import RowLog
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions
-from tests.access_point.test_reboots import INTERVAL, START_TIME, AccessPoint
+from tests.support.access_point import INTERVAL, START_TIME, AccessPoint
+from tests.support.row_logs import load_telemetry, store_telemetry
 
 
 def restart_with_rows(device, options, loads):
@@ -63,6 +64,8 @@ def test_options_that_change_no_value_keep_the_rows(tmp_path):
 def test_unused_rows_are_no_gap_before_the_file(options):
     storage, columns = MemoryStorage(), ("load", "clients")
     rows = Telemetry(START_TIME, INTERVAL, columns, np.ones((100, 2), np.float32))
-    TelemetryHistory(storage, columns).save_rows(rows, 0)
-    later_rows = replace(rows, start_time=rows.end_time + INTERVAL)
-    assert TelemetryHistory(storage, columns, options).add_stored_rows(later_rows).row_count == 100
+    store_telemetry(RowLog(storage, columns), rows)
+    store_telemetry(
+        RowLog(storage, columns, options), replace(rows, start_time=rows.end_time + INTERVAL)
+    )
+    assert load_telemetry(storage, columns, options).row_count == 100

@@ -1,100 +1,23 @@
 """One series reaches an agent through reboots, an emptied file, clock steps and partial rows."""
 
-import io
-import json
 from collections import Counter
-from datetime import datetime
-from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
-from sparsefed.access_point.forecast_host import ForecastHost
-from sparsefed.access_point.history import HISTORY_FILE_NAME, _HistoryRecord
-from sparsefed.device.agent import Agent
-from sparsefed.device.state.state_files import read_state, write_state
-from sparsefed.device.state.storage import MemoryStorage
-from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.surge.flag import Surges
-from sparsefed.protocol.credentials import Credential
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.telemetry.read_options import ReadOptions
-
-CREDENTIAL = Credential("device", 0, 256, b"", (), "", 0, 100_000)
-CONFIG = ForecasterConfig(15_000, "load", ("load",))
-MANIFEST = create_manifest(CONFIG)
-INTERVAL = 300
-HORIZON = CONFIG.horizon_steps * INTERVAL
-START_TIME = 20_800 * 86_400
-FIRMWARE_TIME = 19_000 * 86_400
-
-
-class AccessPoint:
-    """A collector and an agent on a simulated clock. `loads` has each rightly dated row."""
-
-    def __init__(self, directory, row_count=200, start_time=START_TIME, **options):
-        self.path, self.storage = directory / "telemetry.csv", MemoryStorage()
-        self.time, self.uptime, self.loads, self.origins = start_time, 0, {}, set()
-        self.options = ReadOptions(**options)
-        self._generator = np.random.default_rng(0)
-        self.empty_file()
-        for _ in range(row_count):
-            self.write_row()
-        self.start_agent()
-
-    def empty_file(self):
-        self.path.write_text("timestamp,load\n")
-
-    def start_agent(self):
-        class SimulatedClockHost(ForecastHost):
-            get_uptime = lambda _: self.uptime  # noqa: E731
-            get_wall_time = lambda _: self.time  # noqa: E731
-
-        agent, self._output = Agent(CREDENTIAL, MANIFEST, self.storage), io.StringIO()
-        self.host = SimulatedClockHost(agent, self.path, self.options, self._output)
-        return self.poll()
-
-    def write_sample(self, time, load):
-        with self.path.open("a") as file:
-            local_time = datetime.fromtimestamp(time, ZoneInfo(self.options.time_zone))
-            print(f"{local_time:%F %T}", load, sep=",", file=file)
-
-    def write_row(self):
-        self.time += INTERVAL
-        self.loads[self.time] = load = int(self._generator.integers(20, 40))
-        self.write_sample(self.time, load)
-
-    def poll(self):
-        """Return the origin time of each new line."""
-        self.uptime += 1
-        self._output.seek(0)
-        self._output.truncate()
-        self.host.poll()
-        assert not self.host.get_faults() & DeviceFault.OUTPUT
-        self.lines = [json.loads(line) for line in self._output.getvalue().splitlines()]
-        origins = [parse_time(line["origin_timestamp"]) for line in self.lines]
-        targets = [parse_time(line["timestamp"]) for line in self.lines]
-        assert targets == [origin + HORIZON for origin in origins]
-        self.origins.update(origins)
-        return origins
-
-    def add_rows(self, row_count):
-        for _ in range(row_count):
-            self.write_row()
-        return self.poll()
-
-    def get_counts(self):
-        """Skip a day, and return the counts that a check-in would carry."""
-        self.time += 86_400
-        self.add_rows(1)
-        return self.host.get_surge_counts()
-
-
-def parse_time(text):
-    return datetime.fromisoformat(text).timestamp()
-
+from tests.support.access_point import (
+    CONFIG,
+    FIRMWARE_TIME,
+    INTERVAL,
+    START_TIME,
+    AccessPoint,
+    parse_time,
+)
 
 EVENTS = st.one_of(
     st.tuples(st.just("rows"), st.sampled_from([1, 2, 5, 100, 200])),
@@ -164,16 +87,6 @@ def test_row_at_boot_changes_neither_the_horizon_nor_the_source(tmp_path, lead_s
     for _ in range(8):
         assert device.add_rows(1) == [device.time]
         assert device.lines[0]["source"] == "regression"
-
-
-def test_new_interval_of_an_emptied_file_is_followed(tmp_path):
-    device = AccessPoint(tmp_path)
-    device.empty_file()
-    device.start_agent()
-    for row in range(20):
-        device.write_sample(device.time + 60 * (row + 1), 20 + row % 7)
-    device.host.source.poll()
-    assert device.host.source.get_telemetry().interval_seconds == 60
 
 
 def test_partial_row_is_forecast_again_and_scored_once_it_is_complete(tmp_path):
@@ -266,7 +179,7 @@ def test_shutdown_stores_every_row(tmp_path, has_wrong_date):
     device.empty_file()
     device.start_agent()
     device.add_rows(1)
-    assert device.host.source.get_telemetry().values[:, 0].tolist() == list(device.loads.values())
+    assert device.get_loads() == list(device.loads.values())
 
 
 def test_due_job_keeps_its_flag_under_any_fleet_threshold():
@@ -275,17 +188,11 @@ def test_due_job_keeps_its_flag_under_any_fleet_threshold():
     assert flags.tolist() == [False, True]
 
 
-@pytest.mark.parametrize("is_declared_at_first", [True, False], ids=["this_release", "0.3.0"])
-def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path, is_declared_at_first):
-    """Without `counter_columns`, the history stores increases as 0.3.0 did: with no interval."""
-    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",) * is_declared_at_first)
+def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",))
     for time in range(START_TIME - 600 * 60, START_TIME + 1, 60):
-        device.write_sample(time, time - FIRMWARE_TIME if is_declared_at_first else 60)
-    if not is_declared_at_first:  # Nor did 0.3.0 store the read options.
-        device.host.save_state()
-        record, frames = read_state(device.storage, HISTORY_FILE_NAME, _HistoryRecord)
-        write_state(device.storage, HISTORY_FILE_NAME, _HistoryRecord(record.columns), list(frames))
-    device.options = ReadOptions(counter_columns=("load",))
+        device.write_sample(time, time - FIRMWARE_TIME)
+    device.options = ReadOptions(counter_columns=("load",), interval_seconds=INTERVAL)
     for _ in range(2):
         device.host.save_state()
         device.empty_file()
@@ -297,17 +204,6 @@ def test_stored_increases_of_a_counter_follow_a_new_interval(tmp_path, is_declar
         increases = device.host.source.get_telemetry().values[:, 0]
         assert len(increases) > 140
         assert set(increases[~np.isnan(increases)]) == {INTERVAL}
-
-
-def test_counter_that_leaves_zero_repeats_no_earlier_row(tmp_path):
-    """Only the second increase shows that the zeros were not failed polls."""
-    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",))
-    for total in [0] * 20 + [3_000, 5_000]:
-        device.time += INTERVAL
-        device.write_sample(device.time, total)
-        origins = device.poll()
-        assert origins in ([], [device.time])
-    assert origins[-1:] == [device.time]
 
 
 def test_counter_of_a_drifting_logger_has_a_forecast_for_each_row(tmp_path):
@@ -322,8 +218,9 @@ def test_counter_of_a_drifting_logger_has_a_forecast_for_each_row(tmp_path):
 
 
 @pytest.mark.parametrize("lag_row_count", [2, 6, 20])
-def test_revised_earlier_row_is_neither_forecast_nor_counted_again(tmp_path, lag_row_count):
+def test_revised_earlier_row_is_ignored(tmp_path, lag_row_count):
     device = AccessPoint(tmp_path, row_count=30)
+    first_loads = list(device.loads.values())
     for _ in range(20):
         device.loads[device.time - (lag_row_count - 1) * INTERVAL] += 3
         device.path.unlink()
@@ -331,5 +228,6 @@ def test_revised_earlier_row_is_neither_forecast_nor_counted_again(tmp_path, lag
         for time, load in device.loads.items():
             device.write_sample(time, load)
         assert device.add_rows(1) == [device.time]
-    assert device.host.source.get_telemetry().values[:, 0].tolist() == list(device.loads.values())
+        first_loads.append(device.loads[device.time])
+    assert device.get_loads() == first_loads
     assert device.get_counts().minute_count == 5 * (21 - CONFIG.horizon_steps)

@@ -1,20 +1,15 @@
 """The fleet's row interval is the median of those that devices report."""
 
 from sparsefed.protocol.faults import DeviceFault
-from sparsefed.telemetry.measurements import format_timestamp
-from tests.access_point.test_forecast_host import HEADER, INTERVAL_SECONDS, Firmware
+from tests.access_point.test_forecast_host import INTERVAL_SECONDS, Firmware
 
 
 def test_ambiguous_file_reports_no_interval(tmp_path):
-    firmware = Firmware(tmp_path, row_count=0)
-    start_time = firmware.time - 100 * INTERVAL_SECONDS
-    lines = [
-        f"{format_timestamp(start_time + row * INTERVAL_SECONDS + offset)},{9 + row % 7},{count}\n"
-        for row in range(100)
-        for count, offset in zip(range(row % 5, 9), [0, 0, 150, 150], strict=False)
-    ]
-    firmware.path.write_text("".join([HEADER, *lines]))
-    firmware.add_rows(1)
+    firmware = Firmware(tmp_path)
+    for _ in range(3):
+        firmware.add_rows(1)
+        firmware.time -= INTERVAL_SECONDS - 10
+        firmware.add_rows(1)
     assert firmware.host.forecaster.has_training_data()
     assert not firmware.host.has_training_data()
     assert firmware.host.get_interval_seconds() == 0

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import shutil
-from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 
@@ -14,7 +13,6 @@ import safetensors.numpy
 import xxhash
 
 import sparsefed
-from sparsefed.access_point.history import TelemetryHistory
 from sparsefed.cluster.config.cluster_config import create_operator_client, load_config
 from sparsefed.compression.codec import add_payload
 from sparsefed.local_cluster.launcher import LocalCluster
@@ -27,6 +25,7 @@ from tests.support.devices.device_processes import (
 )
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
+from tests.support.row_logs import load_telemetry
 
 BACKED_UP_CLUSTERS = [
     f"{release}/{name}"
@@ -139,10 +138,9 @@ def test_backup_restores_whole_and_training_continues(tmp_path, name):
 def test_telemetry_history_of_a_device_keeps_its_rows(tmp_path, release):
     extract_fixture(f"{release}/three_nodes", tmp_path)
     telemetry = read_telemetry(EXAMPLE_TELEMETRY_PATH, ("downlink_mbps", "client_count"))
-    last_row = replace(telemetry, start_time=telemetry.timestamps[-1], values=telemetry.values[-1:])
 
     with sparsefed.open_agent(tmp_path / "unsent") as agent:
-        rows = TelemetryHistory(agent.storage, telemetry.columns).add_stored_rows(last_row)
+        rows = load_telemetry(agent.storage, telemetry.columns)
 
     np.testing.assert_array_equal(rows.values, telemetry.values)
 

@@ -13,7 +13,6 @@ import numpy as np
 import pytest
 
 import sparsefed
-from sparsefed.access_point.history import TelemetryHistory
 from sparsefed.coordinator.state.records import ClusterSecrets, RetiredSecret
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.enrollment.storage import EnrollmentStorage
@@ -26,6 +25,7 @@ from sparsefed.operations.enrollment_directory import (
     write_enrollment_directory,
 )
 from sparsefed.protocol.credentials import Credential, derive_device_secret
+from sparsefed.samples.row_log import RowLog
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from tests.support.devices.credential_agents import RenewingAgent
 from tests.support.devices.device_doubles import ManualHost, NoiseTrainer
@@ -33,6 +33,7 @@ from tests.support.devices.device_processes import enroll_device
 from tests.support.devices.recording_agent import PowerLoss
 from tests.support.devices.replacing_agent import LARGER
 from tests.support.operated_cluster import MANIFEST
+from tests.support.row_logs import store_telemetry
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 CREDENTIAL = Credential("ap", 0, 512, b"secret", ("127.0.0.1:1",), "", 1, 10**7)
@@ -189,7 +190,7 @@ def test_new_enrollment_has_no_telemetry_of_the_earlier_one(
         telemetry, start_time=telemetry.end_time, values=telemetry.values[:2]
     )
     with sparsefed.open_agent(directory) as agent:
-        TelemetryHistory(agent.storage, telemetry.columns).save_rows(telemetry, 0)
+        store_telemetry(RowLog(agent.storage, telemetry.columns), telemetry)
     write_enrollment_directory(directory, dataclasses.replace(CREDENTIAL, secret=b"new"), MANIFEST)
 
     def fail_deletion(storage, name):
@@ -198,22 +199,19 @@ def test_new_enrollment_has_no_telemetry_of_the_earlier_one(
     if has_storage_error:
         monkeypatch.setattr(DirectoryStorage, "delete", fail_deletion)
         with sparsefed.open_agent(directory) as agent:
-            (history := TelemetryHistory(agent.storage, telemetry.columns)).add_stored_rows(
-                new_rows
-            )
+            history = RowLog(agent.storage, telemetry.columns)
             monkeypatch.undo()
             with pytest.raises(SystemExit, match="restart the agent"):
                 agent.load_state()
-            history.save_rows(new_rows, 0)
+            store_telemetry(history, new_rows)
     with sparsefed.open_agent(directory) as agent:
-        history = TelemetryHistory(agent.storage, telemetry.columns)
-        assert history.add_stored_rows(new_rows).row_count == 2
+        assert len(RowLog(agent.storage, telemetry.columns).list_times()) == 0
 
 
 def store_history(directory):
     telemetry = generate_telemetry(0, 0, 0, day_count=1)
     with sparsefed.open_agent(directory) as agent:
-        TelemetryHistory(agent.storage, telemetry.columns).save_rows(telemetry, 0)
+        store_telemetry(RowLog(agent.storage, telemetry.columns), telemetry)
 
 
 def starts_with_history(directory):
@@ -251,13 +249,13 @@ def test_unit_that_repeats_its_first_boot_keeps_its_history(cluster, tmp_path):
 def test_unit_stores_its_rows_while_it_waits_for_its_enrollment(cluster, tmp_path, is_clone):
     class RecordingHost(sparsefed.Host):
         def __init__(self, agent):
-            self.history = TelemetryHistory(agent.storage, telemetry.columns)
+            self.history = RowLog(agent.storage, telemetry.columns)
 
         def poll(self):
             raise SystemExit
 
         def save_state(self):
-            self.history.save_rows(telemetry, 0)
+            store_telemetry(self.history, telemetry)
 
     telemetry = generate_telemetry(0, 0, 0, day_count=1)
     cluster.read_output("provision", "--image-directory", unit := tmp_path / f"waiting-{is_clone}")

@@ -3,7 +3,6 @@
 import logging
 import math
 from collections.abc import Callable, Iterable
-from pathlib import Path
 
 from sparsefed.forecasting.cleaning.cleaner import ValueFault
 from sparsefed.protocol.faults import DeviceFault, list_fault_names
@@ -41,7 +40,7 @@ class FaultLog:
             key: time for key, time in self._last_uptimes.items() if key[0] != kind
         }
 
-    def record_value_faults(self, path: Path, faults: Iterable[ValueFault]) -> None:
+    def record_value_faults(self, name: str, faults: Iterable[ValueFault]) -> None:
         """Record the newest fault of each kind and column, unless it is known and has ended."""
         ordered_faults = sorted(faults, key=lambda fault: fault.end_time)
         newest_faults = {(fault.kind, fault.column): fault for fault in ordered_faults}
@@ -49,7 +48,7 @@ class FaultLog:
             known_end_time = self._end_times.get(key, -math.inf)
             if fault.start_time > known_end_time:
                 start, end = format_timestamp(fault.start_time), format_timestamp(fault.end_time)
-                _log_fault(fault.kind, f"{path}: column {fault.column!r} from {start} to {end}")
+                _log_fault(fault.kind, f"{name}: column {fault.column!r} from {start} to {end}")
             if fault.end_time > known_end_time:
                 self._end_times[key], self._last_uptimes[key] = fault.end_time, self._get_uptime()
 

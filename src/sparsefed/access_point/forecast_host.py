@@ -1,4 +1,4 @@
-"""The host of `sparsefed device`: a telemetry file in, JSON Lines out, and a busy file."""
+"""The host of `sparsefed device`: rows in, JSON Lines out, and a busy file."""
 
 import dataclasses
 import json
@@ -6,30 +6,26 @@ import math
 import os
 import traceback
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
-
-import numpy as np
 
 from sparsefed.access_point.fault_log import FaultLog
 from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.access_point.heap import compute_row_limit, trim_heap
-from sparsefed.access_point.history import TelemetryHistory
 from sparsefed.access_point.output import TextOutput
+from sparsefed.access_point.row_feed import RowFeed, open_row_source
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
-from sparsefed.access_point.telemetry_source import TelemetrySource
+from sparsefed.access_point.termination import defer_termination
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
-from sparsefed.errors import InputError
 from sparsefed.files import delete_temporary_files, write_atomically
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.surges import SurgeCounts
-from sparsefed.telemetry.follower import TelemetryFollower
+from sparsefed.samples.sample import SampleSource
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -39,31 +35,10 @@ _FLEET_THRESHOLD_SECONDS = 2 * SECONDS_PER_DAY  # An older one no longer holds t
 _FORECAST_FILE_MODE = 0o644  # The firmware can run as another user.
 
 
-def check_model_columns(
-    path: Path, read_options: ReadOptions, manifest: Manifest, known_time: float
-) -> None:
-    """Raise InputError unless the forecaster of `manifest` can read the telemetry in `path`."""
-    columns = ForecasterConfig.from_manifest(manifest).columns
-    follower = TelemetryFollower(
-        path, columns, read_options, HISTORY_ROW_COUNT, known_time=known_time
-    )
-    with closing(follower):
-        if not np.isfinite(follower.start().get_column(columns[0])).any():
-            raise InputError(f"{path} has no value in the column {columns[0]!r}")
-
-
-def read_last_stored_time(agent: Agent, read_options: ReadOptions) -> float:
-    """Return the timestamp of the row that `agent` has stored last, or negative infinity."""
-    try:
-        columns = ForecasterConfig.from_manifest(agent.manifest).columns
-    except InputError:  # Its model is no forecaster.
-        return -np.inf
-    return TelemetryHistory(agent.storage, columns, read_options).get_last_time()
-
-
 class ForecastHost(Host):
     """Writes each due forecast to `output`, and the newest one to `forecast_path`.
 
+    `telemetry` is a CSV file or a source of samples.
     The device is busy while `busy_path` exists. Only the constructor and `load_state` raise errors.
     With `is_reopened`, a fault of the telemetry file is reported as it is while the agent runs.
     """
@@ -71,7 +46,7 @@ class ForecastHost(Host):
     def __init__(
         self,
         agent: Agent,
-        telemetry_path: Path,
+        telemetry: Path | SampleSource,
         read_options: ReadOptions,
         output: TextOutput,
         busy_path: Path | None = None,
@@ -81,15 +56,10 @@ class ForecastHost(Host):
     ) -> None:
         config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
-        self.source = source = TelemetrySource(
-            telemetry_path,
-            config.columns,
-            read_options,
-            agent.storage,
-            self,
-            self._fault_log,
-            compute_row_limit(agent.credential.tier, len(config.columns)),
-            is_reopened,
+        row_source = open_row_source(telemetry, read_options, config.columns, agent.storage, self)
+        row_limit = compute_row_limit(agent.credential.tier, len(config.columns))
+        self.source = source = RowFeed(
+            row_source, read_options, self, self._fault_log, row_limit, is_reopened
         )
         self.forecaster = Forecaster(agent.manifest, source.get_telemetry, source.get_whole_target)
         self.stream = ForecastStream(
@@ -103,8 +73,6 @@ class ForecastHost(Host):
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
         self._threshold_expiry_uptime = math.inf
-        self._telemetry_path = telemetry_path
-        self._read_options = read_options
         self._output = output
         self._busy_path = busy_path
         self._forecast_path = forecast_path
@@ -124,10 +92,9 @@ class ForecastHost(Host):
 
     def check_model(self, manifest: Manifest) -> None:
         """The old model keeps forecasting until the file has the columns of the new one."""
-        rows = self.source.get_telemetry()
-        if ForecasterConfig.from_manifest(manifest).columns != rows.columns:
-            known_time = rows.end_time if rows.row_count else -np.inf
-            check_model_columns(self._telemetry_path, self._read_options, manifest, known_time)
+        columns = ForecasterConfig.from_manifest(manifest).columns
+        if columns != self.source.get_telemetry().columns:
+            self.source.row_source.check_columns(columns)
 
     def get_interval_seconds(self) -> int:
         # Neither the first rows of a file nor an ambiguous file show the interval reliably.
@@ -142,7 +109,7 @@ class ForecastHost(Host):
         """Count again after each day, and with the first trained version."""
         telemetry = self.source.get_telemetry()
         state = get_last_finished_day(telemetry), self._model.is_usable
-        if state != self._counted_state and telemetry.row_count and not self.stream.has_backlog:
+        if state != self._counted_state and telemetry.row_count and not self.source.has_backlog:
             self._counted_state = state
             with self._record_errors(DeviceFault.OUTPUT, "count the surges"):
                 predict = self.stream.predict_scores
@@ -171,7 +138,7 @@ class ForecastHost(Host):
         if self.get_uptime() >= self._next_poll_uptime or was_usable != self._was_usable:
             deadline = self.get_uptime() + _POLL_INTERVAL_SECONDS
             self.write_forecasts()
-            while self.stream.has_backlog and self.get_uptime() < deadline:
+            while self.source.has_backlog and self.get_uptime() < deadline:
                 self.write_forecasts()
             self._next_poll_uptime = self.get_uptime() + _POLL_INTERVAL_SECONDS
 
@@ -185,21 +152,19 @@ class ForecastHost(Host):
                     break
         super().sleep(max(start + seconds - self.get_uptime(), 0))
 
+    @defer_termination()
     def write_forecasts(self) -> None:
         with self._record_errors(DeviceFault.INVALID_FILE, "read the telemetry"):
             self.source.poll()
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
-            new_times = self.source.pop_new_times()
-            current_time = self.source.current_row.find_current_time(self.get_wall_time())
-            forecasts = self.stream.poll(new_times, current_time)
+            forecasts = self.stream.poll(self.source.due_times)
             for forecast in forecasts:
                 self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
                 self._output.write(self._newest_line)
             if forecasts:
-                telemetry = self.source.get_telemetry()
-                self._surge_counter.record_forecasts(telemetry, forecasts, len(new_times) > 0)
+                self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)
         with self._record_errors(DeviceFault.OUTPUT, "write the forecast file"):
             path, line = self._forecast_path, self._newest_line
             if path is not None and line and (line != self._saved_line or not path.exists()):
@@ -207,6 +172,7 @@ class ForecastHost(Host):
                 self._saved_line = line
         with self._record_errors(DeviceFault.OUTPUT, "write forecasts to standard output"):
             self._output.flush()
+        self.source.confirm_forecasts()
 
     @contextmanager
     def _record_errors(self, kind: DeviceFault, action: str) -> Iterator[None]:

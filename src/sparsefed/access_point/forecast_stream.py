@@ -23,7 +23,6 @@ from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 
 # Without an optimized BLAS a calibration is slow, so forecasts continue between its steps.
 _CALIBRATION_STEP_ROW_COUNT = 32
-_MAXIMUM_POLL_ROW_COUNT = 64  # Limits the memory and the time of one poll.
 _SIGNIFICANT_DIGIT_COUNT = 6
 _LEVEL_CHANGE_FACTOR = 2
 
@@ -61,7 +60,7 @@ class _CalibrationSnapshot:
 
 
 class ForecastStream:
-    """Forecasts from each new or changed row, and again from the last one after an activation."""
+    """Forecasts from each due row, and again from the last one after an activation."""
 
     def __init__(
         self,
@@ -82,7 +81,6 @@ class ForecastStream:
         self._get_telemetry = get_telemetry
         self._last_time: float | None = None
         self._counted_time: float | None = None
-        self._due_times: Values = np.empty(0)
         self._last_activation = model.version, model.shell_count
         self._false_alarms_per_day = false_alarms_per_day
         self._upper_factor: float | None = None
@@ -92,26 +90,33 @@ class ForecastStream:
         self._calibration_steps: Iterator[bool] = iter(())
         self._snapshot: _CalibrationSnapshot | None = None
 
-    @property
-    def has_backlog(self) -> bool:
-        """Whether the last `poll` has left due forecasts for the next one."""
-        return len(self._due_times) > 0
+    def poll(self, origin_times: Values | None = None) -> list[Forecast]:
+        """Forecast from the rows at `origin_times`, or from the last one after an activation.
 
-    def poll(
-        self, new_times: Values | None = None, current_time: float | None = None
-    ) -> list[Forecast]:
-        """Return the oldest of the due forecasts.
-
-        `new_times` has the timestamps of the rows that are new or have changed since the last
-        call. By default, those are the newest rows after the last one that it has seen.
-        The row at `current_time` is repeated instead of the last one, which is then dated ahead.
+        The default is the rows after the last origin, and at first only the newest row.
         """
         telemetry = self._get_telemetry()
         target = self._get_target(telemetry)
-        observed_rows = np.flatnonzero(~np.isnan(target))
-        rows = self._select_rows(telemetry, observed_rows, new_times, current_time)
+        if origin_times is None:
+            times = telemetry.timestamps[~np.isnan(target)]
+            last_time = np.inf if self._last_time is None else self._last_time
+            origin_times = (
+                times[times > last_time] if last_time <= telemetry.end_time else times[-1:]
+            )
+        activation = self._model.version, self._model.shell_count
+        if self._model.training_slice is None and activation != self._last_activation:
+            self._last_activation = activation
+            # A new version also brings the next calibration nearer.
+            self._rows_until_guard, self._counted_time = 0, None
+            if not len(origin_times) and self._last_time is not None:
+                origin_times = np.array([self._last_time])
+        rows = telemetry.find_nearest_rows(origin_times)
+        is_observed = (rows >= 0) & (rows < len(target))
+        is_observed[is_observed] = ~np.isnan(target[rows[is_observed]])
+        origin_times, rows = origin_times[is_observed], rows[is_observed]
         if len(rows) == 0:
             return []
+        self._last_time = float(origin_times[-1])
         self._advance_refit_intervals(telemetry, rows)
         # A forecast during training sets the peak of memory, so no calibration may add to it.
         if self._model.training_slice is None:
@@ -143,7 +148,7 @@ class ForecastStream:
                 regression_forecast=_round_significant(baseline),
             )
             for time, value, baseline, upper, probability, surge in zip(
-                telemetry.timestamps[rows],
+                origin_times,
                 forecasts,
                 baselines,
                 uppers,
@@ -237,42 +242,6 @@ class ForecastStream:
         """Free the arrays of an unfinished calibration, and make a new one due."""
         self._guard_steps = self._calibration_steps = iter(())
         self._rows_until_guard = self._rows_until_calibration = 0
-
-    def _select_rows(
-        self,
-        telemetry: Telemetry,
-        observed_rows: Rows,
-        new_times: Values | None,
-        current_time: float | None,
-    ) -> Rows:
-        due_times, self._due_times = self._due_times, np.empty(0)
-        if len(observed_rows) == 0:
-            return observed_rows
-        previous_time, previous_activation = self._last_time, self._last_activation
-        self._last_time = float(telemetry.timestamps[observed_rows[-1]])
-        if self._model.training_slice is None:
-            self._last_activation = self._model.version, self._model.shell_count
-        # The grid of a jittered file shifts a little with each row.
-        previous_row = telemetry.find_nearest_rows(
-            self._last_time if previous_time is None else previous_time
-        )
-        if new_times is None:
-            new_rows = observed_rows[observed_rows > previous_row]
-            new_times = telemetry.timestamps[new_rows[-_MAXIMUM_POLL_ROW_COUNT:]]
-        due_rows = telemetry.find_nearest_rows(np.append(due_times, new_times))
-        is_due = np.isin(observed_rows, due_rows)
-        last_index = len(observed_rows) - 1
-        if current_time is not None:
-            current_row = telemetry.find_nearest_rows(current_time)
-            last_index = int(np.sum(observed_rows <= current_row)) - 1
-        # The last row is due at the start, and after a firmware clock has gone back.
-        is_due[last_index] |= previous_time is None or previous_row >= telemetry.row_count
-        if previous_time is not None and self._last_activation != previous_activation:
-            # A new version also brings the next calibration nearer.
-            is_due[last_index], self._rows_until_guard, self._counted_time = True, 0, None
-        rows, later_rows = np.split(observed_rows[is_due], [_MAXIMUM_POLL_ROW_COUNT])
-        self._due_times = telemetry.timestamps[later_rows]
-        return rows
 
     def _generate_calibration_steps(self) -> Iterator[bool]:
         if self._rows_until_calibration > 0:

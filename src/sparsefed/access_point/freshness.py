@@ -7,13 +7,13 @@ import numpy as np
 
 from sparsefed.device.host import Host
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.samples.sampled_rows import EARLIEST_PLAUSIBLE_TIME
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 from sparsefed.units import SECONDS_PER_HOUR
 
 _MINIMUM_TIMEOUT_SECONDS = 1800.0
 _TIMEOUT_ROW_COUNT = 6
 _CLOCK_TOLERANCE_SECONDS = 15 * SECONDS_PER_HOUR  # Covers local times that are read as UTC.
-_EARLIEST_TIME = 946_684_800  # The year 2000. An unset clock starts in 1970.
 
 
 @dataclass(frozen=True)
@@ -26,10 +26,12 @@ class FreshnessFault:
 class FreshnessMonitor:
     """Compares the newest row that has a target with the clocks. The target is column 0."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, has_past: bool) -> None:
+        """Without `has_past`, the source starts empty, and has the timeout for its first row."""
         self._host = host
         self._target_time: float | None = None
-        self._end_time = self._arrival_uptime = -math.inf
+        self._end_time = -math.inf
+        self._arrival_uptime = -math.inf if has_past else host.get_uptime()
         self._is_growing = False
         self._timeout_seconds = _MINIMUM_TIMEOUT_SECONDS
         self._boot_time: float | None = None
@@ -54,7 +56,10 @@ class FreshnessMonitor:
     def find_fault(self) -> FreshnessFault | None:
         target_time, uptime = self._target_time, self._host.get_uptime()
         if target_time is None:
-            return FreshnessFault(DeviceFault.STALE, "no rows with a target")
+            is_overdue = uptime - self._arrival_uptime > self._timeout_seconds
+            return (
+                FreshnessFault(DeviceFault.STALE, "no rows with a target") if is_overdue else None
+            )
         message = f"the newest row with a target is dated {format_timestamp(target_time)}"
         if max(uptime - self._arrival_uptime, self._end_time - target_time) > self._timeout_seconds:
             return FreshnessFault(DeviceFault.STALE, message)
@@ -63,9 +68,9 @@ class FreshnessMonitor:
         # The device's own clock may be unset, so it proves only that a row is old.
         latest_time = self._latest_boot_time + uptime + tolerance
         is_ahead = self._boot_time is not None and target_time > latest_time
-        if is_ahead or target_time < _EARLIEST_TIME:
+        if is_ahead or target_time < EARLIEST_PLAUSIBLE_TIME:
             return FreshnessFault(DeviceFault.WRONG_DATES, message)
-        if target_time < now - tolerance:
+        if target_time < now - (tolerance if self._is_growing else self._timeout_seconds):
             # A recording is valid training data, until it has had no new row for the timeout.
             kind = DeviceFault.WRONG_DATES if self._is_growing else DeviceFault.STALE
             return FreshnessFault(kind, message, stops_training=False)

@@ -10,7 +10,6 @@ from datetime import datetime
 import numpy as np
 
 from sparsefed.access_point.forecast_stream import Forecast
-from sparsefed.access_point.history import SAVE_INTERVAL_SECONDS
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.state_files import load_record, overwrite_record
 from sparsefed.device.state.storage import StateStorage
@@ -23,6 +22,7 @@ from sparsefed.forecasting.surge.onsets import (
 )
 from sparsefed.protocol.messages import MAXIMUM_ERROR_PERCENT
 from sparsefed.protocol.surges import REPORT_DAY_COUNT, SurgeCounts, count_level_alarms
+from sparsefed.samples.row_log import SAVE_INTERVAL_SECONDS
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import MINUTES_PER_DAY, SECONDS_PER_DAY
 
@@ -75,7 +75,7 @@ class SurgeCounter:
         self._false_alarms_per_day = false_alarms_per_day
         self._pending_outputs: dict[float, Outputs] = {}
         self._days: dict[int, _DayCounts] = {}
-        self._storage, self._unsaved_seconds, self._is_starting = storage, 0.0, True
+        self._storage, self._unsaved_seconds = storage, 0.0
         self._observer, self._is_loaded = observer or Observer(), False
         with contextlib.suppress(OSError):  # The runner repeats the call and reports it.
             self.load_counts()
@@ -89,20 +89,13 @@ class SurgeCounter:
             self._pending_outputs = {x.origin_time: (x.flag, x.forecasts) for x in record.pending}
         self._is_loaded = True
 
-    def record_forecasts(
-        self, telemetry: Telemetry, forecasts: list[Forecast], has_new_rows: bool
-    ) -> None:
+    def record_forecasts(self, telemetry: Telemetry, forecasts: list[Forecast]) -> None:
         if not self._is_loaded:
             return
         outputs: dict[float, Outputs] = {}
         for line in forecasts:
             time = datetime.fromisoformat(line.origin_timestamp).timestamp()
             outputs[time] = line.surge, (line.forecast, line.regression_forecast)
-        pending_time = min(self._pending_outputs, default=-math.inf)
-        if self._is_starting and (not has_new_rows or max(outputs) >= pending_time):
-            # The file lacked its newest rows at the start. Those before `pending_time` are counted.
-            outputs = {time: output for time, output in outputs.items() if time >= pending_time}
-        self._is_starting &= not outputs
         self.record_outputs(telemetry, outputs)
 
     def record_outputs(self, telemetry: Telemetry, outputs: dict[float, Outputs]) -> None:

@@ -7,31 +7,36 @@ import os
 import signal
 import sys
 from collections.abc import Callable
+from dataclasses import fields
 from functools import partial
 from pathlib import Path
 
 from sparsefed.access_point.failed_start import FailedStartHost
-from sparsefed.access_point.forecast_host import (
-    ForecastHost,
-    check_model_columns,
-    read_last_stored_time,
-)
+from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
+from sparsefed.access_point.row_feed import open_row_source
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.device.host import Host
 from sparsefed.device.routing.proxy import Proxy
 from sparsefed.device.service import open_agent, run_agent
 from sparsefed.errors import InputError
+from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.surge.flag import (
     DEFAULT_FALSE_ALARMS_PER_DAY,
     MAXIMUM_FALSE_ALARMS_PER_DAY,
 )
+from sparsefed.model.manifest import Manifest
 from sparsefed.process.output_files import resolve_output_file
+from sparsefed.samples.json_lines import SampleFile, SampleStream
+from sparsefed.samples.sample import MINIMUM_INTERVAL_SECONDS, SampleSource
+from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions
 
 _LOWEST_PRIORITY = 19
 _PROXY_VARIABLE = "SPARSEFED_PROXY"
+_SCHEMA_OPTION_NAMES = ("interval_seconds", "counter_columns", "gauge_columns")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,8 +45,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         help="this device's directory from 'sparsefed enroll' or 'provision'; it is written to",
     )
-    parser.add_argument(
-        "--telemetry", type=Path, required=True, metavar="FILE", help="a growing CSV file"
+    sources = parser.add_mutually_exclusive_group(required=True)
+    sources.add_argument("--telemetry", type=Path, metavar="FILE", help="an appended CSV file")
+    sources.add_argument(
+        "--samples", metavar="FILE", help="an appended file of JSON Lines, or - for standard input"
     )
     parser.add_argument(
         "--busy-file",
@@ -86,7 +93,11 @@ def run_command(arguments: argparse.Namespace) -> int:
     # The saved state is valid at every instant, so any operation may be interrupted.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     options, output = get_read_options(arguments), NonBlockingOutput(sys.stdout)
-    has_started = False
+    telemetry, has_started = _open_telemetry(arguments, options), False
+
+    def check_model(agent: Agent, manifest: Manifest) -> None:
+        columns = ForecasterConfig.from_manifest(manifest).columns
+        open_row_source(telemetry, options, columns, agent.storage, Host()).check_columns(columns)
 
     def create_host(agent: Agent) -> ForecastHost | FailedStartHost:
         nonlocal has_started
@@ -95,7 +106,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         try:
             host = ForecastHost(
                 agent,
-                arguments.telemetry,
+                telemetry,
                 options,
                 output,
                 arguments.busy_file,
@@ -104,17 +115,31 @@ def run_command(arguments: argparse.Namespace) -> int:
                 is_reopened=has_started,
             )
         except InputError as error:
-            known_time = read_last_stored_time(agent, options)
-            check_model = partial(
-                check_model_columns, arguments.telemetry, options, known_time=known_time
-            )
-            return FailedStartHost(agent, error, check_model)
+            return FailedStartHost(agent, error, partial(check_model, agent))
         has_started = True
         return host
 
     while True:
         with contextlib.suppress(EnrollmentChanged):
             _run_device(arguments.enrollment_directory, create_host, proxy)
+
+
+def _open_telemetry(arguments: argparse.Namespace, options: ReadOptions) -> Path | SampleSource:
+    if arguments.telemetry is not None:
+        return Path(arguments.telemetry)
+    for name in (option.name for option in fields(ReadOptions)):
+        is_set = getattr(options, name) != getattr(DEFAULT_READ_OPTIONS, name)
+        if is_set and name not in _SCHEMA_OPTION_NAMES:
+            raise InputError(f"--{name.replace('_', '-')} applies only to --telemetry")
+    if (interval := options.interval_seconds) and interval < MINIMUM_INTERVAL_SECONDS:
+        raise InputError(
+            f"--interval-seconds must be at least {MINIMUM_INTERVAL_SECONDS:g}, not {interval:g}"
+        )
+    if arguments.samples != "-":
+        return SampleFile(Path(arguments.samples))
+    if sys.stdin is None:
+        raise InputError("--samples - needs standard input, which is closed")
+    return SampleStream("standard input", sys.stdin.fileno())
 
 
 def _run_device(

@@ -8,13 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.access_point.forecast_stream import ForecastStream
-from sparsefed.access_point.history import get_history_capacity
-from sparsefed.access_point.telemetry_source import clean_newest_rows
+from sparsefed.access_point.row_feed import clean_newest_rows
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.model.manifest import Manifest
+from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
 
 _OUTPUT_TYPE = np.dtype(

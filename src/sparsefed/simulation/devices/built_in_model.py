@@ -7,7 +7,6 @@ from functools import partial
 import numpy as np
 
 from sparsefed.access_point.heap import compute_row_limit
-from sparsefed.access_point.history import get_history_capacity
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
@@ -17,6 +16,7 @@ from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Mask
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.tiers import TIERS
+from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.simulation.devices.agent_replay import AgentReplay
 from sparsefed.simulation.devices.cached_history import CachedHistory
 from sparsefed.simulation.devices.cleaned_views import CleanedViews

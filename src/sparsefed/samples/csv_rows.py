@@ -1,0 +1,274 @@
+"""Turns the lines of an appended CSV file into rows.
+
+Theory of operation. A line's position is its identity, so each appended line counts once,
+whatever its date. Without `interval_seconds` it is a row with its written time. With that option
+it joins the nearest grid row, which is the log's newest row until a line lies beyond it.
+
+The importer checks the first lines, and settles the format and the interval. Both are stored, and
+a later contradiction is a fault that names the option.
+
+A file that neither continues nor follows the previous one is an export if it starts with several
+lines, or with a copy of a stored row. An export adds only the lines that are dated after the newest
+one. Once it has reached that date, further lines count as appended.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from sparsefed.errors import InputError
+from sparsefed.samples.averaging import AveragerState, RowAverager, SampleBatch
+from sparsefed.samples.csv_lines import CsvLines, FileFormat
+from sparsefed.samples.line_follower import FileStart, Position
+from sparsefed.samples.row_log import Doubles, RowLog, estimate_interval
+from sparsefed.samples.row_source import RowSource
+from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS
+from sparsefed.telemetry import chronology, counters, time_grid
+from sparsefed.telemetry.faults import FileFault
+from sparsefed.telemetry.importer import import_rows
+from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.telemetry.read_options import ReadOptions, format_fault, load_time_zone
+from sparsefed.telemetry.row_parser import Rows
+
+_CONFIRMING_LINE_COUNT = 12
+_CONTRADICTING_GAP_COUNT = 3
+_MAXIMUM_FIRST_FORECAST_COUNT = 288  # More rows in a device's first file are its past.
+_STALLED_WRITE_SECONDS = 30.0
+_LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS, FileFault.WRONG_DATES)
+
+
+@dataclass(slots=True)
+class _State:
+    columns: tuple[str, ...]
+    file_format: FileFormat = FileFormat()  # noqa: RUF009
+    interval_seconds: float = 0.0
+    """0 until enough lines have confirmed it."""
+    position: Position = Position()  # noqa: RUF009
+    file_start: FileStart | None = None
+    """Until the file has had two rows: one row may be the first of an export, newest first."""
+    is_export: bool = False
+    line_times: tuple[float, ...] = ()
+    """Of the newest lines."""
+    grid_time: float = 0.0
+    """Of the newest row, with `interval_seconds`."""
+    averager: AveragerState = AveragerState()  # noqa: RUF009
+
+
+class CsvRows(RowSource):
+    def __init__(
+        self, path: Path, options: ReadOptions, log: RowLog, get_uptime: Callable[[], float]
+    ) -> None:
+        super().__init__(str(path), log, options)
+        self._path, self._options, self._get_uptime = path, options, get_uptime
+        state = self._load_state(_State) or _State(log.columns)
+        if state.columns != log.columns:  # The file is read again, for a new model's columns.
+            state = _State(log.columns, state.file_format, state.interval_seconds)
+        self._state = state
+        self._lines = CsvLines(path, log.columns, options, state.file_format, state.position)
+        self._averager = RowAverager(log.is_counter, state.averager)
+        self._file_row_count = 1
+        self._start_line_limit = _CONFIRMING_LINE_COUNT  # A logger may have started earlier.
+        self._read_uptime, self._is_starting = get_uptime(), True
+        self._unsettled_rows: Rows | None = None
+        self._row_faults: dict[FileFault, str] = {}
+        self._may_follow_reboot = bool(state.line_times)
+        self.has_rows, self.repeats_last_row = self._lines.is_resumed, True
+        self._update_interval()
+
+    def check_start(self) -> None:
+        for kind, message in self.faults.items():
+            if kind in _LINE_FAULTS and (self.has_rows or not self._lines.has_lines):
+                continue
+            # A device that has worked waits for the row that decides a format.
+            if not (kind is FileFault.AMBIGUOUS and len(self.log.list_times())):
+                raise InputError(format_fault(self._path, message))
+
+    def check_columns(self, columns: tuple[str, ...]) -> None:
+        lines = CsvLines(self._path, columns, self._options, self._state.file_format, Position())
+        files = [rows for _, rows in lines.read_files(-math.inf)]
+        has_target = any(np.isfinite(rows["values"][:, 0]).any() for rows in files)
+        for kind, message in lines.faults.items():
+            if not (has_target and kind in _LINE_FAULTS):
+                raise InputError(format_fault(self._path, message))
+        if not has_target:
+            raise InputError(f"{self._path} has no value in the column {columns[0]!r}")
+
+    def read_rows(self) -> bool:
+        state, has_input = self._state, False
+        self._row_faults.pop(FileFault.WRONG_DATES, None)
+        for start, rows in self._lines.read_files(max(state.line_times[-1:], default=-math.inf)):
+            if start:
+                # A file continues `<path>.1` only if that has had the newest line.
+                state.file_start = FileStart.REPLACED if state.is_export else start
+                state.is_export, self._file_row_count = False, 0
+                if not self._is_starting:
+                    self._start_line_limit = 1 if len(rows) else _CONFIRMING_LINE_COUNT
+            if len(rows):
+                has_input, self._row_faults = True, {}
+                (self._add_lines if state.line_times else self._import_lines)(rows)
+                self._read_uptime = self._get_uptime()
+                self._file_row_count += len(rows)
+                if self._file_row_count > 1 or state.is_export:
+                    state.file_start = None
+        if has_input and state.line_times:
+            # A position after only a header would identify no file.
+            state.position = self._lines.row_position
+            state.file_format, state.averager = self._lines.get_format(), self._averager.get_state()
+            self._update_interval()
+            self._check_interval()
+            self._store_state(state)
+        self.faults = self._row_faults | self._lines.faults
+        self.log.recovered_seconds, self._is_starting = 0, False
+        return has_input
+
+    def _import_lines(self, rows: Rows) -> None:
+        """Settle what the options leave open, or keep `rows` until later ones do."""
+        state = self._state
+        is_replaced = state.file_start is FileStart.REPLACED and not self._file_row_count
+        if self._unsettled_rows is not None and not is_replaced:
+            rows = self._lines.join_rows([self._unsettled_rows, rows])
+        file = import_rows(self._lines.parser, rows)
+        self._row_faults = {
+            kind: message
+            for kind, message in file.faults.items()
+            # `RowFeed` reports a counter with each row, but a long file proves it at the start.
+            if kind is FileFault.AMBIGUOUS
+            or (kind is FileFault.COUNTER and len(rows) > 2 * _CONFIRMING_LINE_COUNT)
+        }
+        self._unsettled_rows = rows if FileFault.AMBIGUOUS in file.faults else None
+        if self._unsettled_rows is not None:
+            return
+        interval = file.options.interval_seconds
+        if (
+            interval
+            and not state.interval_seconds
+            and time_grid.is_confirmed(file.rows["time"], interval)
+        ):
+            state.interval_seconds = self.interval_seconds = interval
+        state.grid_time = file.telemetry.start_time
+        state.is_export = len(rows) > 2 and chronology.is_newest_first(rows["time"])
+        if FileFault.WRONG_DATES in file.faults:  # The importer has dropped most rows.
+            file.rows = rows[::-1] if state.is_export else rows
+        self._store_rows(file.rows)
+        self._lines.record_series(rows)
+        if self._is_starting or self.log.pending_count > _MAXIMUM_FIRST_FORECAST_COUNT:
+            self.log.pending_count = 0
+
+    def _add_lines(self, rows: Rows) -> None:
+        state, newest_time = self._state, self._state.line_times[-1]
+        if is_reversed := len(rows) > 2 and chronology.is_newest_first(rows["time"]):
+            rows = rows[::-1]
+        rows = self._lines.select_series(rows)
+        if not len(rows):
+            return
+        if self._lines.parser.has_local_times and self._options.time_zone != "UTC":
+            # An export may end with the newest line, but an appended line must follow it.
+            known_time = newest_time + (1e-3 if len(rows) == 1 else 0)
+            zone = load_time_zone(self._options.time_zone)
+            chronology.resolve_repeated_hour(rows["time"], zone, known_time)
+        if state.file_start and rows["time"].min() <= newest_time:
+            state.is_export = self._starts_export(rows, newest_time)
+        elif state.is_export and len(rows) == 1 and not self._has_copy(rows):
+            # A rewrite does not pause for one line, but a logger whose clock was set back does.
+            timeout = min(self.interval_seconds / 2, _STALLED_WRITE_SECONDS)
+            state.is_export = self._get_uptime() - self._read_uptime < timeout
+        if state.is_export or is_reversed:
+            state.is_export = is_reversed or bool(rows["time"][-1] < newest_time)
+            self.has_rows = True
+            rows = rows[rows["time"] > newest_time]
+            rows = rows[np.argsort(rows["time"], kind="stable")]
+        if len(rows):
+            self._store_rows(rows)
+
+    def _starts_export(self, rows: Rows, newest_time: float) -> bool:
+        """Tell the first `rows` of an export from those of a logger whose clock was set back."""
+        has_copy = self._has_copy(rows[rows["time"] <= newest_time][-_CONFIRMING_LINE_COUNT:])
+        if self._state.file_start is FileStart.ROTATED:
+            return has_copy and len(rows) > _CONFIRMING_LINE_COUNT
+        return has_copy or len(rows) > self._start_line_limit
+
+    def _has_copy(self, rows: Rows) -> bool:
+        return any(self.log.has_copy(row["time"], row["values"]) for row in rows)
+
+    def _store_rows(self, rows: Rows) -> None:
+        state, times = self._state, rows["time"]
+        is_first = not state.line_times
+        is_step = np.diff(times, prepend=state.line_times[-1:] or -math.inf) <= 0
+        if is_step.any():
+            row = rows[is_step.argmax()]
+            self._row_faults[FileFault.WRONG_DATES] = (
+                f"line {row['line_number']} is dated {format_timestamp(row['time'])}, which is not "
+                "after the line before it; if the file has several series, set row_filter"
+            )
+        interval = self.interval_seconds or estimate_interval(np.append(state.line_times, times))[0]
+        row_times, starts_row = times, np.ones(len(rows), np.bool_)
+        if self._options.interval_seconds:
+            row_times, starts_row = self._assign_grid_rows(times, is_step)
+        state.line_times = (*state.line_times, *times[-20:].tolist())[-_CONFIRMING_LINE_COUNT - 1 :]
+        batch = SampleBatch(times, rows["values"], starts_row, is_step)
+        interval = interval or DEFAULT_INTERVAL_SECONDS
+        means = self._averager.add_samples(batch, interval, self._subtract_counters)
+        replaces_last = not starts_row[0]
+        starts_row[0], means = True, means[int(not replaces_last) :]
+        if is_first:
+            self.log.merge_rows(row_times[starts_row], means, interval)
+        else:
+            self.log.append_rows(row_times[starts_row], means, interval, replaces_last)
+        self.has_rows, self._may_follow_reboot = True, False
+
+    def _subtract_counters(
+        self, times: Doubles, counter: Doubles, all_counters: Doubles
+    ) -> Doubles:
+        """A decrease is no wrap if a reboot or another counter's reset can explain it."""
+        is_restart = np.full(len(times), self._may_follow_reboot)
+        for column in all_counters.T:
+            is_restart |= counters.find_resets(times, column)
+        increases = counters.compute_increases(times, counter, is_restart)
+        increases[counters.find_shortened_gaps(times, self.interval_seconds or math.inf)] = np.nan
+        return increases
+
+    def _assign_grid_rows(
+        self, times: Doubles, is_step: NDArray[np.bool_]
+    ) -> tuple[Doubles, NDArray[np.bool_]]:
+        """Return the grid time of each line, and whether the line starts a row."""
+        state, interval = self._state, self.interval_seconds
+        all_times = [*state.line_times[-2:], *times.tolist()]
+        grid_times, first_time = np.empty(len(times)), state.grid_time
+        for row, index in enumerate(range(len(all_times) - len(times), len(all_times))):
+            time = all_times[index]
+            state.grid_time += math.floor((time - state.grid_time) / interval + 0.5) * interval
+            # A logger with one line for each row can change its phase, as at a reboot.
+            if abs(time - state.grid_time) > interval / 4 and index >= 2:
+                gaps = np.diff(all_times[index - 2 : index + 1])
+                if np.abs(gaps - interval).max() < interval / 10:
+                    state.grid_time = time
+            grid_times[row] = state.grid_time = round(state.grid_time, 6)
+        is_other_row = np.diff(grid_times, prepend=first_time if state.line_times else np.nan) != 0
+        return grid_times, is_other_row | is_step
+
+    def _update_interval(self) -> None:
+        state = self._state
+        self.interval_seconds = self._options.interval_seconds or state.interval_seconds
+        if not self.interval_seconds:
+            self.interval_seconds, is_confirmed = estimate_interval(self.log.list_times())
+            state.interval_seconds = self.interval_seconds if is_confirmed else 0.0
+
+    def _check_interval(self) -> None:
+        gaps, interval = np.diff(self._state.line_times), self.interval_seconds
+        if len(gaps) < _CONFIRMING_LINE_COUNT or not interval:
+            return
+        is_short = (gaps >= 0) & (gaps <= interval / 2) & (not self._options.interval_seconds)
+        if is_short.sum() >= _CONTRADICTING_GAP_COUNT:
+            self._row_faults[FileFault.AMBIGUOUS] = (
+                f"the newest lines are under {interval / 2:g} s apart, but the row interval is "
+                f"{interval:g} s; set interval_seconds, or row_filter if they are several series"
+            )
+        elif np.sum(gaps < 1.4 * interval) < _CONTRADICTING_GAP_COUNT:
+            self._row_faults[FileFault.INVALID_ROWS] = (
+                f"the newest lines are {time_grid.compute_median(gaps):g} s apart, but the row "
+                f"interval is {interval:g} s; set interval_seconds if the interval has changed"
+            )

@@ -1,0 +1,132 @@
+"""Reads the complete lines that another process appends to a file, across rotation and restarts."""
+
+import os
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+
+from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH, split_lines
+
+_SIGNATURE_BYTES = 16_384  # A rewrite in place can revise a row without changing its length.
+
+
+@dataclass(frozen=True, slots=True)
+class Position:
+    """The end of a line. The bytes before it identify the file, whatever its name or inode."""
+
+    offset: int = 0
+    line_count: int = 0
+    checksum: int = 0
+
+
+class FileStart(IntEnum):
+    ROTATED = 1
+    """The previous file is now `<path>.1`, and was read to its end."""
+    REPLACED = 2
+    """Nothing shows that the file continues the previous one."""
+
+
+@dataclass(frozen=True)
+class LineBatch:
+    first_line_number: int
+    lines: list[str]
+    start: FileStart | None
+    """None unless these are the first lines of a file."""
+
+
+class LineFollower:
+    """Follows `path`, which may be absent, renamed, replaced or truncated at any time.
+
+    It starts at `position` in `<path>.1` or `path`. If neither has it, it reads both whole.
+    """
+
+    def __init__(self, path: Path, position: Position) -> None:
+        self._descriptor: int | None = None
+        self._path, self._rotated_path = path, Path(f"{path}.1")
+        self.position = Position()
+        self._start: FileStart | None = FileStart.REPLACED
+        for candidate in (path, self._rotated_path):
+            with suppress(OSError):
+                self._open_file(candidate)
+                if position.offset and self._has_position(position):
+                    self.position, self._start = position, None
+                    return
+
+    def __del__(self) -> None:
+        self._close_file()
+
+    def read_batches(self) -> Iterator[LineBatch]:
+        """Yield the lines that were completed since the last call, in batches of bounded size."""
+        # Checked before the last read, so that no line written before a rename is missed.
+        is_replaced = self._is_open_file(self._path) is False
+        try:
+            yield from self._read_to_end()
+        except OSError:
+            if not is_replaced:
+                raise
+        if is_replaced:
+            is_rotated = self.position.offset and self._is_open_file(self._rotated_path)
+            self._open_file(self._path)
+            self._start = FileStart.ROTATED if is_rotated else FileStart.REPLACED
+            self.position = Position()
+            yield from self._read_to_end()
+
+    def _open_file(self, path: Path) -> None:
+        # Without O_NONBLOCK, opening a named pipe would block the agent.
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        self._close_file()
+        self._descriptor = descriptor
+
+    def _close_file(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
+
+    def _is_open_file(self, path: Path) -> bool | None:
+        """Return None if `path` does not exist."""
+        try:
+            status = path.stat()
+        except FileNotFoundError:
+            return None
+        return self._descriptor is not None and os.path.samestat(status, os.fstat(self._descriptor))
+
+    def _read_signature(self, offset: int) -> bytes:
+        assert self._descriptor is not None
+        length = min(offset, _SIGNATURE_BYTES)
+        return os.pread(self._descriptor, length, offset - length)
+
+    def _has_position(self, position: Position) -> bool:
+        return zlib.crc32(self._read_signature(position.offset)) == position.checksum
+
+    def _read_to_end(self) -> Iterator[LineBatch]:
+        while self._descriptor is not None:
+            data = os.pread(self._descriptor, MAXIMUM_LINE_LENGTH + 1, self.position.offset)
+            signature = self._read_signature(self.position.offset)
+            # The size alone would miss a truncated file that has grown past the offset again.
+            if zlib.crc32(signature) != self.position.checksum:
+                self.position, self._start = Position(), FileStart.REPLACED
+                continue
+            if not (data := trim_partial_line(data)):
+                return
+            lines, line_count = decode_lines(data), self.position.line_count
+            if signature.endswith(b"\r") and data.startswith(b"\n"):
+                del lines[0]  # The rest of a line break.
+            checksum = zlib.crc32((signature + data)[-_SIGNATURE_BYTES:])
+            offset = self.position.offset + len(data)
+            self.position = Position(offset, line_count + len(lines), checksum)
+            start, self._start = self._start, None
+            yield LineBatch(line_count + 1, lines, start)
+
+
+def trim_partial_line(data: bytes) -> bytes:
+    """Cut `data` after its last line break. An overlong line is returned in pieces."""
+    length = max(data.rfind(b"\n"), data.rfind(b"\r")) + 1
+    return data if length == 0 and len(data) > MAXIMUM_LINE_LENGTH else data[:length]
+
+
+def decode_lines(data: bytes) -> list[str]:
+    text = data.decode("utf-8-sig", errors="replace")
+    return split_lines(text.replace("\r\n", "\n").replace("\r", "\n"))

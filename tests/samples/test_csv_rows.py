@@ -1,0 +1,290 @@
+"""How an agent follows a CSV file, from its bytes to the forecast lines and faults."""
+
+import os
+import tracemalloc
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from sparsefed.errors import InputError
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.telemetry.read_options import ReadOptions
+from tests.support.access_point import INTERVAL, START_TIME, AccessPoint
+
+HEADER = "timestamp,load\n"
+
+
+def append_text(device, text):
+    with device.path.open("a") as file:
+        file.write(text)
+
+
+def format_rows(rows):
+    return "".join(f"{time},{load}\n" for time, load in rows)
+
+
+def add_line(device, cells, seconds=INTERVAL):
+    device.time += seconds
+    append_text(device, f"{device.time},{cells}\n")
+    return device.poll()
+
+
+@pytest.fixture
+def device(tmp_path):
+    return AccessPoint(tmp_path, row_count=40)
+
+
+@pytest.mark.parametrize("line_break", ["\n", "\r\n", "\r"])
+def test_file_written_byte_by_byte_never_shows_a_partial_value(tmp_path, caplog, line_break):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text("")
+    rows = [(START_TIME + INTERVAL * row, load) for row, load in enumerate([98, 101, "bad", 99])]
+    for character in f"Title\n{HEADER}{format_rows(rows)}".replace("\n", line_break):
+        append_text(device, character)
+        device.poll()
+    np.testing.assert_array_equal(device.get_loads(), [98, 101, np.nan, 99])
+    assert len(device.origins) == 3
+    assert "line 5: load 'bad'" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [f"{START_TIME},3{START_TIME},3\n", '17,"\n', "\0" * 200_000 + "1\n", ",3\ntime\n"],
+    ids=["joined_lines", "open_quote", "zeroed_blocks", "torn_header"],
+)
+def test_damaged_line_is_skipped_with_a_fault(device, caplog, damage):
+    append_text(device, damage)
+    assert device.add_rows(2) == list(device.loads)[-2:]
+    assert "line 42" in caplog.text
+    device.add_rows(1)
+    assert device.host.source.row_source.faults == {}
+
+
+@pytest.mark.parametrize(
+    "replace_file",
+    [
+        lambda path: path.write_text(HEADER + format_rows([(START_TIME, 1)]), encoding="utf-16"),
+        lambda path: path.write_bytes(np.random.default_rng(0).bytes(100_000)),
+        lambda path: path.mkdir(),
+        lambda path: path.symlink_to(path),
+        os.mkfifo,
+    ],
+    ids=["utf_16", "random_bytes", "directory", "link_loop", "named_pipe"],
+)
+def test_agent_recovers_from_an_unreadable_file(device, replace_file):
+    device.path.unlink()
+    replace_file(device.path)
+    assert device.poll() == []
+    assert not device.host.has_training_data()
+    device.path.rename(device.path.with_suffix(".old"))
+    device.empty_file()
+    assert device.add_rows(2) == list(device.loads)[-2:]
+    assert device.host.has_training_data()
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("timestamp,clients\n0,1\n", "no column 'load'"),
+        ("device,when,load\nap,0,1\n", "--timestamp-column"),
+        (HEADER + "01/02/2026 23:58,0\n", "--date-order"),
+        (HEADER + format_rows((60 * x, 1_000 * x + x % 2 * 700) for x in range(40)), "--counter-"),
+    ],
+    ids=["column", "header", "date_order", "counter"],
+)
+def test_first_start_names_the_missing_column_or_option(tmp_path, content, message):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text(content)
+    with pytest.raises(InputError, match=message):
+        device.start_agent()
+
+
+def test_first_start_reads_the_rotated_file_first(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0)
+    rows = [(START_TIME + INTERVAL * row, 20 + row % 3) for row in range(6)]
+    device.path.with_suffix(".csv.1").write_text(HEADER + format_rows(rows[:4]))
+    device.path.write_text(HEADER + format_rows(rows[4:]))
+    assert device.start_agent() == [rows[-1][0]]
+    assert device.get_loads() == [load for _, load in rows]
+
+
+def test_header_may_change_and_a_missing_column_is_a_fault_until_it_returns(device):
+    device.path.write_text("timestamp,clients\n")
+    assert add_line(device, 3) == []
+    assert not device.host.has_training_data()
+    device.path.write_text(f"Load;Clients;Time\n22,5;9;{device.time + INTERVAL}\n")
+    device.poll()
+    assert device.get_loads()[-1] == 22.5
+    assert device.host.has_training_data()
+    append_text(device, f"23,5;9;{device.time + 2 * INTERVAL}\n")
+    device.start_agent()
+    assert device.get_loads()[-1] == 23.5
+
+
+def test_settled_date_order_reads_the_firmware_date_after_a_reboot(tmp_path):
+    def write_date(time):
+        append_text(device, f"{datetime.fromtimestamp(time, UTC):%y.%m.%d %R},30\n")
+
+    device = AccessPoint(tmp_path, row_count=0)
+    for row in range(-20, 20):
+        write_date(START_TIME + INTERVAL * row)
+    device.poll()
+    device.host.save_state()
+    device.empty_file()
+    write_date(firmware_time := datetime(2023, 1, 2, tzinfo=UTC).timestamp())
+    assert device.start_agent() == [firmware_time]
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("stop_indices", [(0,), (1, 2), (5, -8, -4, -2), (-1,)])
+def test_rewrite_adds_only_its_new_row_however_it_stalls(
+    device, stop_indices, is_killed, direction
+):
+    for _ in range(3):
+        device.write_row()
+        expected_loads, times, origins = list(device.loads.values()), list(device.loads), set()
+        rows = [(time, load + 3 * (time == times[-6])) for time, load in device.loads.items()]
+        for stop_index in (*stop_indices, None):
+            device.path.write_text(HEADER + format_rows(rows[::direction][:stop_index]))
+            origins.update(device.start_agent() if is_killed else device.poll())
+            device.uptime += 60
+        # A start repeats the newest row.
+        assert origins - {times[-2] * is_killed} == {device.time}
+        assert device.get_loads() == expected_loads
+        assert not device.host.get_faults() & DeviceFault.WRONG_DATES
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_export_that_appears_after_a_kill_has_each_new_row_once(device, is_rotated):
+    device.add_rows(11)
+    device.path.rename(device.path.with_suffix(".csv.1" if is_rotated else ".old"))
+    device.start_agent()
+    for _ in range(7):
+        device.write_row()
+    device.path.write_text(HEADER + format_rows(device.loads.items()))
+    assert device.poll() == list(device.loads)[-7:]
+
+
+def test_file_that_lost_its_end_repeats_no_row_beside_a_rotated_one(device):
+    device.path.rename(device.path.with_suffix(".csv.1"))
+    device.empty_file()
+    device.add_rows(6)
+    device.path.write_text(HEADER + format_rows(list(device.loads.items())[-6:-2]))
+    assert device.start_agent() == [device.time]
+    assert device.add_rows(1) == [device.time]
+    assert device.get_loads() == list(device.loads.values())
+
+
+def test_logger_whose_clock_is_behind_is_followed_after_its_ignored_lines(device):
+    device.empty_file()
+    device.time -= 40 * 288 * INTERVAL
+    assert device.add_rows(13) == []
+    device.uptime += INTERVAL
+    assert device.add_rows(1) == [device.time]
+
+
+@pytest.mark.parametrize("options", [{}, {"interval_seconds": INTERVAL}])
+def test_equal_rows_after_a_backward_step_are_forecast_and_a_fault(tmp_path, options):
+    device = AccessPoint(tmp_path, row_count=0, **options)
+    for _ in range(20):
+        add_line(device, 0)
+    assert add_line(device, 0, -5 * INTERVAL) == [device.time]
+    assert device.host.get_faults() == DeviceFault.WRONG_DATES
+    assert device.start_agent() == [device.time]
+    assert add_line(device, 0) == [device.time]
+
+
+def test_first_sample_after_a_backward_step_is_not_averaged_with_older_ones(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0, interval_seconds=INTERVAL)
+    for _ in range(100):
+        add_line(device, 10, 60)
+    add_line(device, 30, -90)
+    assert device.get_loads()[-1] == 30
+
+
+@pytest.mark.parametrize("step_seconds", [-120, -INTERVAL, -1_000])
+def test_backward_clock_step_invents_no_traffic(tmp_path, step_seconds):
+    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",))
+    for row in range(30):
+        add_line(device, 1_000 * (row + 1), INTERVAL + step_seconds * (row == 20))
+        assert np.nanmax([0, *device.get_loads()]) <= 1_000
+    assert device.get_loads()[-1] == 1_000
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_decrease_near_the_limit_is_a_wrap_only_without_a_reboot(tmp_path, is_rebooted):
+    device = AccessPoint(tmp_path, row_count=0, counter_columns=("load",))
+    for row in range(1, 15):
+        add_line(device, 300_000_000 * row)
+    if is_rebooted:
+        device.start_agent()
+    origins = add_line(device, 300_000_000 * 15 - 2**32)
+    assert origins == ([] if is_rebooted else [device.time])
+
+
+@pytest.mark.parametrize("seconds", [60, 900])
+def test_changed_interval_keeps_the_horizon_and_names_its_option(device, caplog, seconds):
+    for row in range(13):
+        assert add_line(device, 20 + row % 5, seconds) == [device.time]
+    assert device.host.source.get_telemetry().interval_seconds == INTERVAL
+    assert device.host.get_faults() & DeviceFault.INVALID_FILE
+    assert "--interval-seconds" in caplog.text
+
+
+@pytest.mark.parametrize("has_overlap", [False, True])
+def test_second_series_is_ignored_and_names_its_option(tmp_path, caplog, has_overlap):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text("timestamp,radio,load\n")
+    for row in range(20):
+        add_line(device, f"a,{20 + row % 3}")
+    for _ in range(60):
+        if has_overlap:
+            assert add_line(device, "a,21", INTERVAL - 10) == [device.time]
+        assert add_line(device, "b,90", 10 if has_overlap else INTERVAL) == []
+    assert max(device.get_loads()) == 22
+    assert "--row-filter" in caplog.text
+
+
+def test_undeclared_counter_is_a_fault_after_four_rows(tmp_path, monkeypatch):
+    manifest = create_manifest(ForecasterConfig(15_000, "tx_bytes", ("tx_bytes",)))
+    monkeypatch.setattr("tests.support.access_point.MANIFEST", manifest)
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text("timestamp,tx_bytes\n")
+    for total in [1_000, 2_500, 3_100, 5_000]:
+        add_line(device, total)
+    assert device.host.get_faults() == DeviceFault.COUNTER
+
+
+def test_target_that_is_never_positive_is_a_fault_until_it_is_negated(tmp_path, caplog):
+    device = AccessPoint(tmp_path, row_count=0)
+    for row in range(5):
+        add_line(device, -20 - row % 3)
+    assert device.host.get_faults() == DeviceFault.INVALID_FILE
+    assert "--negated-columns" in caplog.text
+    device.options = ReadOptions(negated_columns=("load",))
+    device.start_agent()
+    assert (device.host.get_faults(), min(device.get_loads())) == (0, 20)
+
+
+def test_file_that_is_three_hours_old_is_stale_at_once(device):
+    device.time += 3 * 3_600
+    device.start_agent()
+    assert device.host.get_faults() == DeviceFault.STALE
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_memory_of_a_start_or_a_replacement_does_not_grow_with_the_file(tmp_path, direction):
+    device = AccessPoint(tmp_path, row_count=0)
+    rows = [(START_TIME + INTERVAL * row, 20 + row % 7) for row in range(-100_000, 2)]
+    peaks = []
+    for stop in (-1, None):
+        device.path.write_text(HEADER + format_rows(rows[:stop][::direction]))
+        tracemalloc.start()
+        device.host.source.row_source.read_rows()
+        peaks.append(tracemalloc.get_traced_memory()[1])
+        tracemalloc.stop()
+    assert device.host.source.row_source.log.list_times()[-1] == rows[-1][0]
+    assert max(peaks) < 3_000_000
