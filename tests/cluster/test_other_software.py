@@ -59,6 +59,12 @@ def test_unsupported_etcd_versions(install_etcd, version):
         versions.check_etcd_version()
 
 
+def test_missing_etcd_has_a_remedy_that_needs_no_checkout(monkeypatch):
+    monkeypatch.setattr(versions.shutil, "which", lambda *_, **__: None)
+    with pytest.raises(InputError, match="Debian's is etcd-server"):
+        versions.find_etcd()
+
+
 def test_node_with_an_older_etcd_series_exits_and_keeps_its_data(tmp_path, monkeypatch):
     with create_local_cluster(tmp_path) as cluster:
         node = cluster.nodes["node0"]

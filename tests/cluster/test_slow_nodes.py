@@ -34,6 +34,7 @@ FAR = FAST._replace(round_trip_seconds=0.08)
 DELAYED = FAST._replace(round_trip_seconds=0.34)
 SLOW_DISK = FAST._replace(sync_seconds=0.4)
 LOSSY = FAST._replace(retransmission_count=100, stall_count=2)
+STALLS = "2 probes of the other nodes have stalled, and it retransmits"
 
 
 def create_window(samples):
@@ -53,7 +54,8 @@ def find_anomaly(samples, *peer_samples):
     [
         ([DELAYED] * 3, FAST, ("a round trip to the other nodes takes 0.34 s", True)),
         ([DELAYED] * 3, FAR, ("a round trip to the other nodes takes 0.34 s", True)),
-        ([LOSSY], FAST, ("it retransmits 10% of its packets", True)),
+        ([LOSSY], FAST, (f"{STALLS} 10.0% of its packets", True)),
+        ([LOSSY._replace(retransmission_count=3)], FAST, (f"{STALLS} 0.3% of its packets", True)),
         ([SLOW_DISK] * 3, FAST, ("a write to its disk takes 0.40 s", False)),
         ([SLOW_DISK] * 6, FAST, ("a write to its disk takes 0.40 s", True)),
     ],

@@ -25,6 +25,11 @@ def test_alerts_start_at_their_thresholds(cluster, devices):
     assert list_alerts(change_node(disk_free_bytes=5 * 10**9, clock_offset_seconds=10)) == []
     assert list_alerts(change_node(disk_free_bytes=0)) == ["SparsefedDiskLow"]
     assert list_alerts(change_node(clock_offset_seconds=-11)) == ["SparsefedClockSkew"]
+    for daily_bytes, alerts in ((7_000, []), (6_999, ["SparsefedNeedsAttention"])):
+        assert (
+            list_alerts(replace(status, sites={"Oslo": SiteSettings(daily_bytes=daily_bytes)}))
+            == alerts
+        )
     sealed = replace(status, is_sealed=True)
     assert list_alerts(sealed) == []
     assert list_alerts(replace(sealed, deadline=status.time - 1)) == ["SparsefedMergeStalled"]

@@ -141,7 +141,10 @@ class SampleWindow:
         limits = [_LOSS_FACTOR * r.stall_count for r in reports if r.retransmission_share < share]
         has_stalls = _exceeds_limits(stall_count, _TOLERATED_STALL_COUNT, limits, quorum)
         if has_stalls and share > _MINIMUM_RETRANSMISSION_SHARE:
-            return Anomaly(f"it retransmits {round(100 * share, 1):g}% of its packets")
+            return Anomaly(
+                f"{stall_count} probes of the other nodes have stalled, and it retransmits "
+                f"{share:.1%} of its packets"
+            )
         return None
 
     def _get_sustained_seconds(self, count: int) -> tuple[float, float]:

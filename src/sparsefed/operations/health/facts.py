@@ -5,12 +5,17 @@ from collections import Counter
 from dataclasses import dataclass
 from functools import cached_property
 
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
 from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.presentation import format_time
-from sparsefed.operations.quality import WARM_UP_VERSION_COUNT, is_clear_majority
+from sparsefed.operations.quality import (
+    MINIMUM_REPORT_COUNT,
+    WARM_UP_VERSION_COUNT,
+    is_clear_majority,
+)
 from sparsefed.units import SECONDS_PER_DAY
 
 # After a round that is sealed early, the next version is due within two rounds.
@@ -60,10 +65,19 @@ class Facts:
         )
 
     @property
-    def is_model_warming_up(self) -> bool:
-        """Whether a new model has yet to beat the regressions, or else persistence."""
-        ratio = self.total.regression_errors.mean_ratio or self.total.errors.mean_ratio
-        return self.is_model_new and ratio is not None and ratio >= 1
+    def warm_up_note(self) -> str:
+        """Why a new model is not known to be good yet, or "" if there is nothing to explain."""
+        errors, regression_errors = self.total.errors, self.total.regression_errors
+        if self.first_report_note:
+            return f"devices report its quality {self.first_report_note}"
+        if not self.is_model_new or not errors.report_count:
+            return ""
+        if errors.report_count < MINIMUM_REPORT_COUNT:
+            return "too few devices have reported to judge it"
+        if regression_errors.mean_ratio is not None:
+            is_better = regression_errors.mean_ratio < 1
+            return "" if is_better else "does not beat the devices' own regressions yet"
+        return "" if (errors.mean_ratio or 0) < 1 else "does not beat persistence yet"
 
     @property
     def first_report_note(self) -> str:
@@ -73,6 +87,13 @@ class Facts:
         if time is None or has_report or not self.is_model_new:
             return ""
         return f"from {format_time(max(time, self.status.time))} on"
+
+    @property
+    def lowest_daily_bytes(self) -> int:
+        """Of the sites that have devices."""
+        sites = (self.status.sites.get(name, DEFAULT_SITE_SETTINGS) for name in self.sites)
+        fleet_bytes = self.status.plan.daily_bytes
+        return min((site.daily_bytes or fleet_bytes for site in sites), default=fleet_bytes)
 
     @property
     def lacks_recent_scan(self) -> bool:

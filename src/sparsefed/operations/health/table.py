@@ -10,6 +10,7 @@ from sparsefed.coordinator.fleet.activity import Activity
 from sparsefed.coordinator.fleet.index import OVERRUN, ZERO_UPDATE
 from sparsefed.operations.health.activities import ACTIVITIES, ZERO_UPDATE_ADVICE, Severity
 from sparsefed.operations.health.facts import Facts
+from sparsefed.protocol.slack import MINIMUM_DAILY_BYTES
 
 NOTICE, WARNING, CRITICAL = Severity
 
@@ -319,6 +320,16 @@ CONDITIONS = (
         query={"view": "settings"},
     ),
     Condition(
+        "budget_too_small",
+        WARNING,
+        lambda facts: facts.lowest_daily_bytes < MINIMUM_DAILY_BYTES,
+        "A daily budget of {facts.lowest_daily_bytes:,} bytes pays for no contact, so agents that "
+        "have it stay silent.",
+        f"Raise it to at least {MINIMUM_DAILY_BYTES:,} with 'sparsefed configure --daily-bytes', "
+        "and do what the logs of those agents say.",
+        query={"view": "settings"},
+    ),
+    Condition(
         "budget_overrun",
         WARNING,
         lambda facts: facts.total.overrun_count,
@@ -344,19 +355,12 @@ CONDITIONS = (
     *_create_device_conditions(Activity.BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.EARLIER_BUDGET_SPENT, 1),
     *_create_device_conditions(Activity.OVER_BUDGET, 1),
-    # A new model. Nothing is to be done, so these come last.
+    # Nothing is to be done about a new model, so it comes last.
     Condition(
         "model_warming_up",
         NOTICE,
-        lambda facts: facts.is_model_warming_up,
-        "The model is new, and does not beat the devices' own regressions yet.",
+        lambda facts: facts.warm_up_note,
+        "The model is new, and {value}.",
         "That is normal for its first versions.",
-    ),
-    Condition(
-        "model_warming_up",
-        NOTICE,
-        lambda facts: facts.first_report_note,
-        "The model is new. Devices report its quality {value}.",
-        "A device measures a version at the check-in after its download.",
     ),
 )
