@@ -103,13 +103,14 @@ def load_unit_id(storage: StateStorage, observer: Observer) -> bytes:
     return owner.unit_id if owner else b""
 
 
-def update_owner(storage: StateStorage, reply: Reply, observer: Observer) -> bool:
+def update_owner(storage: DirectoryStorage, reply: Reply, observer: Observer) -> bool:
     """Save the unit ID and the move tag of `reply`. Return whether a restart must delete rows."""
     if (stored := load_record(storage, _OWNER_FILE_NAME, _OwnerRecord, observer)) is None:
         return False
     owner = dataclasses.replace(stored, unit_id=reply.unit_id or stored.unit_id)
     if reply.move_tag not in (b"", owner.location_tag):
-        owner = dataclasses.replace(owner, move_tag=reply.move_tag, has_foreign_rows=True)
+        has_rows = not _TELEMETRY_FILE_NAMES.isdisjoint(storage.list_names())
+        owner = dataclasses.replace(owner, move_tag=reply.move_tag, has_foreign_rows=has_rows)
     if owner != stored:
         write_state(storage, _OWNER_FILE_NAME, owner)
     return owner.has_foreign_rows

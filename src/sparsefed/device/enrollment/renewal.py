@@ -24,6 +24,7 @@ from sparsefed.device.enrollment.ownership import (
 from sparsefed.device.enrollment.storage import EnrollmentStorage
 from sparsefed.device.host import Host
 from sparsefed.device.meter import WireMeter
+from sparsefed.device.state.storage import DirectoryStorage
 from sparsefed.device.transport import StatusError, Transport, create_ssl_context
 from sparsefed.errors import InputError
 from sparsefed.protocol.credentials import (
@@ -71,8 +72,9 @@ class CredentialRenewal:
 
     def receive_reply(self, reply: Reply) -> None:
         with contextlib.suppress(OSError):  # The next reply then repeats all of this.
-            if reply.unit_id or reply.move_tag:
-                self._has_moved = update_owner(self._agent.storage, reply, self._agent.observer)
+            storage = self._agent.storage
+            if (reply.unit_id or reply.move_tag) and isinstance(storage, DirectoryStorage):
+                self._has_moved = update_owner(storage, reply, self._agent.observer)
             if reply.has_renewal_key and self._sent_key:
                 self._file.save_key_tag(self._sent_key, reply.renewal_key_tag)
                 self._is_key_registered = True
