@@ -13,9 +13,9 @@ import numpy as np
 from sparsefed.forecasting import features, fitted_history, scale_mixture
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
 from sparsefed.telemetry.measurements import apply_log_scale
+from tools.frozen_forecaster import FrozenForecaster
 from tools.learning import dataset
 from tools.learning.central import train_centrally
 
@@ -44,7 +44,10 @@ class DefaultScaleConfig(ForecasterConfig):
 def measure_device(manifest, model, test):
     """Return the squared errors of the device and of the reference, for each scoring scale."""
     telemetry, history = test.series.telemetry, test.training_set.series.telemetry
-    forecaster, horizon_steps = Forecaster(manifest, lambda: history), test.series.horizon_steps
+    forecaster, horizon_steps = (
+        FrozenForecaster(manifest, lambda: history),
+        test.series.horizon_steps,
+    )
     guard, sums = forecaster.fit_guard(model), []
     forecasts, _ = forecaster.predict_target(model, guard, telemetry, test.rows)
     outcomes = telemetry.values[test.rows + horizon_steps, 0]

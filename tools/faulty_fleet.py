@@ -27,7 +27,7 @@ def run_case(arguments: argparse.Namespace, case: tuple[str, float, float]) -> d
     scenario |= {"seed": arguments.seed, "days": 2.0}
     keys = ("faulty_kind", "faulty_share", "faulty_start_day")
     scenario.setdefault("fleet", {}).update(zip(keys, case, strict=True))
-    scenario.setdefault("evaluation", {}).update(interval_hours=2, row_count=256, refit=False)
+    scenario.setdefault("evaluation", {}).update(interval_hours=2, row_count=256)
     if directory := scenario.get("telemetry", {}).get("directory"):
         scenario["telemetry"]["directory"] = str(arguments.scenario.resolve().parent / directory)
     output_directory = arguments.output_directory / "-".join(map(str, case))

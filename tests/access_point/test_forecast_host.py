@@ -248,14 +248,27 @@ def test_busy_device_refits_its_guard(tmp_path):
     assert firmware.list_lines()[-1]["source"] == "regression"
 
 
-def test_nothing_is_refitted_while_training_is_paused(firmware):
+@pytest.fixture
+def large_slice_firmware(tmp_path, monkeypatch):
+    """Its calibration is due, because a forecast does not wait for that of a large slice."""
+    monkeypatch.setattr("sparsefed.access_point.guarded_predictor.IMMEDIATE_WEIGHT_COUNT", 0)
+    firmware = Firmware(tmp_path)
+    model = firmware.agent.model
+    model.receive_part(Part(0, 0, 1, 0, 0, 0, compute_shell_checksum(model.get_lattice())), b"")
+    firmware.host.write_forecasts()
+    return firmware
+
+
+def test_nothing_is_refitted_while_training_is_paused(large_slice_firmware):
+    firmware = large_slice_firmware
     firmware.host.is_busy = lambda: True
     firmware.agent.model.training_slice = np.zeros(MANIFEST.shell_bounds[1], np.float32), 1
-    firmware.host.sleep(0.001)
+    firmware.host.sleep(0.2)
     assert firmware.host.stream.update_calibration(is_busy=True)
 
 
-def test_interrupted_calibration_stays_due(firmware):
+def test_interrupted_calibration_stays_due(large_slice_firmware):
+    firmware = large_slice_firmware
     stream = firmware.host.stream
     while stream.update_calibration(is_busy=True):
         pass

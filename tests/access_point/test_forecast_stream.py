@@ -10,15 +10,16 @@ from sparsefed.device.local_model import LocalModel
 from sparsefed.device.observer import Observer
 from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.blocks import Block
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
-from sparsefed.forecasting.guard import fit_guard
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.protocol.messages import Identity, Part
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
 from tests.support.telemetry_faults import inject_fault
+from tools.frozen_forecaster import FrozenForecaster
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
@@ -163,21 +164,12 @@ def test_negative_target_raises_no_surge_flag():
 def test_guard_without_a_model_keeps_the_regression_after_two_constant_days():
     telemetry = generate_telemetry(0, 1, 1, day_count=21)
     telemetry.values[-2 * 288 :] = 0
-    assert Forecaster(MANIFEST, lambda: telemetry).fit_guard(None).shares[1] > 0.9
-
-
-def test_guard_has_short_term_shares_only_after_the_errors_change():
-    errors = np.random.default_rng(0).standard_normal((2, 384), np.float32) * [[3], [1]]
-    ages = np.arange(384)[::-1]
-    assert fit_guard(errors, ages).short_term is None
-    errors[:, -130:] = [[0.01], [0.7]]
-    guard = fit_guard(errors, ages)
-    assert guard.shares[0] < 0.2 < 0.6 < guard.short_term.shares[0]
+    assert FrozenForecaster(MANIFEST, lambda: telemetry).fit_guard(None).shares[1] > 0.9
 
 
 @pytest.mark.parametrize(
     ("owner", "method", "expected_source"),
-    [(LocalModel, "get_weights", "regression"), (Forecaster, "predict_target", "persistence")],
+    [(LocalModel, "get_weights", "regression"), (Block, "gather_forecast_inputs", "persistence")],
 )
 def test_forecast_falls_back_when_memory_runs_out(monkeypatch, owner, method, expected_source):
     def fail_allocation(*_):
@@ -245,8 +237,8 @@ def test_surge_counts_follow_a_restore_that_drops_the_version(caplog):
 def test_failed_surge_prediction_gives_no_level_counts_and_is_logged(monkeypatch, caplog):
     feed = Feed()
     feed.poll(2_500)
-    monkeypatch.setattr(Forecaster, "predict_surges", lambda *_: int("first"))
+    monkeypatch.setattr(Block, "predict_surges", lambda *_: int("first"))
     assert count_level_alarms(feed).level_counts == count_level_alarms(feed).level_counts == ()
-    monkeypatch.setattr(Forecaster, "predict_surges", lambda *_: int("second"))
+    monkeypatch.setattr(Block, "predict_surges", lambda *_: int("second"))
     count_level_alarms(feed)
     assert len(caplog.records) == 2

@@ -5,9 +5,9 @@ import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.fitted_history import fit_history, select_inputs
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
+from tools.frozen_forecaster import FrozenForecaster
 from tools.learning.cold_start import measure_block, summarize_gains
 
 CONFIG = ForecasterConfig()
@@ -19,7 +19,9 @@ def test_new_device_beats_its_local_forecasts_with_weights_from_old_devices():
     weights = compute_weights(manifest, np.zeros(manifest.shell_bounds[1], np.int8))
     for index in range(100):
         telemetry = generate_telemetry(1, index, index, day_count=5)
-        Forecaster(manifest, lambda t=telemetry: t).train(weights, 1, 30, 0.2, index, lambda: True)
+        FrozenForecaster(manifest, lambda t=telemetry: t).train(
+            weights, 1, 30, 0.2, index, lambda: True
+        )
     sums = 0
     for index in range(100, 140):
         telemetry = generate_telemetry(1, index, index, day_count=2)
@@ -34,7 +36,7 @@ def test_new_device_ignores_a_model_with_random_weights():
     manifest = create_manifest(CONFIG)
     weights = np.random.default_rng(0).normal(0, 1, manifest.shell_bounds[1]).astype(np.float32)
     history = select_inputs(CONFIG, generate_telemetry(1, 0, 0, day_count=1), 100, 172)
-    guard = Forecaster(manifest, lambda: history).fit_guard((weights, 1))
+    guard = FrozenForecaster(manifest, lambda: history).fit_guard((weights, 1))
     assert guard.get_source(3) == "regression"
 
 

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import Guard
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
 from sparsefed.telemetry.measurements import Telemetry
+from tools.frozen_forecaster import FrozenForecaster
 
 
 def create_telemetry():
@@ -45,7 +45,7 @@ def test_the_reference_regression_keeps_its_definition():
 )
 def test_released_weights_keep_their_meaning(forecaster_format, expected):
     manifest = create_manifest(ForecasterConfig(15_000, forecaster_format=forecaster_format))
-    forecaster = Forecaster(manifest, lambda: HISTORY)
+    forecaster = FrozenForecaster(manifest, lambda: HISTORY)
     model, guard = (create_weights(manifest), 3), Guard((0, 0, 0, 0, 1))
     forecasts, _ = forecaster.predict_target(model, guard, TELEMETRY, ROWS)
     assert np.log1p(forecasts) == pytest.approx(expected, abs=3e-4)

@@ -9,13 +9,13 @@ from hypothesis import strategies as st
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.fitted_history import fit_history, select_inputs
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.guard import Guard
 from sparsefed.forecasting.training import compute_corrections
 from sparsefed.model.manifest import Manifest, TensorSpec
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+from tools.frozen_forecaster import FrozenForecaster
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -29,7 +29,7 @@ PERSISTENCE, REGRESSION, WIDEST = Guard(), Guard((0, 1)), Guard((0, 0, 0, 0, 1))
 
 def train(history, shell_count=1, step_count=8, should_continue=lambda: True):
     weights = compute_weights(MANIFEST, np.zeros(MANIFEST.shell_bounds[shell_count], np.int8))
-    forecaster = Forecaster(MANIFEST, lambda: history)
+    forecaster = FrozenForecaster(MANIFEST, lambda: history)
     forecaster.train(weights, shell_count, step_count, 0.35, 0, should_continue)
     return forecaster, weights
 
@@ -70,7 +70,7 @@ def test_column_names_are_spelled_as_the_telemetry_reader_spells_them():
 
 def test_a_custom_manifest_is_not_taken_for_the_forecaster():
     with pytest.raises(InputError, match="custom model"):
-        Forecaster(Manifest((TensorSpec("weight", (9,)),), widths=(1.0,)), lambda: HISTORY)
+        FrozenForecaster(Manifest((TensorSpec("weight", (9,)),), widths=(1.0,)), lambda: HISTORY)
 
 
 @pytest.mark.parametrize("shell_count", [1, 2, 3])
@@ -109,7 +109,9 @@ def test_a_forecast_does_not_depend_on_later_rows():
 def test_a_forecast_does_not_depend_on_the_unit_of_a_feature(factor):
     scaled = replace(TELEMETRY, values=TELEMETRY.values * np.float32([1, factor]))
     forecaster, weights = train(HISTORY)
-    scaled_forecaster = Forecaster(MANIFEST, lambda: scaled.select_rows_until(HISTORY.end_time))
+    scaled_forecaster = FrozenForecaster(
+        MANIFEST, lambda: scaled.select_rows_until(HISTORY.end_time)
+    )
     np.testing.assert_allclose(
         predict_widest(scaled_forecaster, weights, 1, scaled, TEST_ROWS),
         predict_widest(forecaster, weights, 1, TELEMETRY, TEST_ROWS),
@@ -119,7 +121,9 @@ def test_a_forecast_does_not_depend_on_the_unit_of_a_feature(factor):
 
 @pytest.mark.parametrize("row_count", [0, 1, 10])
 def test_a_device_without_history_does_not_train_and_forecasts_persistence(row_count):
-    forecaster = Forecaster(MANIFEST, lambda: replace(HISTORY, values=HISTORY.values[:row_count]))
+    forecaster = FrozenForecaster(
+        MANIFEST, lambda: replace(HISTORY, values=HISTORY.values[:row_count])
+    )
     weights = np.ones(MANIFEST.shell_bounds[1], np.float32)
     assert not forecaster.train(weights, 1, 8, 0.1, 0, lambda: True)
     assert forecaster.measure_error_ratio(weights, 1) is None
@@ -135,7 +139,9 @@ def test_has_training_data_agrees_with_train(missing_share):
     values[np.random.default_rng(0).random(100) < missing_share, 0] = np.nan
     weights, results = np.ones(MANIFEST.shell_bounds[1], np.float32), set()
     for row_count in range(len(values)):
-        forecaster = Forecaster(MANIFEST, partial(replace, HISTORY, values=values[:row_count]))
+        forecaster = FrozenForecaster(
+            MANIFEST, partial(replace, HISTORY, values=values[:row_count])
+        )
         has_trained = forecaster.train(weights, 1, 0, 0.1, 0, lambda: True)
         results.add((forecaster.has_training_data(), has_trained))
     assert results == {(False, False), (True, True)}
@@ -175,7 +181,7 @@ def test_any_telemetry_gives_finite_weights_and_forecasts(
 
 
 def test_a_device_without_a_version_uses_its_regression():
-    forecaster = Forecaster(MANIFEST, lambda: HISTORY)
+    forecaster = FrozenForecaster(MANIFEST, lambda: HISTORY)
     forecasts, source = forecaster.predict_target(
         None, forecaster.fit_guard(None), TELEMETRY, TEST_ROWS
     )

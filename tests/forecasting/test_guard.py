@@ -1,9 +1,14 @@
 import numpy as np
 import pytest
 
-from sparsefed.forecasting.guard import fit_guard
+from sparsefed.forecasting.guard import ErrorStatistics, fit_guards, mix_candidates
 
 AGES = 9 * np.arange(384)[::-1]
+
+
+def fit_guard(errors, ages, history_errors=None):
+    history = ErrorStatistics.from_errors(errors if history_errors is None else history_errors)
+    return fit_guards(errors, ages[None], history)[0]
 
 
 def create_errors(*scales, row_count=384):
@@ -19,7 +24,7 @@ def test_idle_held_out_rows_do_not_hand_a_bursty_device_to_persistence():
 
 def test_target_that_has_never_changed_is_forecast_exactly():
     guard = fit_guard(create_errors(0, 1e-3, 1e-3), AGES)
-    assert guard.mix_candidates(np.float32([[0], [0.1], [0.2]])).tolist() == [0]
+    assert mix_candidates([guard], np.float32([[0], [0.1], [0.2]])).tolist() == [0]
 
 
 def test_diverged_model_gives_the_shares_of_a_device_without_one():
@@ -33,3 +38,25 @@ def test_diverged_model_is_not_named_as_the_source(model_error):
     generator = np.random.default_rng(0)
     errors = generator.standard_normal((20, 3, 384), np.float32) * [[1.2], [1], [model_error]]
     assert {fit_guard(values, AGES).get_source(3) for values in errors} == {"regression"}
+
+
+def test_guard_has_short_term_shares_only_after_the_errors_change():
+    errors = np.random.default_rng(0).standard_normal((2, 384), np.float32) * [[3], [1]]
+    ages = np.arange(384)[::-1]
+    assert fit_guard(errors, ages).short_term is None
+    errors[:, -130:] = [[0.01], [0.7]]
+    guard = fit_guard(errors, ages)
+    assert guard.shares[0] < 0.2 < 0.6 < guard.short_term.shares[0]
+
+
+def test_guards_of_one_call_equal_separate_fits():
+    errors = create_errors(1.2, 1, 0.9)
+    errors[0, 200:300] *= 0.01
+    ages = np.array([np.where(age <= AGES, AGES - age, np.inf) for age in (0, 800, 2_000)]) / 9
+    history = ErrorStatistics.from_errors(errors)
+    for guard, row in zip(fit_guards(errors, ages, history), ages, strict=True):
+        expected = fit_guard(errors[:, np.isfinite(row)], row[np.isfinite(row)], errors)
+        assert guard.shares == pytest.approx(expected.shares)
+        assert (guard.short_term or guard).shares == pytest.approx(
+            (expected.short_term or expected).shares
+        )

@@ -6,7 +6,6 @@ import pytest
 from sparsefed.forecasting import upper_forecast
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.fitted_history import fit_history
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.onsets import compute_default_margin, compute_onset_thresholds
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
@@ -15,6 +14,7 @@ from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from tools.cleaning_cost import add_events, generate_office
+from tools.frozen_forecaster import FrozenForecaster
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
@@ -39,15 +39,14 @@ def create_bursts(onset_rates, row_count=8_000, seed=0):
 def predict_test_rows(telemetry, history_row_count, weights=None, rate=2.0, manifest=MANIFEST):
     """Return the surges and the labels of the rows after the history."""
     history = replace(telemetry, values=telemetry.values[:history_row_count])
-    forecaster = Forecaster(manifest, lambda: history)
+    forecaster = FrozenForecaster(manifest, lambda: history)
     model = None if weights is None else (weights, 1)
     target = telemetry.values[:, 0]
     rows = list_origin_rows(target, HORIZON_STEPS)
     rows = rows[rows >= history_row_count]
     margin = compute_default_margin(target[:history_row_count])
     is_onset = target[rows + HORIZON_STEPS] > compute_onset_thresholds(target, rows, margin)
-    classifier = forecaster.fit_surge_classifier(model)
-    return forecaster.predict_surges(model, classifier, telemetry, rows, rate), is_onset
+    return forecaster.predict_surges(model, telemetry, rows, rate), is_onset
 
 
 def measure_log_loss(telemetry, history_row_count, weights=None):
@@ -194,7 +193,7 @@ def test_weekly_job_is_flagged_when_only_the_whole_target_has_its_runs():
     values, start_time = telemetry.values, telemetry.timestamps[start]
     row = 28 * ROWS_PER_DAY + 24 - HORIZON_STEPS
     history = replace(telemetry, start_time=start_time, values=values[start : row + 1])
-    forecaster = Forecaster(MANIFEST, lambda: history, lambda: values[: row + 1, 0])
-    classifier, rows = forecaster.fit_surge_classifier(None), np.array([row - 1, row]) - start
-    surges = forecaster.predict_surges(None, classifier, history, rows, 2)
+    forecaster = FrozenForecaster(MANIFEST, lambda: history, lambda: values[: row + 1, 0])
+    rows = np.array([row - 1, row]) - start
+    surges = forecaster.predict_surges(None, history, rows, 2)
     assert surges.select_flags(fleet_threshold=0.35).tolist() == [False, True]

@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.evaluation.baselines import fit_reference_regression
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import apply_log_scale, list_origin_rows
+from tools.frozen_forecaster import FrozenForecaster
 
 CONFIG = ForecasterConfig(15_000)
 MANIFEST = create_manifest(CONFIG)
@@ -18,7 +18,7 @@ HISTORY_ROW_COUNT = 2_304
 def create_forecaster(telemetry):
     history = replace(telemetry, values=telemetry.values[:HISTORY_ROW_COUNT])
     rows = list_origin_rows(telemetry.values[:, 0], CONFIG.horizon_steps)
-    return Forecaster(MANIFEST, lambda: history), rows[rows >= HISTORY_ROW_COUNT]
+    return FrozenForecaster(MANIFEST, lambda: history), rows[rows >= HISTORY_ROW_COUNT]
 
 
 def train_and_predict(factor):

@@ -44,7 +44,6 @@ SCENARIO = """
 days = 1
 model.parameter_count = 30_000
 fleet.site_count = 2
-evaluation.refit = false
 telemetry = { directory = "telemetry", target_column = "load" }
 """
 

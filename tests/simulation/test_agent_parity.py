@@ -51,7 +51,7 @@ def emit_forecast(directory, telemetry, row_count):
 
 def simulate_forecast(telemetry, training_row_count, row_count):
     model = BuiltInModel(Scenario(), MANIFEST, telemetry, training_row_count, tier=128)
-    predictor = model.create_predictor(MODEL, training_row_count)
+    predictor = model.create_predictor(MODEL)
     return invert_log_scale(predictor.predict(np.array([row_count - 1])))[0]
 
 
@@ -67,12 +67,11 @@ def test_first_forecast_equals_that_of_an_agent(tmp_path, day_count, value):
 
 
 @pytest.mark.parametrize("value", FAULTY_VALUES)
-def test_forecast_from_a_faulty_test_row_follows_that_of_an_agent(tmp_path, value):
+def test_forecast_from_a_faulty_test_row_equals_that_of_an_agent(tmp_path, value):
     telemetry, row_count = generate_office(1, 9, 2, 20), TRAINING_ROW_COUNT + 5
     telemetry.values[row_count - 1, 0] = value
     forecast = simulate_forecast(telemetry, TRAINING_ROW_COUNT, row_count)
-    # The agent has fitted to 5 more rows.
-    assert forecast == pytest.approx(emit_forecast(tmp_path, telemetry, row_count), rel=0.02)
+    assert forecast == pytest.approx(emit_forecast(tmp_path, telemetry, row_count), rel=1e-4)
 
 
 @pytest.mark.parametrize("name", [*FAULTS, "single_rows"])
@@ -84,8 +83,9 @@ def test_each_origin_sees_the_rows_that_an_agent_has_cleaned(name):
         telemetry.values[start + 3 : start + 500 : 100, 0] = FAULTY_VALUES
         telemetry.values[start + 50 : start + 53, 0] = 4e9
     origin_rows = np.arange(start - 1, telemetry.row_count)
-    for mask, _, view in CleanedViews(telemetry, start).generate_views(start, origin_rows):
-        for row_count in origin_rows[mask] + 1:
+    for history, view_rows in CleanedViews(telemetry, start).generate_views(origin_rows):
+        view = history.telemetry
+        for row_count in view_rows + 1:
             rows = clean_telemetry(replace(telemetry, values=telemetry.values[:row_count]))
             assert np.array_equal(view.values[:row_count], rows.telemetry.values, equal_nan=True)
             assert view.recorded_ranges == rows.telemetry.recorded_ranges
@@ -101,24 +101,12 @@ def test_faults_are_not_scored_but_a_bounded_crowd_is():
     np.testing.assert_array_equal(views.get_scored_telemetry().values, expected)
 
 
-def test_faultless_rows_are_searched_only_within_the_row_limit(monkeypatch):
-    row_counts = []
-
-    def clean_rows(rows):
-        row_counts.append(rows.row_count)
-        return clean_telemetry(rows)
-
-    monkeypatch.setattr("sparsefed.simulation.devices.cleaned_views.clean_telemetry", clean_rows)
-    CleanedViews(generate_office(1, 10, 2, 20), TRAINING_ROW_COUNT, 2_016).get_scored_telemetry()
-    assert [count for count in row_counts if count > 2_016] == [TRAINING_ROW_COUNT]
-
-
 def test_due_job_keeps_its_flag_under_a_fleet_threshold():
     telemetry, job_row = generate_office(1, 10, 2, 20), 9 * ROWS_PER_DAY + 30
     telemetry.values[np.random.default_rng(0).random(telemetry.row_count) < 0.08, 0] += 150
     telemetry.values[np.isin(np.arange(telemetry.row_count) % ROWS_PER_DAY, [30, 31]), 0] = 2_000
     model = BuiltInModel(Scenario(), MANIFEST, telemetry, TRAINING_ROW_COUNT, tier=128)
-    predictor = model.create_predictor(MODEL, TRAINING_ROW_COUNT)
+    predictor = model.create_predictor(MODEL)
     surges = predictor.predict_surges(np.array([job_row - 3]))
     assert surges.select_flags(None).tolist() == surges.select_flags(0.95).tolist() == [True]
 

@@ -14,9 +14,9 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.cli.main import main
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
-from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
 from sparsefed.simulation.scenario.definition import Scenario, load_scenario
 from sparsefed.simulation.scenario.fleet_telemetry import FleetTelemetry
 from sparsefed.telemetry.measurements import invert_log_scale
@@ -38,11 +38,11 @@ def emit_forecasts(directory, telemetry, first_row_count, weights=WEIGHTS):
     return emit_line_forecasts(directory, format_lines(telemetry), first_row_count, weights)
 
 
-def emit_line_forecasts(directory, lines, first_row_count, weights, **options):
+def emit_line_forecasts(directory, lines, first_row_count, weights, manifest=MANIFEST, **options):
     path, output = directory / "agent.csv", io.StringIO()
     path.write_text("".join(lines[: first_row_count + 1]))
     credential = Credential("device", 0, 128, b"", (), "", 0, 100_000)
-    agent = Agent(credential, MANIFEST, MemoryStorage(), initial_weights=weights)
+    agent = Agent(credential, manifest, MemoryStorage(), initial_weights=weights)
     host = ForecastHost(agent, path, ReadOptions(**options), output)
     for line in ["", *lines[first_row_count + 1 :]]:
         with path.open("a") as file:
@@ -66,7 +66,7 @@ def test_every_output_equals_that_of_an_agent(tmp_path, day_count, test_row_coun
 
 def check_replay(telemetry, training_row_count, rows, lines):
     model = BuiltInModel(Scenario(), MANIFEST, telemetry, training_row_count, tier=128)
-    predictor = model.create_agent_predictor(MODEL)
+    predictor = model.create_predictor(MODEL)
     surges = predictor.predict_surges(rows)
     outputs = {
         "forecast": invert_log_scale(predictor.predict(rows)),
@@ -76,6 +76,22 @@ def check_replay(telemetry, training_row_count, rows, lines):
     }
     for name, values in outputs.items():
         np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
+    forecasts = model.create_predictor(MODEL, is_final=False).predict(rows[::5])
+    np.testing.assert_allclose(invert_log_scale(forecasts), outputs["forecast"][::5], 1e-5)
+
+
+@pytest.mark.parametrize("day_count", [2, 30])
+def test_restarted_agent_gives_the_same_outputs(tmp_path, day_count):
+    """Its first lines are for the last row that it had, and for a backlog of 9 rows."""
+    telemetry = generate_office(2, day_count, 2, 20)
+    row_count = telemetry.row_count - 50
+    lines = emit_forecasts(tmp_path, replace(telemetry, values=telemetry.values[:-30]), row_count)
+    file_lines = format_lines(telemetry)
+    file_lines[-30:-21] = ["".join(file_lines[-30:-21])]
+    restarted_lines = emit_line_forecasts(tmp_path, file_lines, row_count + 20, WEIGHTS)
+    assert restarted_lines[0] == lines[-1]
+    rows = np.arange(row_count - 1, telemetry.row_count)
+    check_replay(telemetry, row_count, rows, lines + restarted_lines[1:])
 
 
 @pytest.mark.parametrize("missing_column_count", [1, None])
@@ -126,19 +142,14 @@ def test_evaluate_scores_the_forecasts_of_an_agent(tmp_path, telemetry, capsys):
     metadata = {"version": "7", "width": str(MANIFEST.widths[0]), "manifest": MANIFEST.to_json()}
     safetensors.numpy.save_file(unflatten_slice(MANIFEST, *MODEL), tmp_path / "weights", metadata)
     paths = ["--weights", str(tmp_path / "weights"), "--telemetry", str(tmp_path / "telemetry")]
-    results = []
-    for options in ((), ("--no-refit",)):
-        assert main(["evaluate", *paths, "--json", *options]) == 0
-        results.append(json.loads(capsys.readouterr().out))
-    scores, estimates = results
+    assert main(["evaluate", *paths, "--json", "--no-refit"]) == 0  # The option has no effect.
+    scores = json.loads(capsys.readouterr().out)
 
     lines = [emit_forecasts(tmp_path, telemetry, row_count)[0] for row_count in (214, 215)]
     lines += emit_forecasts(tmp_path, telemetry, 216)[:-HORIZON_STEPS]
     errors = np.log1p([line["forecast"] for line in lines]) - np.log1p(telemetry.values[216:, 0])
     assert scores["quality"][0]["log_rmse"] == pytest.approx(np.sqrt(np.mean(errors**2)), 1e-5)
-    assert (scores["refit"], estimates["refit"]) == (True, False)
-    reference, frozen_reference = (result["baselines"]["regression"] for result in results)
-    assert reference["log_rmse"] < frozen_reference["log_rmse"]
+    assert scores["refit"]
 
 
 def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
@@ -156,37 +167,22 @@ def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
     np.testing.assert_allclose([forecasts[line["timestamp"]] for line in lines], expected, 1e-5)
 
 
-@pytest.mark.parametrize(
-    ("test_day_count", "setting", "refits", "notice"),
-    [
-        (1, "", True, None),
-        (10, "", True, "Replaying 2,880 test rows as agents do takes about 5 minutes"),
-        (10, "evaluation.refit = false", False, None),
-    ],
-)
-def test_files_of_any_size_are_refitted(tmp_path, test_day_count, setting, refits, notice):
-    rows = generate_office(1, 4 * test_day_count, 2, 20)
-    (tmp_path / "a.csv").write_text("".join(format_lines(rows)))
+def test_every_evaluation_of_generated_telemetry_scores_the_forecasts_of_an_agent(tmp_path):
     (path := tmp_path / "scenario.toml").write_text(
-        f"days = 1\ntelemetry.directory = '.'\n{setting}"
+        "days = 0.1\ntelemetry.history_days = 0.5\n"
+        "[fleet]\ndevice_count = 1\nsite_count = 1\nclock_skew_seconds = 0\n"
+        "[[fleet.events]]\nkind = 'outage'\nat_day = 0\nduration_days = 1\n"
     )
+    assert main(["simulate", str(path), "--output-directory", str(tmp_path / "output")]) == 0
+    report = json.loads((tmp_path / "output" / "report.json").read_text())
+
     fleet = FleetTelemetry(load_scenario(path))
-    assert fleet.refits is refits
-    text = fleet.describe_long_refit("--no-refit")
-    assert (text and text.partition(" of CPU time")[0]) == notice
-
-
-def test_earlier_evaluation_compares_frozen_fits_with_a_frozen_reference(telemetry):
-    model = BuiltInModel(Scenario(), MANIFEST, telemetry, 216)
-    frozen, gains = model.create_predictor(None, 216), []
-    for refits in (False, True):
-        recorder = QualityRecorder(Scenario(), telemetry.timestamps[215], refits=refits)
-        recorder.add_device("a", "site", 128, telemetry, frozen)
-        recorder.record_quality(0.5, "a", frozen)
-        gains.append(summarize_quality([recorder.sums])["quality"][0]["gain"])
-    assert gains[0] == gains[1]
-
-
-@pytest.mark.xfail(strict=True, reason="a replay of a large fleet takes hours")
-def test_default_scenario_scores_the_forecasts_of_agents():
-    assert FleetTelemetry(Scenario()).refits
+    telemetry = fleet.load_device(0, 0)
+    first_row = telemetry.count_rows_until(fleet.test_start_time) - HORIZON_STEPS
+    manifest = create_manifest(ForecasterConfig(15_000, target_scale=1.0))
+    lines = emit_line_forecasts(tmp_path, format_lines(telemetry), first_row + 1, None, manifest)
+    rows = first_row + np.flatnonzero(~np.isnan(telemetry.values[first_row:, 0]))
+    outcomes = np.append(telemetry.values[:, 0], [np.nan] * HORIZON_STEPS)[rows + HORIZON_STEPS]
+    errors = np.log1p([line["forecast"] for line in lines]) - np.log1p(outcomes)
+    expected = pytest.approx(np.sqrt(np.nanmean(errors**2)), 1e-5)
+    assert [quality["log_rmse"] for quality in report["quality"]] == [expected] * 3

@@ -23,9 +23,9 @@ def create_model(cache_fits):
 def train_and_predict(model, seed, first_row):
     weights = compute_weights(MANIFEST, np.zeros(MANIFEST.parameter_count, np.int8))
     model.create_trainer(lambda: TRAINING_ROW_COUNT).train(weights, 3, 12, 0.5, seed, lambda: True)
-    predictor = model.create_predictor((weights, 3), TRAINING_ROW_COUNT)
+    predictor = model.create_predictor((weights, 3), is_final=False)
     rows = first_row + np.arange(50)
-    return weights, predictor.predict(rows), predictor.predict_surges(rows).probabilities
+    return weights, predictor.predict(rows)
 
 
 def test_cache_changes_no_weight_or_forecast():

@@ -40,8 +40,7 @@ def write_export(directory, manifest, index_limit=2, version=7):
 
 def run_evaluate(directory, *options):
     paths = ["--weights", str(directory / "weights"), "--telemetry", str(directory / "telemetry")]
-    # test_agent_replay.py covers refitting, which would take minutes for these files.
-    return main(["evaluate", *paths, "--no-refit", *options])
+    return main(["evaluate", *paths, *options])
 
 
 @pytest.mark.parametrize("forecaster_format", DESIGNS)
@@ -167,9 +166,11 @@ def test_rotated_files_are_read(tmp_path, targets, capsys):
     assert "1.csv.2" in capsys.readouterr().err
 
 
-def test_file_that_starts_in_the_test_period_is_not_scored(tmp_path, targets, capsys):
+def test_file_that_starts_in_the_test_period_is_scored_as_a_new_device(tmp_path, targets, capsys):
     write_export(tmp_path, create_manifest(ForecasterConfig()))
     expected = read_scores(tmp_path, capsys)
     header, *lines = (tmp_path / "telemetry" / "0.csv").read_text().splitlines(keepends=True)
     (tmp_path / "telemetry" / "3.csv").write_text("".join([header, *lines[-400:]]))
-    assert list_gains(read_scores(tmp_path, capsys)) == list_gains(expected)
+    scores = read_scores(tmp_path, capsys)
+    assert scores["surges"]["onset_count"] > expected["surges"]["onset_count"]
+    assert scores["quality"][0]["gain"] == pytest.approx(expected["quality"][0]["gain"], abs=0.1)

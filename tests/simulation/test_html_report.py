@@ -131,8 +131,13 @@ def test_incomplete_audit_is_not_shown_as_passed(open_report):
 def test_page_leads_with_the_gain_and_shows_the_agent_without_a_version(open_report):
     report = create_report()
     report["quality"][-1]["gain"], report["baselines"]["alone"]["gain"] = 0.09, 0.055
-    lines = open_report(report).locator(".tile").first.inner_text().splitlines()
-    assert lines == ["Gain over the regression", "9.0%", "5.5% without a version"]
+    report["training_gain"] = 0.035
+    report["congestion"] |= {"fleet": 3.3, "alone": 3.4, "reactive": 3.0, "never": 21.8}
+    gain, congestion, *_ = open_report(report).locator(".tile").all_inner_texts()
+    detail = "5.5% without a version; training adds 3.5 points"
+    assert gain.splitlines() == ["Gain over the regression", "9.0%", detail]
+    assert congestion.splitlines()[1] == "3.3"
+    assert "3.0 with the best reactive rule" in congestion
 
 
 def test_page_shows_when_a_fault_fired_and_refusals_and_silent_devices(open_report):

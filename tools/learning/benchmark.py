@@ -78,7 +78,6 @@ def create_scenario(run: Run, data_directory: Path) -> dict:
         "evaluation": {
             "interval_hours": run.interval_hours,
             "interval_share": 0.095,
-            "refit": False,
         },
     }
 

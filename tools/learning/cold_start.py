@@ -18,7 +18,7 @@ import numpy as np
 from sparsefed.budget.settings import Settings
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.fitted_history import select_inputs
-from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.forecaster import ModelSlice
 from sparsefed.forecasting.guard import Guard
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
@@ -26,6 +26,7 @@ from sparsefed.simulation.evaluation.baselines import fit_reference_regression
 from sparsefed.simulation.evaluation.device_evaluation import sample_rows
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale, list_origin_rows
 from sparsefed.units import SECONDS_PER_HOUR
+from tools.frozen_forecaster import FrozenForecaster
 from tools.learning.dataset import Dataset, TestSet
 from tools.learning.federated import Federation
 
@@ -69,7 +70,7 @@ def measure_block(
     """Return the squared error of the device, and then that of each of `BASELINES`."""
     config, target = ForecasterConfig.from_manifest(manifest), block.values[:, 0]
     history = select_inputs(config, block, 0, history_row_count)
-    forecaster = Forecaster(manifest, lambda: history)
+    forecaster = FrozenForecaster(manifest, lambda: history)
     rows = list_origin_rows(target, config.horizon_steps)
     rows = rows[rows >= history_row_count - 1]
 

@@ -7,11 +7,12 @@ import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.candidates import (
-    compute_candidates,
-    fit_sample_guard,
-    select_guard_samples,
+    CandidateInputs,
+    gather_guard_inputs,
+    measure_local_errors,
 )
 from sparsefed.forecasting.fitted_history import fit_history
+from sparsefed.forecasting.guard import Guard, mix_candidates
 from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.series import Series, TrainingSet, create_series
 from sparsefed.forecasting.surge.classifier import fit_classifier
@@ -45,13 +46,15 @@ class TestSet:
 
     def compute_forecasts(self, network: Network | None, is_guarded: bool = True) -> np.ndarray:
         data = self.training_set
-        candidates = compute_candidates(network, self.series, self.rows)
+        candidates = CandidateInputs.from_series(self.series, self.rows).compute_candidates(network)
         forecasts = candidates[-1]
         if is_guarded:
-            samples = select_guard_samples(data, has_model=network is not None)
-            rows = data.rows[samples]
-            errors = compute_candidates(network, data.series, rows) - data.targets[samples]
-            forecasts = fit_sample_guard(data, samples, errors).mix_candidates(candidates)
+            errors = measure_local_errors(data.series, data.rows)
+            inputs = gather_guard_inputs(
+                data.series, data.rows, [len(data.rows)], errors, bool(network)
+            )
+            [guard] = inputs.fit_guards(inputs.candidates.compute_candidates(network))
+            forecasts = mix_candidates([Guard(guard.shares)], candidates)
         return apply_log_scale(data.statistics.scaling.restore_target(forecasts))
 
     def compute_surges(self, network, false_alarms_per_day=DEFAULT_FALSE_ALARMS_PER_DAY) -> tuple:

@@ -16,7 +16,6 @@ from sparsefed.budget.regularization import compute_input_noise
 from sparsefed.forecasting import architecture
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.fitted_history import fit_history
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.forecasting.series import TrainingSet, create_series
 from sparsefed.simulation.evaluation.device_evaluation import DeviceEvaluation
 from sparsefed.simulation.evaluation.quality import (
@@ -27,6 +26,7 @@ from sparsefed.simulation.evaluation.quality import (
 from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
+from tools.frozen_forecaster import FrozenForecaster
 from tools.learning import central
 from tools.learning.trees import TreeModel
 
@@ -68,7 +68,7 @@ class Anchors:
         return summarize_quality([sums])["baselines"]
 
     def _predict_rows(self, telemetry, history, rows: np.ndarray) -> dict[str, np.ndarray]:
-        config, forecaster = self._config, Forecaster(self._setup.manifest, lambda: history)
+        config, forecaster = self._config, FrozenForecaster(self._setup.manifest, lambda: history)
         forecasts = {
             name: apply_log_scale(
                 forecaster.predict_target(model, forecaster.fit_guard(model), telemetry, rows)[0]

@@ -61,7 +61,9 @@ class ForecastHost(Host):
         self.source = source = RowFeed(
             row_source, read_options, self, self._fault_log, row_limit, is_reopened
         )
-        self.forecaster = Forecaster(agent.manifest, source.get_telemetry, source.get_whole_target)
+        self.forecaster = Forecaster(
+            agent.manifest, source.get_telemetry, source.get_whole_target, row_limit
+        )
         self.stream = ForecastStream(
             config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
         )

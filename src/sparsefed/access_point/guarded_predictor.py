@@ -1,25 +1,41 @@
-"""The guard's mix of persistence, the regression and the weights that the device holds now."""
+"""An agent's outputs from its newest rows and the weights that it holds now.
 
+Theory of operation: `forecasting/blocks.py` defines the outputs. The predictor only keeps the
+newest guard, upper factor and classifier, each with a key of the rows and the version that it was
+fitted to, and fits one again when its key changes. Two cases use the previous fit instead:
+
+- Training has no memory for a fit.
+- A large network would delay the forecast, so `update_calibration` fits in short steps after it.
+"""
+
+import copy
 import logging
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
 
 from sparsefed.access_point.heap import trim_heap
+from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
+from sparsefed.forecasting.candidates import GuardInputs, list_batches
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
+from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.forecasting.upper_forecast import UpperForecaster
+from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.telemetry.measurements import Telemetry
 
-# The first forecast waits for a guard, so that one is fitted on fewer rows.
-_FIRST_GUARD_ROW_COUNT = 32
-
-Fits = tuple[Guard | None, SurgeClassifier | None]
+IMMEDIATE_WEIGHT_COUNT = 500_000
+"""A forecast waits for the calibration of a slice with at most this many weights."""
+_FIRST_GUARD_ROW_COUNT = 32  # The first forecast of a larger slice waits for these samples.
 
 _logger = logging.getLogger(__name__)
 
@@ -40,105 +56,186 @@ class ActiveModel(Protocol):
     def get_weights(self) -> Floats: ...
 
 
+@dataclass(frozen=True)
+class Outputs:
+    """For some origin rows. Loads are in the target's unit."""
+
+    forecasts: Values
+    uppers: Values
+    regression_forecasts: Values
+    sources: list[Source]
+    surges: Surges
+
+
 class GuardedPredictor:
     """Falls back to the regression without readable weights, and to persistence after an error."""
 
     def __init__(
         self,
-        target_column: str,
+        config: ForecasterConfig,
         model: ActiveModel,
         forecaster: Forecaster,
-        surge_margin: float | None = None,
+        get_telemetry: Callable[[], Telemetry],
+        false_alarms_per_day: float,
     ) -> None:
-        self._surge_margin = surge_margin
-        self._target_column = target_column
-        self._model = model
-        self._forecaster = forecaster
+        self._config, self._model, self._forecaster = config, model, forecaster
+        self._get_telemetry = get_telemetry
+        self._false_alarms_per_day = false_alarms_per_day
+        self._fits = BlockFits()
         self._guard: Guard | None = None
+        self._upper_factor: float | None = None
         self._classifier: SurgeClassifier | None = None
+        self._guard_key: object = None
+        self._upper_key: object = None
+        self._classifier_key: object = None
+        self._was_usable = False
+        self._guard_steps: Iterator[bool] = iter(())
+        self._upper_steps: Iterator[bool] = iter(())
         self._logged_errors: set[tuple[str, type[Exception], str, int | None]] = set()
 
-    def predict(self, telemetry: Telemetry, rows: Rows) -> tuple[Values, Source]:
-        """Return the forecasts from the observed `rows`, in the target's unit."""
-        return self._predict(self._get_model_slice(), telemetry, rows)
+    def generate_outputs(self, origin_rows: Rows) -> Iterator[Outputs]:
+        """Yield the outputs from the ascending and observed `origin_rows`, in parts."""
+        for block, rows in self._generate_blocks(origin_rows):
+            guard_rows = block.find_guard_rows(rows)
+            for guard_row in dict.fromkeys(guard_rows.tolist()):
+                yield self._predict_outputs(block, guard_row, rows[guard_rows == guard_row])
 
-    def predict_with_surges(
-        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
-    ) -> tuple[Values, Source, Values, Surges]:
-        """Return the result of `predict`, the regression's forecasts and the surges."""
-        self._fit_missing_classifier()  # The fit needs the memory of the weights.
-        model = self._get_model_slice()
-        with self._forecaster.history.share_series():
-            forecasts, source = self._predict(model, telemetry, rows)
-            try:
-                regression_forecasts = self._forecaster.predict_regression(telemetry, rows)
-            except Exception as error:
-                self._log_error("persistence", error)
-                regression_forecasts = telemetry.get_column(self._target_column)[rows]
-            trim_heap()
-            surges = self._predict_surges(model, telemetry, rows, false_alarms_per_day)
-        return forecasts, source, regression_forecasts, surges
+    def predict_scores(self, rows: Rows) -> Floats | None:
+        """Return the surge scores of past `rows` under the present weights, or None if unknown."""
+        last_row = self._get_telemetry().row_count - 1
+        block, [block_row] = next(self._generate_blocks(np.array([last_row])))
+        # A row before the block's history counts as its first.
+        surges = self._predict_surges(block, (rows + block_row - last_row).clip(min=0))
+        return None if surges.is_prior else surges.compute_scores()
 
-    def predict_surges(
-        self, telemetry: Telemetry, rows: Rows, false_alarms_per_day: float
-    ) -> Surges:
-        self._fit_missing_classifier()
-        return self._predict_surges(self._get_model_slice(), telemetry, rows, false_alarms_per_day)
+    def update_calibration(self, is_busy: bool = False) -> bool:
+        """Do one short step of a due calibration. Return whether there was one to do.
 
-    def _predict(
-        self, model: ModelSlice | None, telemetry: Telemetry, rows: Rows
-    ) -> tuple[Values, Source]:
+        With `is_busy`, only the guard is refitted.
+        """
+        return next(self._guard_steps, False) or (not is_busy and next(self._upper_steps, False))
+
+    def _generate_blocks(self, origin_rows: Rows) -> Iterator[tuple[Block, Rows]]:
+        if self._was_usable != self._model.is_usable:  # No fit suits both.
+            self._was_usable = self._model.is_usable
+            self._guard = self._upper_factor = self._classifier = None
+            self._cancel_calibration()
+        telemetry, forecaster = self._get_telemetry(), self._forecaster
+        capacity = get_history_capacity(telemetry.interval_seconds)
+        row_limit = min(forecaster.row_limit, capacity)
+        history = History(telemetry, row_limit, forecaster.get_whole_target(), capacity)
+        for block, rows in generate_blocks(self._config, history, origin_rows):
+            block.adopt_fits(self._fits)
+            self._fits = block.fits
+            yield block, rows
+
+    def _predict_outputs(self, block: Block, guard_row: int, rows: Rows) -> Outputs:
+        forecasts = regression_forecasts = block.predict_persistence(rows)
+        sources: list[Source] = ["persistence"] * len(rows)
         try:
-            self._guard = self._guard or self._forecaster.fit_guard(model, _FIRST_GUARD_ROW_COUNT)
-            guard = self._guard.short_term or self._guard
-            forecasts, source = self._forecaster.predict_target(model, guard, telemetry, rows)
-            if np.isfinite(forecasts).all():
-                return forecasts, source
+            if block.has_fit:
+                inputs = block.gather_forecast_inputs(rows)
+                regression_forecasts = block.predict_regression(rows)
+                guard, network = self._calibrate(block, guard_row), self._get_network()
+                if np.isfinite(values := inputs.compute_forecasts(network, [guard])).all():
+                    forecasts, sources = values, inputs.list_sources(guard, network is not None)
+                del network  # The surges need the memory of the weights.
         except Exception as error:
             self._log_error("persistence", error)
-        return telemetry.get_column(self._target_column)[rows], "persistence"
+        surges, factor = self._predict_surges(block, rows), self._upper_factor
+        if factor is None or not block.has_fit:
+            factor = block.fit_persistence_factor()
+        uppers = block.predict_uppers(factor, rows, forecasts)
+        return Outputs(forecasts, uppers, regression_forecasts, sources, surges)
 
-    def _predict_surges(
+    def _calibrate(self, block: Block, guard_row: int) -> Guard:
+        """Start the fits that are due, finish those of a small slice, and return the guard."""
+        model = self._get_model_slice()
+        has_model, is_small = bool(model), not model or len(model[0]) <= IMMEDIATE_WEIGHT_COUNT
+        del model  # A series needs the memory of the weights.
+        is_training, key = self._model.training_slice is not None, (*self._get_key(), has_model)
+        if not is_training or (is_small and self._guard is None):
+            if self._upper_key != key:
+                self._upper_key, rows = key, block.list_calibration_rows()
+                self._upper_steps = self._generate_upper_steps(
+                    block.upper_forecaster,
+                    rows,
+                    block.gather_forecast_inputs(rows) if len(rows) else None,
+                    block.gather_guard_inputs([block.first_row], has_model),
+                )
+            if self._guard_key != (guard_key := (key, block.compute_key(guard_row))):
+                self._guard_key = guard_key
+                inputs = block.gather_guard_inputs([guard_row], has_model)
+                self._guard_steps = self._generate_guard_steps(inputs)
+            while is_small and self.update_calibration():
+                pass
+        if is_training:
+            self._cancel_calibration()
+        if self._guard is None:
+            inputs = block.gather_guard_inputs([guard_row], has_model, _FIRST_GUARD_ROW_COUNT)
+            candidates = inputs.candidates.compute_candidates(self._get_network())
+            [self._guard] = inputs.fit_guards(candidates)
+        return self._guard
+
+    def _cancel_calibration(self) -> None:
+        """Free the arrays of an unfinished calibration, and make a new one due."""
+        self._guard_steps = self._upper_steps = iter(())
+        self._guard_key = self._upper_key = None
+
+    def _generate_guard_steps(self, inputs: GuardInputs) -> Iterator[bool]:
+        self._guard = yield from self._fit_guard(inputs)
+
+    def _generate_upper_steps(
         self,
-        model: ModelSlice | None,
-        telemetry: Telemetry,
+        forecaster: UpperForecaster,
         rows: Rows,
-        false_alarms_per_day: float,
-    ) -> Surges:
-        try:
-            return self._forecaster.predict_surges(
-                model, self._classifier, telemetry, rows, false_alarms_per_day
+        inputs: ForecastInputs | None,
+        guard_inputs: GuardInputs,
+    ) -> Iterator[bool]:
+        forecasts = np.empty(len(rows))
+        if inputs:
+            guard = yield from self._fit_guard(guard_inputs)
+            for part in list_batches(len(rows)):
+                part_inputs = inputs.select_rows(part)
+                forecasts[part] = part_inputs.compute_forecasts(self._get_network(), [guard])
+                yield True
+        self._upper_factor = forecaster.fit_factor(rows, forecasts)
+
+    def _fit_guard(self, inputs: GuardInputs) -> Generator[bool, None, Guard]:
+        if not inputs.candidates.has_model:
+            return inputs.fit_guards(inputs.candidates.local_candidates)[0]
+        parts = []
+        for part in list_batches(inputs.candidates.row_count):
+            parts.append(
+                inputs.candidates.select_rows(part).compute_candidates(self._get_network())
             )
-        except Exception as error:
-            self._log_error("the prior surge probability", error)
-            return Surges.from_prior(len(rows))
-
-    def get_fits(self) -> Fits:
-        return self._guard, self._classifier
-
-    def restore_fits(self, fits: Fits) -> None:
-        self._guard, self._classifier = fits
-
-    def discard_fits(self) -> None:
-        self._guard = self._classifier = None
-
-    def refit_surge_classifier(self) -> None:
-        self._classifier = self._forecaster.fit_surge_classifier(
-            self._get_model_slice(), self._surge_margin
-        )
-
-    def generate_refit_steps(self) -> Iterator[bool]:
-        """Refit the guard, and yield True after each short step."""
-        for guard in self._forecaster.generate_guard_steps(self._get_model_slice):
-            self._guard = guard or self._guard
             yield True
+        candidate_count = min(map(len, parts))  # The width can change between steps.
+        return inputs.fit_guards(np.hstack([part[:candidate_count] for part in parts]))[0]
 
-    def _fit_missing_classifier(self) -> None:
+    def _predict_surges(self, block: Block, rows: Rows) -> Surges:
         try:
-            if self._classifier is None:
-                self.refit_surge_classifier()
+            if block.has_fit:
+                # The copy frees the other weights.
+                network = copy.deepcopy(
+                    self._forecaster.create_surge_network(self._get_model_slice())
+                )
+                trim_heap()
+                key, is_training = self._get_key(), self._model.training_slice is not None
+                if self._classifier is None or not (self._classifier_key == key or is_training):
+                    self._classifier = block.fit_classifier(network, margin=None)
+                    self._classifier_key = None if is_training else key
+                rate = self._false_alarms_per_day
+                return block.predict_surges(self._classifier, network, rows, rate)
         except Exception as error:
             self._log_error("the prior surge probability", error)
+        return Surges.from_prior(len(rows))
+
+    def _get_key(self) -> tuple[object, ...]:
+        return self._fits.key, self._model.version, self._model.shell_count
+
+    def _get_network(self) -> Network | None:
+        return self._forecaster.create_network(self._get_model_slice())
 
     def _get_model_slice(self) -> ModelSlice | None:
         model = self._model

@@ -36,7 +36,7 @@ class Measurements:
     training_seconds: float = 0.0
     """Local steps, compression, and the write of the residual."""
     calibration_seconds: float = 0.0
-    """The refit of the upper forecast and the surge threshold."""
+    """The first forecast after training, with all fits that it makes due."""
     forecast_seconds: float = 0.0
     flash_bytes_per_contact: int = 0
     """Without the file system's journal, and without the rare rewrites of whole files."""
@@ -104,6 +104,7 @@ class _ContactHost(ForecastHost):
         raise _ContactFinishedError
 
     def finish_calibration(self) -> None:
+        self.forecast_next_row()  # The first forecast after training starts it.
         while self.stream.update_calibration():
             pass
 

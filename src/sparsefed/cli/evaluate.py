@@ -11,6 +11,7 @@ from rich.table import Table
 from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
 from sparsefed.errors import InputError
 from sparsefed.operations.presentation import format_number
+from sparsefed.simulation.report.summary import describe_benefits
 from sparsefed.simulation.run.export_evaluation import evaluate_export
 from sparsefed.simulation.scenario.definition import (
     MINIMUM_EVALUATED_DEVICE_COUNT,
@@ -43,8 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--refit",
         action=argparse.BooleanOptionalAction,
-        help="refit at each test row as an agent does, in about 0.1 s of CPU time a row, or "
-        "estimate with frozen fits (default: refit)",
+        help="has no effect: every score is that of an agent, which refits",
     )
     parser.add_argument("--json", action="store_true", help="print the fields of report.json")
     add_read_arguments(parser)
@@ -61,7 +61,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         get_read_options(arguments),
         arguments.test_share,
         arguments.device_count,
-        arguments.refit,
     )
     if arguments.json:
         print(json.dumps(scores, indent=2, allow_nan=False))
@@ -86,8 +85,8 @@ def _print_scores(scores: dict[str, Any]) -> None:
             format_number(errors["worse_device_count"], ","),
         )
     console.print(table)
-    if not scores["refit"]:
-        console.print("Estimated with frozen fits. --refit scores the exact forecasts of agents.")
+    for line in describe_benefits(scores):
+        console.print(line)
     for label, key in (("Surges", "surges"), ("Without a version", "surges_alone")):
         console.print(
             f"{label}: {format_number(scores[key]['onset_recall'], '.0%')} of the onsets flagged, "

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,17 @@ CHANGE_LIMIT = 6.0
 """In a robust fit, the largest change that counts fully, in local volatilities."""
 _SELECTIVITY = 50.0
 """A penalty's weight falls by a factor of e for each 1/50 of additional squared error."""
+_IGNORED_ROW_VARIANCE = 1e30
+
+
+class RegressionFit(NamedTuple):
+    coefficients: Floats
+    fold_changes: Floats
+    """Each row's predicted change, from a fit without the row's fold. The network trains on those.
+    In-sample ones would teach it to trust them too much."""
+    gram: NDArray[np.float64]
+    """Of the weighted regressors, followed by the output."""
+    penalty_shares: NDArray[np.floating]
 
 
 @dataclass(frozen=True)
@@ -33,20 +45,13 @@ class Regression:
 
     def fit_coefficients(
         self, signals: Signals, regressors: Floats, rows: Rows, weights: Floats
-    ) -> tuple[Floats, Floats]:
-        """Return the coefficients, and each row's forecast from a fit without the row's fold.
-
-        The network trains on those forecasts. In-sample ones would teach it to trust them too much.
-        """
-        target = signals.target
-        scales, changes = np.zeros((2, len(target)), np.float32)
-        scales[rows] = np.sqrt(weights)
-        changes[rows] = target[rows + signals.horizon_steps] - target[rows]
-        outputs, penalties = changes, np.array(self.penalties)
-        if self.is_robust:
-            limits = CHANGE_LIMIT * signals.local_volatilities
-            outputs = np.clip(changes, -limits, limits)
-            scales /= signals.local_volatilities
+    ) -> RegressionFit:
+        """Fit to `rows`. `signals` may continue after the last row of `regressors`."""
+        target, row_count = signals.target, regressors.shape[1]
+        scales, outputs = np.zeros((2, row_count), np.float32)
+        scales[rows], outputs[rows] = self._create_examples(signals, rows, weights)
+        changes = target[rows + signals.horizon_steps] - target[rows]
+        penalties = np.array(self.penalties)
 
         def compute_gram(fold: slice) -> Floats:
             design = np.vstack([regressors[:, fold], outputs[fold]])
@@ -55,25 +60,61 @@ class Regression:
             return gram
 
         fold_starts = rows[len(rows) * np.arange(1, self.fold_count) // self.fold_count]
-        folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, len(target)])]
+        folds = [slice(*bounds) for bounds in pairwise([0, *fold_starts, row_count])]
 
         def solve_ridge(gram: NDArray[np.floating]) -> Floats:
-            matrices = (gram[:-1, :-1] + np.diag(np.full(len(regressors), p)) for p in penalties)
+            matrices = (gram[:-1, :-1] + p * np.eye(len(regressors)) for p in penalties)
             return np.array([np.linalg.solve(m, gram[:-1, -1]) for m in matrices], np.float32)
 
         # With ten columns, the smallest tier has no room for the Gram matrices of all folds.
         earlier_gram = np.zeros((len(regressors) + 1,) * 2)
         total_gram = None if self.is_robust else sum(map(compute_gram, folds), earlier_gram)
-        forecasts = np.empty((len(penalties), len(target)), np.float32)
+        forecasts = np.empty((len(penalties), row_count), np.float32)
         for fold in folds:
             fold_gram = compute_gram(fold)
             gram = earlier_gram if total_gram is None else total_gram - fold_gram
             forecasts[:, fold] = solve_ridge(gram) @ regressors[:, fold]
             earlier_gram += fold_gram
-        losses = np.square(forecasts[:, rows] - changes[rows]) @ weights + 1e-12
+        losses = np.square(forecasts[:, rows] - changes) @ weights + 1e-12
         shares = np.exp(_SELECTIVITY * (1 - losses / losses.min()))
         shares /= shares.sum()
-        return shares @ solve_ridge(earlier_gram), self.add_changes(signals, shares @ forecasts)
+        coefficients = shares @ solve_ridge(earlier_gram)
+        return RegressionFit(coefficients, shares @ forecasts, earlier_gram, shares)
+
+    def predict_sequentially(
+        self, signals: Signals, regressors: Floats, fit: RegressionFit, weights: Floats
+    ) -> Floats:
+        """Return the changes from the newest rows, each from a fit to all outcomes up to its row.
+
+        `fit` has the rows before those of `regressors`. `weights` is 0 for a row without outcome.
+        A ridge regression is a Gaussian process, so the Cholesky factor of the new rows'
+        covariance holds the effect of each outcome on each later forecast.
+        """
+        horizon, row_count = signals.horizon_steps, len(weights)
+        indices = np.flatnonzero(weights)
+        rows = indices + len(signals.target) - row_count
+        variances, outputs = np.full(row_count, _IGNORED_ROW_VARIANCE), np.zeros(row_count)
+        scales, outputs[indices] = self._create_examples(signals, rows, weights[indices])
+        variances[indices] = 1 / np.square(scales, dtype=np.float64)
+        inputs, changes = regressors.astype(np.float64), np.zeros(row_count)
+        for penalty, share in zip(self.penalties, fit.penalty_shares, strict=True):
+            matrix = fit.gram[:-1, :-1] + penalty * np.eye(len(inputs))
+            products = inputs.T @ np.linalg.solve(matrix, np.c_[inputs, fit.gram[:-1, -1]])
+            factor = np.linalg.cholesky(products[:, :-1] + np.diag(variances))
+            innovations = np.linalg.solve(factor, outputs - products[:, -1])
+            changes += share * (products[:, -1] + np.tril(factor, -horizon) @ innovations)
+        return changes.astype(np.float32)
+
+    def _create_examples(
+        self, signals: Signals, rows: Rows, weights: Floats
+    ) -> tuple[NDArray[np.floating], Floats]:
+        """Return the factor on the error of each of `rows`, and its output."""
+        changes = signals.target[rows + signals.horizon_steps] - signals.target[rows]
+        if not self.is_robust:
+            return np.sqrt(weights), changes
+        volatilities = signals.local_volatilities[rows]
+        limits = CHANGE_LIMIT * volatilities
+        return np.sqrt(weights) / volatilities, np.clip(changes, -limits, limits)
 
     def add_changes(self, signals: Signals, changes: Floats) -> Floats:
         if not self.is_robust:

@@ -1,21 +1,21 @@
 """The forecasts that a guard mixes, and the rows on which it compares them."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.features import Floats, Rows, Scaling
 from sparsefed.forecasting.guard import (
     LOCAL_CANDIDATE_COUNT,
+    ErrorStatistics,
     Guard,
     fit_cold_start_guard,
-    fit_guard,
+    fit_guards,
 )
 from sparsefed.forecasting.network import Batch, Network
-from sparsefed.forecasting.series import (
-    Series,
-    TrainingSet,
-)
+from sparsefed.forecasting.series import Series, select_holdout
 from sparsefed.forecasting.training import BATCH_SIZE, gather_batch
 
 GUARD_ROW_COUNT = 384
@@ -23,47 +23,121 @@ OUTPUT_LIMIT = 20.0
 """In scales. A diverged model must not give the firmware an arbitrary value."""
 
 
-def select_guard_samples(data: TrainingSet, has_model: bool) -> Rows:
-    """Return the newest indices of `data.rows` that no candidate was fitted on.
+@dataclass(frozen=True)
+class CandidateInputs:
+    """What the candidates need of a series for some origin rows, which are the last axis."""
 
-    A new device has had little influence on the model, so it uses all of its rows.
-    """
-    # Without a model all rows are free, and fewer could be one idle weekend.
-    if not has_model or data.statistics.is_cold:
-        return np.arange(len(data.rows))
-    return np.flatnonzero(data.is_held_out)[-GUARD_ROW_COUNT:]
+    scaling: Scaling
+    local_candidates: Floats
+    """The standardized forecasts of persistence and the regression."""
+    network_terms: Floats
+    """The base, the scale and the floor of the model's forecast."""
+    windows: Floats  # [channel, position, row]
+    context: Floats
 
+    @classmethod
+    def from_series(cls, series: Series, rows: Rows, has_model: bool = True) -> "CandidateInputs":
+        floors, inputs = series.floors[rows], series.cold_start or series
+        local = np.maximum([series.latest_values[rows], series.linear_forecasts[rows]], floors)
+        terms = np.array([inputs.bases[rows], inputs.scales[rows], floors])
+        if not has_model:
+            return cls(series.scaling, local, terms, local[:0], local[:0])
+        batch = gather_batch(inputs, rows)
+        windows = batch.windows.reshape(len(batch.windows), -1, len(rows))
+        return cls(series.scaling, local, terms, windows, batch.context)
 
-def fit_sample_guard(data: TrainingSet, samples: Rows, errors: Floats) -> Guard:
-    """Return the guard for `errors[candidate, sample]`."""
-    if data.statistics.is_cold and len(errors) > LOCAL_CANDIDATE_COUNT:
-        return fit_cold_start_guard(errors, data.is_held_out[samples])
-    local_errors = compute_candidates(None, data.series, data.rows) - data.targets
-    return fit_guard(errors, data.rows[-1] - data.rows[samples], local_errors)
+    @property
+    def row_count(self) -> int:
+        return len(self.local_candidates[0])
 
+    @property
+    def has_model(self) -> bool:
+        return len(self.windows) > 0
 
-def compute_candidates(
-    network: Network | None, series: Series, origin_rows: Rows, batches: Iterable[Batch] = ()
-) -> Floats:
-    """Return the standardized forecasts of persistence, the regression and each width.
+    def select_rows(self, indices: slice | Rows) -> "CandidateInputs":
+        arrays = self.local_candidates, self.network_terms, self.windows, self.context
+        return CandidateInputs(self.scaling, *(array[..., indices] for array in arrays))
 
-    `batches` are the network's inputs for `origin_rows`, if they were gathered before.
-    """
-    candidates = np.array([series.latest_values[origin_rows], series.linear_forecasts[origin_rows]])
-    floors = series.floors[origin_rows]
-    clamped: Floats = np.maximum(candidates, floors)
-    if network is not None:
-        series = series.cold_start or series
-        batches = batches or (gather_batch(series, rows) for rows in split_batches(origin_rows))
+    def compute_candidates(self, network: Network | None, batch_size: int = BATCH_SIZE) -> Floats:
+        """Return the standardized forecasts of persistence, the regression and each width."""
+        if network is None:
+            return self.local_candidates
+        batches = (
+            Batch(self.windows[..., part].reshape(len(self.windows), -1), self.context[:, part])
+            for part in list_batches(self.row_count, batch_size)
+        )
         outputs = np.hstack([network.compute_outputs(batch) for batch in batches])
         outputs = np.nan_to_num(outputs, nan=OUTPUT_LIMIT).clip(-OUTPUT_LIMIT, OUTPUT_LIMIT)
-        widths = series.bases[origin_rows] + series.scales[origin_rows] * outputs
+        bases, scales, floors = self.network_terms
+        widths = bases + scales * outputs
         # The floor would hide from the guard how far a diverged model is off.
         widths = np.where(outputs > -OUTPUT_LIMIT, np.maximum(widths, floors), widths)
-        clamped = np.vstack([clamped, widths])
-    return clamped
+        return np.vstack([self.local_candidates, widths])
 
 
-def split_batches(rows: Rows) -> list[Rows]:
-    """Return parts that are small enough for the memory of a device."""
-    return np.split(rows, range(BATCH_SIZE, len(rows), BATCH_SIZE))
+@dataclass(frozen=True)
+class GuardInputs:
+    """The samples of several guards, each of which knows the outcomes up to another row."""
+
+    candidates: CandidateInputs
+    targets: Floats
+    ages: NDArray[np.float32]
+    """`[guard, sample]`, in rows. It is infinite for a sample that a guard omits."""
+    history: ErrorStatistics
+    cold_start_holdouts: NDArray[np.bool_] | None
+
+    def fit_guards(self, candidates: Floats) -> list[Guard]:
+        """`candidates` is the result of `compute_candidates` for all samples."""
+        errors, holdouts = candidates - self.targets, self.cold_start_holdouts
+        if holdouts is None or len(errors) == LOCAL_CANDIDATE_COUNT:
+            return fit_guards(errors, self.ages.astype(np.float64), self.history)
+        return [
+            fit_cold_start_guard(errors[:, is_used], is_held_out[is_used])
+            for is_used, is_held_out in zip(np.isfinite(self.ages), holdouts, strict=True)
+        ]
+
+
+def gather_guard_inputs(
+    series: Series,
+    rows: Rows,
+    known_counts: Sequence[int],
+    history: ErrorStatistics,
+    has_model: bool,
+    sample_count: int = GUARD_ROW_COUNT,
+) -> GuardInputs:
+    """Return the inputs of guards that know the outcomes of the first `known_counts` of `rows`.
+
+    With a model, the samples are the newest `sample_count` rows that it was not trained on. A new
+    device has had little influence on the model, so it uses all of its rows.
+    """
+    is_cold = series.cold_start is not None
+    ages = np.full((len(known_counts), len(rows)), np.inf, np.float32)
+    holdouts = np.zeros(ages.shape, np.bool_)
+    for index, count in enumerate(known_counts):
+        samples: slice | Rows = slice(count)  # Without a model, fewer could be one idle weekend.
+        if has_model:
+            holdouts[index, :count] = select_holdout(series.telemetry, rows[:count])
+            samples = (np.arange(count) if is_cold else np.flatnonzero(holdouts[index]))[
+                -sample_count:
+            ]
+        ages[index, samples] = rows[count - 1] - rows[samples]
+    is_used = np.isfinite(ages).any(axis=0)
+    return GuardInputs(
+        CandidateInputs.from_series(series, rows[is_used], has_model),
+        series.latest_values[rows[is_used] + series.horizon_steps],
+        ages.compress(is_used, axis=1),
+        history,
+        holdouts[:, is_used] if is_cold else None,
+    )
+
+
+def measure_local_errors(series: Series, rows: Rows) -> ErrorStatistics:
+    candidates = CandidateInputs.from_series(series, rows, has_model=False).local_candidates
+    return ErrorStatistics.from_errors(
+        candidates - series.latest_values[rows + series.horizon_steps]
+    )
+
+
+def list_batches(row_count: int, batch_size: int = BATCH_SIZE) -> list[slice]:
+    """Return parts that are, by default, small enough for the memory of a device."""
+    return [slice(start, start + batch_size) for start in range(0, row_count, batch_size)]

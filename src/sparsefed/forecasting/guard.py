@@ -4,8 +4,9 @@ The candidates are persistence, the regression, and each width of the shared mod
 """
 
 import itertools
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,6 +39,7 @@ COLD_START_TOLERANCE = 18.0
 """The model's excess squared error that chance explains, in mean rows of the regression."""
 SOURCE_SHARE = 0.05
 """A forecast is not attributed to candidates that together have a smaller share."""
+_SHORT_TERM_ROW_COUNT = 50 * SHORT_HALF_LIFE_ROW_COUNT  # An older weight is a rounding error.
 _ERROR_LIMIT = 1e4  # In standard deviations of the target. It keeps the equations well conditioned.
 
 
@@ -49,14 +51,6 @@ class Guard:
     """Of each candidate. They are not negative, and their sum is 1."""
     short_term: "Guard | None" = None
     """The guard for the next few rows, if the last hours differ from the days before them."""
-    confidence: float = 1.0
-    """Near 0 if a few bursts carry the history's error, and near 1 if many rows do."""
-
-    def mix_candidates(self, candidates: Floats) -> Floats:
-        """Return the mix of `candidates[candidate, row]`. The last replaces any that is missing."""
-        indices = np.minimum(np.arange(len(self.shares)), len(candidates) - 1)
-        forecasts: Floats = np.array(self.shares, np.float32) @ candidates[indices]
-        return forecasts
 
     def get_source(self, candidate_count: int) -> Source:
         """Return the most advanced of `candidate_count` candidates with a relevant share."""
@@ -65,32 +59,60 @@ class Guard:
         return sources[min(last_index, candidate_count - 1, LOCAL_CANDIDATE_COUNT)]
 
 
-def fit_guard(
-    errors: Floats, ages: NDArray[np.intp], history_errors: Floats | None = None
-) -> Guard:
-    """Return the best convex mix for `errors[candidate, row]`, whose `ages` are in rows.
+class ErrorStatistics(NamedTuple):
+    """Of the errors of persistence and the regression on a device's whole history."""
 
-    Bursty traffic gives few informative rows, so the shares shrink toward a prior. It fades once
-    persistence or the regression is significantly better. `history_errors` has those two
-    candidates' errors on all rows, if `errors` has only some.
+    confidence: float
+    """Near 0 if a few bursts carry the error, and near 1 if many rows do. 0 for a constant."""
+    mean_square: float
+
+    @classmethod
+    def from_errors(cls, errors: Floats) -> "ErrorStatistics":
+        if not errors[0].any():
+            return cls(0.0, 0.0)
+        squares = np.square(errors[:LOCAL_CANDIDATE_COUNT], dtype=np.float64).mean(axis=0)
+        effective_row_count = squares.sum() ** 2 / (squares @ squares)
+        return cls(effective_row_count / (effective_row_count + PRIOR_ROW_COUNT), squares.mean())
+
+
+def mix_candidates(guards: Sequence[Guard], candidates: Floats) -> Floats:
+    """Return the mix of `candidates[candidate, row]`. `guards` has one for each row, or for all.
+
+    The last candidate replaces any that is missing.
     """
-    history_errors = errors[:LOCAL_CANDIDATE_COUNT] if history_errors is None else history_errors
-    if not history_errors[0].any():  # The target has never changed.
-        return Guard()
+    rows = [(guard.short_term or guard).shares for guard in guards]
+    count = max(map(len, rows))
+    shares = np.array([row + (0.0,) * (count - len(row)) for row in rows], np.float32).T
+    forecasts: Floats = (shares * candidates.take(range(count), axis=0, mode="clip")).sum(axis=0)
+    return forecasts
+
+
+def fit_guards(errors: Floats, ages: _Matrix, history: ErrorStatistics) -> list[Guard]:
+    """Return the best convex mixes for `errors[candidate, sample]`, by `ages[guard, sample]`.
+
+    Ages are in rows, and infinite for a sample that a guard omits. Bursty traffic gives few
+    informative rows, so the shares shrink toward a prior. It fades once persistence or the
+    regression is significantly better.
+    """
+    if history.mean_square == 0:  # The target has never changed.
+        return [Guard()] * len(ages)
     values = np.clip(errors, -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
-    squares = np.square(history_errors, dtype=np.float64).mean(axis=0)
-    effective_row_count = squares.sum() ** 2 / (squares @ squares)
-    confidence = effective_row_count / (effective_row_count + PRIOR_ROW_COUNT)
-    model_share = float(np.interp(confidence, (0, 1), PRIOR_MODEL_SHARES))
-    shares, evidence = _fit_shares(
-        values, np.exp2(-ages / HALF_LIFE_ROW_COUNT), model_share, NOISE_FLOOR * squares.mean()
+    model_share = float(np.interp(history.confidence, (0, 1), PRIOR_MODEL_SHARES))
+    shares, evidences = _fit_shares(
+        values, np.exp2(-ages / HALF_LIFE_ROW_COUNT), model_share, NOISE_FLOOR * history.mean_square
     )
-    short_term_shares, short_term_evidence = _fit_shares(
-        values, np.exp2(-ages / SHORT_HALF_LIFE_ROW_COUNT), model_share, noise_floor=0.0
+    is_recent = ages.min(axis=0) < _SHORT_TERM_ROW_COUNT
+    short_term_weights = np.exp2(-ages[:, is_recent] / SHORT_HALF_LIFE_ROW_COUNT)
+    short_term_shares, short_term_evidences = _fit_shares(
+        values[:, is_recent], short_term_weights, model_share, noise_floor=0.0
     )
-    has_changed = short_term_evidence > evidence + SHORT_TERM_EVIDENCE_MARGIN
-    short_term = Guard(short_term_shares, None, confidence) if has_changed else None
-    return Guard(shares, short_term, confidence)
+    has_changed = short_term_evidences > evidences + SHORT_TERM_EVIDENCE_MARGIN
+    return [
+        Guard(tuple(long_term), Guard(tuple(short_term)) if is_changed else None)
+        for long_term, short_term, is_changed in zip(
+            shares.tolist(), short_term_shares.tolist(), has_changed, strict=True
+        )
+    ]
 
 
 def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guard:
@@ -114,45 +136,50 @@ def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guar
 
 def _fit_shares(
     values: _Matrix, weights: _Matrix, model_share: float, noise_floor: float
-) -> tuple[tuple[float, ...], float]:
-    """Return the shares, and the evidence against their prior in standard errors."""
+) -> tuple[_Matrix, _Matrix]:
+    """Return the shares for each row of `weights`, and the evidence against their prior."""
+    squared_weights, count = np.square(weights), len(values)
 
-    def measure_evidence(errors: _Matrix, other_errors: _Matrix, floor: float) -> float:
+    def measure_evidence(errors: _Matrix, other_errors: _Matrix, floor: float) -> _Matrix:
         """Return by how many standard errors `errors` exceed `other_errors`, or 0."""
         excesses = np.square(errors) - np.square(other_errors)
-        variance = np.square(weights) @ (np.square(excesses) + floor**2)
-        return max(float(weights @ excesses / (np.sqrt(variance) + 1e-30)), 0.0)
+        variances = np.einsum("...i,...i", squared_weights, np.square(excesses) + floor**2)
+        totals = np.einsum("...i,...i", weights, excesses)
+        return np.asarray(np.maximum(totals / (np.sqrt(variances) + 1e-30), 0))
 
-    gram = (values * weights) @ values.T
-    gram /= gram[1, 1] + 1e-9 * gram.trace() + 1e-30
+    products = (values[:, None] * values).reshape(count * count, -1)
+    grams = (weights @ products.T).reshape(-1, count, count)
+    grams /= (grams[:, 1, 1] + 1e-9 * grams.trace(axis1=1, axis2=2) + 1e-30)[:, None, None]
     persistence, regression = values[:LOCAL_CANDIDATE_COUNT]
-    model_share *= np.exp(-MODEL_EVIDENCE_RATE * measure_evidence(values[-1], regression, 0.0))
-    model_share /= max(gram[-1, -1], 1) ** 2  # A few huge errors are never significant.
-    prior = np.zeros(len(values))
-    prior[LOCAL_CANDIDATE_COUNT - 1] = 1 - model_share
-    prior[-1] += model_share
-    evidences = np.full(
-        len(values),
-        max(
-            measure_evidence(prior @ values, local, noise_floor)
-            for local in (persistence, regression)
-        ),
-    )
+    model_evidences = measure_evidence(values[-1], regression, 0.0)
+    model_shares = model_share * np.exp(-MODEL_EVIDENCE_RATE * model_evidences)
+    model_shares /= np.maximum(grams[:, -1, -1], 1) ** 2  # A few huge errors are never significant.
+    priors, evidences = np.zeros((2, len(weights), count))
+    priors[:, LOCAL_CANDIDATE_COUNT - 1] = 1 - model_shares
+    priors[:, -1] += model_shares
+    prior_errors = priors @ values if count > LOCAL_CANDIDATE_COUNT else regression
+    evidences[:] = np.maximum(
+        measure_evidence(prior_errors, persistence, noise_floor),
+        measure_evidence(prior_errors, regression, noise_floor),
+    )[:, None]
     # A bad model is no evidence for persistence.
-    evidences[0] = measure_evidence(regression, persistence, noise_floor)
-    strengths = PRIOR_STRENGTH * np.exp(-EVIDENCE_RATE * evidences)
+    evidences[:, 0] = measure_evidence(regression, persistence, noise_floor)
+    strengths = PRIOR_STRENGTH * np.exp(-EVIDENCE_RATE * evidences[:, None])
     # Distances between cumulative shares make adjacent candidates the closest substitutes.
-    distances = np.cumsum(np.eye(len(gram)) - prior, axis=1)
-    shares = _minimize_on_simplex(gram + (strengths * distances) @ distances.T)
-    return tuple(shares.tolist()), float(evidences.max())
+    distances = np.cumsum(np.eye(count) - priors[:, None], axis=2)
+    penalties = (strengths * distances) @ distances.swapaxes(1, 2)
+    return _minimize_on_simplex(grams + penalties), evidences.max(axis=1)
 
 
-def _minimize_on_simplex(gram: _Matrix) -> _Matrix:
+def _minimize_on_simplex(grams: _Matrix) -> _Matrix:
     """Return the shares with the lowest `shares @ gram @ shares`, by trying every support."""
-    supports = np.array([*itertools.product((0.0, 1.0), repeat=len(gram))][1:])
-    masked = gram * supports[:, None] * supports[:, :, None]
-    systems = masked + np.eye(len(gram)) * (1 + 1e-6 - supports[:, None])
-    shares = np.linalg.solve(systems, supports[..., None])[..., 0].clip(min=0)
-    shares /= shares.sum(axis=1, keepdims=True)
-    best: _Matrix = shares[((shares @ gram) * shares).sum(axis=1).argmin()]
+    count = grams.shape[1]
+    supports = np.array([*itertools.product((0.0, 1.0), repeat=count)][1:])
+    masked = grams[:, None] * (supports[:, None] * supports[:, :, None])
+    systems = masked + np.eye(count) * (1 + 1e-6 - supports[:, None])
+    shares = np.linalg.solve(systems, supports[None, ..., None])[..., 0].clip(min=0)
+    shares /= shares.sum(axis=2, keepdims=True)
+    best: _Matrix = shares[
+        range(len(grams)), ((shares @ grams) * shares).sum(axis=2).argmin(axis=1)
+    ]
     return best

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from sparsefed.forecasting.autoregression import RegressionFit
 from sparsefed.forecasting.designs import Design
 from sparsefed.forecasting.features import (
     INPUT_LIMIT,
@@ -99,7 +100,7 @@ class TrainingSet:
         start = max(stop - COLD_START_TRAINING_ROW_COUNT, 0)
         start_time, values = series.telemetry.timestamps[start], series.telemetry.values[start:stop]
         telemetry = replace(series.telemetry, start_time=start_time, values=values)
-        signals = _create_signals(
+        signals = create_signals(
             telemetry, series.horizon_steps, series.scaling, self.statistics.variability
         )
         samples = slice(*np.searchsorted(self.rows, [start, stop]))
@@ -115,12 +116,14 @@ class TrainingSet:
 
 
 class Fit(NamedTuple):
+    """The result of a fit to the first rows of a telemetry."""
+
     statistics: LocalStatistics
-    signals: Signals
-    rows: Rows
-    weights: Floats
-    forecasts: Floats
-    in_sample_changes: Floats
+    regression: RegressionFit
+    last_row: int
+    """The newest origin row in the fit, whose weight is 1."""
+    change_share: float
+    """Below 1 in a cold start: a regression on a few hours of rows is worse than persistence."""
 
 
 def create_blank_series(design: Design, column_count: int) -> Series:
@@ -135,26 +138,52 @@ def create_training_set(
     design: Design, telemetry: Telemetry, horizon_steps: int
 ) -> TrainingSet | None:
     """Fit the statistics to `telemetry` (target first). Return None if it has too few rows."""
-    if (fit := fit_telemetry(design, telemetry, horizon_steps)) is None:
+    rows = list_fitted_rows(design, telemetry.values[:, 0], horizon_steps)
+    if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
         return None
+    fit, signals = _fit_rows(design, telemetry, horizon_steps, telemetry.row_count)[:2]
     return TrainingSet(
         design,
         fit.statistics,
-        _assemble_series(design, telemetry, fit.signals, fit.forecasts, fit.statistics.is_cold),
-        fit.rows,
-        fit.signals.target[fit.rows + horizon_steps],
-        fit.weights,
-        _select_holdout(telemetry, fit.rows),
+        _predict_series(design, telemetry, signals, fit.regression.fold_changes, fit),
+        rows,
+        signals.target[rows + horizon_steps],
+        compute_row_weights(rows - rows[-1], signals.rows_per_day),
+        select_holdout(telemetry, rows),
     )
+
+
+def create_updated_series(
+    design: Design, telemetry: Telemetry, horizon_steps: int, row_count: int, fit: Fit | None
+) -> tuple[Series, Fit]:
+    """Return the series with a fit to the first `row_count` rows, which later outcomes update.
+
+    The result for a later row depends on no row after it. `fit` is that of an earlier call.
+    """
+    regression, start = design.regression, row_count - horizon_steps
+    if fit is None:
+        fit, signals, regressors = _fit_rows(design, telemetry, horizon_steps, row_count)
+    else:
+        scaling, variability = fit.statistics.scaling, fit.statistics.variability
+        signals = create_signals(telemetry, horizon_steps, scaling, variability)
+        regressors = regression.compute_regressors(signals)
+    regressors = regressors[:, start:].copy()  # The series needs the memory of the other rows.
+    indices = list_origin_rows(telemetry.values[start:, 0], horizon_steps)
+    weights = np.zeros(regressors.shape[1], np.float32)
+    weights[indices] = compute_row_weights(indices + start - fit.last_row, signals.rows_per_day)
+    new_changes = regression.predict_sequentially(signals, regressors, fit.regression, weights)
+    changes = np.concatenate([fit.regression.fold_changes[:start], new_changes])
+    return _predict_series(design, telemetry, signals, changes, fit), fit
 
 
 def create_series(
     design: Design, telemetry: Telemetry, statistics: LocalStatistics, horizon_steps: int
 ) -> Series:
     """Return the inputs for `telemetry`, with statistics that were fitted to earlier rows."""
-    signals = _create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
+    signals = create_signals(telemetry, horizon_steps, statistics.scaling, statistics.variability)
     changes = statistics.coefficients @ design.regression.compute_regressors(signals)
-    return predict_series(design, telemetry, signals, changes, statistics.is_cold)
+    forecasts = design.regression.add_changes(signals, changes)
+    return _assemble_series(design, telemetry, signals, forecasts, statistics.is_cold)
 
 
 def list_fitted_rows(design: Design, target: Floats, horizon_steps: int) -> Rows:
@@ -163,40 +192,50 @@ def list_fitted_rows(design: Design, target: Floats, horizon_steps: int) -> Rows
     return list_origin_rows(values, horizon_steps)
 
 
-def fit_telemetry(design: Design, telemetry: Telemetry, horizon_steps: int) -> Fit | None:
-    rows = list_fitted_rows(design, telemetry.values[:, 0], horizon_steps)
-    if len(rows) < MINIMUM_TRAINING_ROW_COUNT:
-        return None
-    scaling = fit_scaling(telemetry, design.target_scale)
-    signals = _create_signals(telemetry, horizon_steps, scaling)
-    half_life_rows = max(HALF_LIFE_DAYS * signals.rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
-    weights = np.exp2((rows - rows[-1]).astype(np.float32) / half_life_rows)
+def compute_row_weights(offsets: Rows, rows_per_day: float) -> Floats:
+    """Return the weights in a fit of the rows that are `offsets` after a row of weight 1."""
+    half_life_rows = max(HALF_LIFE_DAYS * rows_per_day, _MINIMUM_HALF_LIFE_ROW_COUNT)
+    weights: Floats = np.exp2(offsets.astype(np.float32) / half_life_rows)
+    return weights
+
+
+def _fit_rows(
+    design: Design, telemetry: Telemetry, horizon_steps: int, row_count: int
+) -> tuple[Fit, Signals, Floats]:
+    """Fit to the first `row_count` rows. The signals and the regressors cover all rows."""
+    history = replace(telemetry, values=telemetry.values[:row_count])
+    rows = list_fitted_rows(design, history.values[:, 0], horizon_steps)
+    scaling = fit_scaling(history, design.target_scale)
+    features = compute_features(telemetry, scaling, horizon_steps)
+    variability = fit_variability(features.columns[:, :row_count], horizon_steps)
+    rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
+    signals = Signals(features, scaling, variability, horizon_steps, rows_per_day)
     regressors = design.regression.compute_regressors(signals)
-    coefficients, forecasts = design.regression.fit_coefficients(signals, regressors, rows, weights)
+    weights = compute_row_weights(rows - rows[-1], rows_per_day)
+    fit = design.regression.fit_coefficients(signals, regressors[:, :row_count], rows, weights)
     is_cold = design.has_cold_start and len(rows) < COLD_START_ROW_COUNT
-    if is_cold:  # A regression on a few hours of rows is worse than persistence.
-        share = np.float32(len(rows) / COLD_START_ROW_COUNT)
-        coefficients *= share
-        forecasts = signals.target + share * (forecasts - signals.target)
-    statistics = LocalStatistics(scaling, signals.variability, coefficients, is_cold)
-    return Fit(statistics, signals, rows, weights, forecasts, coefficients @ regressors)
+    share = len(rows) / COLD_START_ROW_COUNT if is_cold else 1.0
+    statistics = LocalStatistics(scaling, variability, share * fit.coefficients, is_cold)
+    return Fit(statistics, fit, int(rows[-1]), share), signals, regressors
 
 
-def predict_series(
-    design: Design, telemetry: Telemetry, signals: Signals, changes: Floats, is_cold: bool
+def _predict_series(
+    design: Design, telemetry: Telemetry, signals: Signals, changes: Floats, fit: Fit
 ) -> Series:
     forecasts = design.regression.add_changes(signals, changes)
-    return _assemble_series(design, telemetry, signals, forecasts, is_cold)
+    if fit.statistics.is_cold:
+        forecasts = signals.target + fit.change_share * (forecasts - signals.target)
+    return _assemble_series(design, telemetry, signals, forecasts, fit.statistics.is_cold)
 
 
-def _create_signals(
+def create_signals(
     telemetry: Telemetry,
     horizon_steps: int,
     scaling: Scaling,
     variability: Variability | None = None,
 ) -> Signals:
     features = compute_features(telemetry, scaling, horizon_steps)
-    variability = variability or fit_variability(features, horizon_steps)
+    variability = variability or fit_variability(features.columns, horizon_steps)
     rows_per_day = SECONDS_PER_DAY / telemetry.interval_seconds
     return Signals(features, scaling, variability, horizon_steps, rows_per_day)
 
@@ -251,7 +290,8 @@ def _assemble_series(
     )
 
 
-def _select_holdout(telemetry: Telemetry, rows: Rows) -> NDArray[np.bool_]:
+def select_holdout(telemetry: Telemetry, rows: Rows) -> NDArray[np.bool_]:
+    """Return which of the origin `rows` the network does not train on."""
     # Blocks are counted from the Unix epoch, so a row stays held out while the history moves.
     cycle_row_count = HOLDOUT_BLOCK_ROW_COUNT * HOLDOUT_PERIOD
     offset = round(telemetry.start_time / telemetry.interval_seconds) % cycle_row_count

@@ -52,10 +52,10 @@ class Variability:
     largest_change: float
 
 
-def fit_variability(features: Features, horizon_steps: int) -> Variability:
-    changes = compute_changes(features.columns[0], horizon_steps)
+def fit_variability(columns: Floats, horizon_steps: int) -> Variability:
+    changes = compute_changes(columns[0], horizon_steps)
     return Variability(
-        np.maximum(np.diff(features.columns).std(axis=1, keepdims=True), _MINIMUM_CHANGE_DEVIATION),
+        np.maximum(np.diff(columns).std(axis=1, keepdims=True), _MINIMUM_CHANGE_DEVIATION),
         max(math.sqrt(np.square(changes).mean()), _MINIMUM_VOLATILITY),
         float(np.abs(changes).max()),
     )

@@ -81,9 +81,13 @@ def flag_surges(
     examples: Examples,
     origin_rows: Rows,
     false_alarms_per_day: float,
+    first_row: int | None = None,
 ) -> Surges:
-    """Return the result at each of `origin_rows`, which depends on no later row."""
-    first_row = int(origin_rows.min())
+    """Return the result at each of `origin_rows`, which depends on no later row.
+
+    With the same `first_row`, which no origin precedes, it does not depend on the other origins.
+    """
+    first_row = int(origin_rows.min()) if first_row is None else first_row
     start = max(first_row - _REPLAY_ROW_COUNT, first_row // 2)
     rows = np.arange(max(start - EXAMPLE_ROW_COUNT, 0), origin_rows.max() + 1)
     logits = classifier.compute_logits(network, examples, rows)

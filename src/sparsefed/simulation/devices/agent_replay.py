@@ -1,117 +1,148 @@
-"""Feeds a device's test rows, one at a time, to the forecast stream of a real agent."""
+"""The outputs of an agent with fixed weights in a device's test period, a block at a time."""
 
-from collections.abc import Callable
-from dataclasses import dataclass, replace
-from functools import cached_property
+from collections.abc import Iterator
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.access_point.forecast_stream import ForecastStream
-from sparsefed.access_point.row_feed import clean_newest_rows
 from sparsefed.forecasting.architecture import ForecasterConfig
-from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
+from sparsefed.forecasting.blocks import Block, BlockFits, generate_blocks
+from sparsefed.forecasting.candidates import GuardInputs
+from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.forecast_inputs import ForecastInputs
+from sparsefed.forecasting.guard import Guard
+from sparsefed.forecasting.network import Network
 from sparsefed.forecasting.surge.flag import Surges
-from sparsefed.model.manifest import Manifest
-from sparsefed.samples.row_log import get_history_capacity
-from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+from sparsefed.forecasting.surge.onsets import Values
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
+from sparsefed.simulation.devices.cleaned_views import CleanedViews
+from sparsefed.simulation.scenario.definition import TelemetrySection
 
-_OUTPUT_TYPE = np.dtype(
-    [
-        *((name, "f8") for name in ("forecast", "upper_forecast")),
-        *((name, "f4") for name in ("probabilities", "onset_rate")),
-        *((name, "?") for name in ("flags", "is_expected")),
-    ]
-)
-_SURGE_FIELDS = ("probabilities", "onset_rate", "flags", "is_expected")
+_BATCH_SIZE = 256
+_CACHED_BLOCK_COUNT = 64  # Each takes about 400 kB. Only a faulty file has more.
+_SURGE_FIELDS = {"probabilities": "f4", "flags": "?", "onset_rate": "f4", "is_expected": "?"}
+_OUTPUT_TYPE = np.dtype([("forecast", "f8"), ("upper_forecast", "f8"), *_SURGE_FIELDS.items()])
 
-
-class _FixedModel:
-    """Weights that no training or download changes."""
-
-    version, is_loaded, training_slice = 0, True, None
-
-    def __init__(self, model: ModelSlice | None) -> None:
-        self.is_usable = model is not None
-        self._weights, self.shell_count = model or (np.empty(0, np.float32), 0)
-
-    def get_weights(self) -> Floats:
-        return self._weights
+Outputs = NDArray[np.void]
 
 
-@dataclass
+@dataclass(frozen=True)
+class _BlockInputs:
+    """All that the forecasts from some rows of a block need, but the weights."""
+
+    forecast_inputs: ForecastInputs
+    guard_inputs: GuardInputs
+    guard_indices: Rows
+
+    @classmethod
+    def from_block(cls, block: Block, rows: Rows, has_model: bool) -> "_BlockInputs":
+        guard_rows, indices = np.unique(block.find_guard_rows(rows), return_inverse=True)
+        guard_inputs = block.gather_guard_inputs(guard_rows.tolist(), has_model)
+        return cls(block.gather_forecast_inputs(rows), guard_inputs, indices)
+
+    def compute_forecasts(self, network: Network | None) -> Values:
+        guards = _fit_guards(self.guard_inputs, network)
+        row_guards = [guards[index] for index in self.guard_indices.tolist()]
+        return self.forecast_inputs.compute_forecasts(network, row_guards, _BATCH_SIZE)
+
+
 class AgentReplay:
-    """An agent that starts with `training_row_count` rows, and is idle between the later ones.
+    """Origin rows are ascending and observed, and their outcomes are test rows of `views`."""
 
-    An earlier origin whose outcome is a test row has the first output of an agent started there.
-    """
+    def __init__(
+        self, config: ForecasterConfig, section: TelemetrySection, views: CleanedViews
+    ) -> None:
+        self._config, self._section, self._views = config, section, views
+        self._fits: dict[object, BlockFits] = {}
+        self._cached_rows = np.empty(0, np.intp)
+        self._cached_inputs: list[_BlockInputs] = []
 
-    manifest: Manifest
-    model: ModelSlice | None
-    telemetry: Telemetry
-    training_row_count: int
-    row_limit: int
-    false_alarms_per_day: float
-    surge_margin: float | None
-    predict_past_surges: Callable[[Rows], Surges]
-    """For the days before the test period, which set the fleet's first threshold."""
+    def predict_forecasts(self, network: Network | None, origin_rows: Rows) -> Values:
+        """Return only the forecasts. A call for the same rows with other weights is much faster."""
+        if network is None or not np.array_equal(origin_rows, self._cached_rows):
+            cache: list[_BlockInputs] = []
+        else:
+            cache = self._cached_inputs
+        parts = [inputs.compute_forecasts(network) for inputs in cache]
+        is_caching = network is not None
+        for block, rows in self._generate_blocks(origin_rows[sum(map(len, parts)) :]):
+            is_caching &= block.has_fit and len(cache) < _CACHED_BLOCK_COUNT
+            if not block.has_fit:
+                parts.append(block.predict_persistence(rows))
+                continue
+            inputs = _BlockInputs.from_block(block, rows, network is not None)
+            parts.append(inputs.compute_forecasts(network))
+            if is_caching:
+                cache.append(inputs)
+                self._cached_rows, self._cached_inputs = origin_rows, cache
+        return np.concatenate([np.empty(0), *parts])
 
-    def predict_forecasts(self, origin_rows: Rows) -> Floats:
-        return apply_log_scale(self._outputs["forecast"][origin_rows])
+    def predict_outputs(
+        self, network: Network | None, surge_network: SurgeNetwork | None, origin_rows: Rows
+    ) -> Outputs:
+        self._cached_inputs = []
+        parts = [np.empty(0, _OUTPUT_TYPE)]
+        for block, rows in self._generate_blocks(origin_rows):
+            outputs = self._predict_surges(block, surge_network, rows)
+            if block.has_fit:
+                inputs = _BlockInputs.from_block(block, rows, network is not None)
+                forecasts = inputs.compute_forecasts(network)
+                factor = _fit_upper_factor(block, network)
+            else:
+                forecasts, factor = block.predict_persistence(rows), block.fit_persistence_factor()
+            outputs["forecast"] = forecasts
+            outputs["upper_forecast"] = block.predict_uppers(factor, rows, forecasts)
+            parts.append(outputs)
+        return np.concatenate(parts)
 
-    def predict_uppers(self, origin_rows: Rows) -> Floats:
-        return apply_log_scale(self._outputs["upper_forecast"][origin_rows])
+    def predict_past_surges(
+        self, network: SurgeNetwork | None, rows: Rows, row_count: int
+    ) -> Surges:
+        """Return the surges of earlier `rows`, as an agent with `row_count` rows scores them."""
+        view, last_rows = self._views.create_view(row_count), np.array([row_count - 1])
+        block, [last_row] = next(generate_blocks(self._config, view, last_rows))
+        if not block.has_fit or len(rows) == 0:
+            return Surges.from_prior(len(rows))
+        block_rows = (rows + last_row + 1 - row_count).clip(min=0)
+        return get_surges(self._predict_surges(block, network, block_rows))
 
-    def predict_surges(self, origin_rows: Rows) -> Surges:
-        outputs = self._outputs[origin_rows]
-        if len(indices := np.flatnonzero(np.isnan(outputs["forecast"]))):
-            _store_surges(outputs, indices, self.predict_past_surges(origin_rows[indices]))
-        probabilities, onset_rates, flags, is_expected = (outputs[name] for name in _SURGE_FIELDS)
-        return Surges(probabilities, flags, onset_rates, is_expected=is_expected)
+    def _generate_blocks(self, origin_rows: Rows) -> Iterator[tuple[Block, Rows]]:
+        for view, view_rows in self._views.generate_views(origin_rows):
+            for block, rows in generate_blocks(self._config, view, view_rows, keeps_series=True):
+                if len(self._fits) == _CACHED_BLOCK_COUNT:
+                    self._fits.popitem()
+                block.adopt_fits(self._fits.setdefault(block.fits.key, block.fits))
+                yield block, rows
 
-    @cached_property
-    def _outputs(self) -> NDArray[np.void]:
-        """By origin row. The forecast is NaN for a row that is missing or is not replayed."""
-        config = ForecasterConfig.from_manifest(self.manifest)
-        telemetry = self.telemetry.select_columns(config.columns)
-        capacity = get_history_capacity(telemetry.interval_seconds)
-        outputs = np.zeros(telemetry.row_count, _OUTPUT_TYPE)
-        outputs["forecast"] = np.nan
-        is_observed, stream = ~np.isnan(telemetry.values), None
-        rows = np.flatnonzero(is_observed[:, 0])
-        rows = rows[rows + config.horizon_steps >= self.training_row_count]
-        # The agent's first fits precede the test period, even if that starts in a gap.
-        start_rows = np.flatnonzero(is_observed[: self.training_row_count].any(axis=1))[-1:]
-        for row in np.union1d(start_rows, rows):
-            if stream is None or row < self.training_row_count:
-                stream = self._create_stream(config)
-            known_rows = replace(telemetry, values=telemetry.values[: row + 1])
-            self._cleaned, self._whole_target = clean_newest_rows(
-                known_rows.select_newest_rows(capacity), self.row_limit
-            )
-            if (lines := stream.poll(np.array([known_rows.end_time]))) and row in rows:
-                outputs["forecast"][row] = lines[-1].forecast
-                outputs["upper_forecast"][row] = lines[-1].upper_forecast
-                _store_surges(outputs, np.array([row]), stream.last_surges)
-            while stream.update_calibration():
-                pass
+    def _predict_surges(self, block: Block, network: SurgeNetwork | None, rows: Rows) -> Outputs:
+        surges, section = Surges.from_prior(len(rows)), self._section
+        if block.has_fit:
+            classifier = block.fit_classifier(network, section.surge_margin)
+            surges = block.predict_surges(classifier, network, rows, section.false_alarms_per_day)
+        outputs = np.zeros(len(rows), _OUTPUT_TYPE)
+        store_surges(outputs, slice(None), surges)
         return outputs
 
-    def _create_stream(self, config: ForecasterConfig) -> ForecastStream:
-        def get_telemetry() -> Telemetry:
-            return self._cleaned.telemetry
 
-        return ForecastStream(
-            config,
-            _FixedModel(self.model),
-            Forecaster(self.manifest, get_telemetry, lambda: self._whole_target),
-            get_telemetry,
-            self.false_alarms_per_day,
-            self.surge_margin,
-        )
+def get_surges(outputs: Outputs) -> Surges:
+    probabilities, flags, onset_rates, is_expected = (outputs[name] for name in _SURGE_FIELDS)
+    return Surges(probabilities, flags, onset_rates, is_expected=is_expected)
 
 
-def _store_surges(outputs: NDArray[np.void], indices: Rows, surges: Surges) -> None:
+def store_surges(outputs: Outputs, indices: slice | Rows, surges: Surges) -> None:
     for name in _SURGE_FIELDS:
         outputs[name][indices] = getattr(surges, name)
+
+
+def _fit_guards(inputs: GuardInputs, network: Network | None) -> list[Guard]:
+    return inputs.fit_guards(inputs.candidates.compute_candidates(network, _BATCH_SIZE))
+
+
+def _fit_upper_factor(block: Block, network: Network | None) -> float:
+    rows = block.list_calibration_rows()
+    if len(rows) == 0:
+        return block.fit_persistence_factor()
+    guards = _fit_guards(block.gather_guard_inputs([block.first_row], network is not None), network)
+    forecasts = block.gather_forecast_inputs(rows).compute_forecasts(network, guards, _BATCH_SIZE)
+    return block.upper_forecaster.fit_factor(rows, forecasts)

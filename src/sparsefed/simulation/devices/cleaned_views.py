@@ -6,9 +6,9 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-import xxhash
-from numpy.typing import NDArray
 
+from sparsefed.access_point.row_feed import clean_newest_rows
+from sparsefed.forecasting.blocks import History
 from sparsefed.forecasting.cleaning.cleaner import (
     CleanedTelemetry,
     clean_telemetry,
@@ -16,6 +16,7 @@ from sparsefed.forecasting.cleaning.cleaner import (
 )
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats, Rows
 from sparsefed.protocol.faults import DeviceFault
+from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.telemetry.measurements import Telemetry
 
 # A real device cleans after each row. That is repeated only in blocks with a sign of a fault.
@@ -31,15 +32,21 @@ class _Replay(NamedTuple):
 class CleanedViews:
     """The rows of `telemetry` after the first `training_row_count` are test rows.
 
-    A history has at most the newest `row_limit` of its rows.
+    A fit has at most the newest `row_limit` rows. The first origin of a test row is `lead` rows
+    before the test period.
     """
 
     def __init__(
-        self, telemetry: Telemetry, training_row_count: int, row_limit: int = HISTORY_ROW_COUNT
+        self,
+        telemetry: Telemetry,
+        training_row_count: int,
+        row_limit: int = HISTORY_ROW_COUNT,
+        lead: int = 1,
     ) -> None:
         self._telemetry = telemetry
-        self._training_row_count = training_row_count
-        self._row_limit = row_limit
+        self._first_count = max(training_row_count + 1 - lead, 1)
+        self._capacity = get_history_capacity(telemetry.interval_seconds)
+        self._row_limit = min(row_limit, self._capacity)
         self._history_row_count, self._history = 0, self._select_rows(0)
 
     def get_history(self, row_count: int) -> Telemetry:
@@ -56,59 +63,63 @@ class CleanedViews:
         """
         return self._replay.scored_telemetry
 
-    def generate_views(
-        self, history_row_count: int, origin_rows: Rows
-    ) -> Iterator[tuple[NDArray[np.bool_], Telemetry, Telemetry]]:
-        """Yield masks that partition `origin_rows`, each with the rows to fit to and all rows."""
-        revisions = np.full(len(origin_rows), self._training_row_count)
-        if (origin_rows >= self._training_row_count).any():
-            revisions = self._replay.revisions[origin_rows]
+    def create_view(self, row_count: int) -> History:
+        """Return all rows, with those that a device keeps at `row_count` as it has cleaned them."""
+        return self._create_view(row_count, *self._clean_rows(row_count))
+
+    def generate_views(self, origin_rows: Rows) -> Iterator[tuple[History, Rows]]:
+        """Yield the ascending `origin_rows` in groups, each with the rows that its device sees."""
+        revisions = self._replay.revisions[origin_rows]
         for row_count in np.unique(revisions).tolist():
-            view = self._create_view(clean_telemetry(self._select_rows(row_count)).telemetry)
-            history = replace(view, values=view.values[:history_row_count])
-            yield revisions == row_count, history.select_newest_rows(self._row_limit), view
+            yield self.create_view(row_count), origin_rows[revisions == row_count]
 
     @cached_property
     def _replay(self) -> _Replay:
-        telemetry, first_count = self._telemetry, self._training_row_count
-        revisions, scored_values = np.full(telemetry.row_count, first_count), telemetry.values
-        row_counts_by_view: dict[object, int] = {}
-        for row_count, cleaned in self._generate_cleanings():
-            view = self._create_view(cleaned.telemetry)
-            key = xxhash.xxh3_128_digest(view.values.tobytes()), view.recorded_ranges
-            revision = row_counts_by_view.setdefault(key, row_count)
-            revisions[max(row_count - 1, 0) :] = revision
-            if _has_value_faults(cleaned):
-                if scored_values is telemetry.values:
-                    scored_values = scored_values.copy()
-                # A device scores a row once the next one has arrived.
-                start = 0 if row_count == first_count else max(row_count - 2, 0)
-                scored_values[start:row_count] = self._remove_faults(cleaned)[start:]
+        telemetry, first_count = self._telemetry, self._first_count
+        revisions, view = np.full(telemetry.row_count, first_count), self.create_view(first_count)
+        scored_values = telemetry.values.copy()
+        first_rows = clean_telemetry(self._select_rows(first_count))
+        scored_values[:first_count] = self._remove_faults(first_rows, first_count)
+        for row_count in self._generate_row_counts():
+            cleaned, target = self._clean_rows(row_count)
+            rows = cleaned.telemetry
+            if not (
+                rows.recorded_ranges == view.telemetry.recorded_ranges
+                and _ends_with(view.telemetry.values[:row_count], rows.values)
+                and _ends_with(view.whole_target[:row_count], target)
+            ):
+                view = self._create_view(row_count, cleaned, target)
+                revisions[row_count - 1 :] = row_count
+            if _has_value_faults(cleaned):  # A device scores a row once the next one has arrived.
+                scored_values[:row_count][-2:] = self._remove_faults(cleaned, row_count)[-2:]
         return _Replay(revisions, replace(telemetry, values=scored_values))
 
-    def _generate_cleanings(self) -> Iterator[tuple[int, CleanedTelemetry]]:
-        """Yield rising row counts, each with its result. An omitted count leaves all rows as is."""
-        is_suspect, start = find_suspect_rows(self._telemetry), self._training_row_count
-        yield start, clean_telemetry(self._select_rows(start))
+    def _generate_row_counts(self) -> Iterator[int]:
+        """Yield rising row counts. A count that is omitted leaves all rows as they are."""
+        is_suspect, start = find_suspect_rows(self._telemetry), self._first_count
         had_findings = self._has_findings(start)
         while start < self._telemetry.row_count:
             stop = min(start + _BLOCK_ROW_COUNT, self._telemetry.row_count)
             has_findings = self._has_findings(stop)
             has_suspect_row = is_suspect[max(start - _BLOCK_ROW_COUNT, 0) : stop].any()
             if has_suspect_row or had_findings or has_findings:
-                for row_count in range(start + 1, stop + 1):
-                    yield row_count, clean_telemetry(self._select_rows(row_count))
+                yield from range(start + 1, stop + 1)
             start, had_findings = stop, has_findings
 
     def _has_findings(self, row_count: int) -> bool:
-        cleaned = clean_telemetry(self._select_rows(row_count).select_newest_rows(self._row_limit))
-        is_unchanged = np.may_share_memory(cleaned.telemetry.values, self._telemetry.values)
-        return _has_value_faults(cleaned) or not is_unchanged
+        cleaned, target = self._clean_rows(row_count)
+        values = self._telemetry.values[:row_count]
+        is_unchanged = np.may_share_memory(cleaned.telemetry.values, values)
+        return _has_value_faults(cleaned) or not (is_unchanged and _ends_with(values[:, 0], target))
 
-    def _remove_faults(self, cleaned: CleanedTelemetry) -> Floats:
+    def _clean_rows(self, row_count: int) -> tuple[CleanedTelemetry, Floats]:
+        rows = self._select_rows(row_count).select_newest_rows(self._capacity)
+        return clean_newest_rows(rows, self._row_limit)
+
+    def _remove_faults(self, cleaned: CleanedTelemetry, row_count: int) -> Floats:
         """Return the recorded values, with those of `cleaned` in the span of each fault."""
         rows = cleaned.telemetry
-        values = self._telemetry.values[: rows.row_count].copy()
+        values = self._select_rows(row_count).select_newest_rows(rows.row_count).values.copy()
         for fault in cleaned.faults:
             first_row, last_row = rows.find_nearest_rows([fault.start_time, fault.end_time])
             cells = slice(first_row, last_row + 1), rows.columns.index(fault.column)
@@ -118,10 +129,17 @@ class CleanedViews:
     def _select_rows(self, row_count: int) -> Telemetry:
         return replace(self._telemetry, values=self._telemetry.values[:row_count])
 
-    def _create_view(self, history: Telemetry) -> Telemetry:
-        """Return `history`, followed by the later rows as they were recorded."""
-        parts = [history.values, self._telemetry.values[history.row_count :]]
-        return replace(history, values=np.concatenate(parts))
+    def _create_view(self, row_count: int, cleaned: CleanedTelemetry, target: Floats) -> History:
+        rows, values = cleaned.telemetry, self._telemetry.values.copy()
+        whole_target, stop = values[:, 0].copy(), min(row_count, len(values))
+        values[stop - rows.row_count : stop] = rows.values
+        whole_target[stop - len(target) : stop] = target
+        view = replace(self._telemetry, values=values, recorded_ranges=rows.recorded_ranges)
+        return History(view, self._row_limit, whole_target, self._capacity)
+
+
+def _ends_with(values: Floats, last_values: Floats) -> bool:
+    return np.array_equal(values[len(values) - len(last_values) :], last_values, equal_nan=True)
 
 
 def _has_value_faults(cleaned: CleanedTelemetry) -> bool:

@@ -15,7 +15,7 @@ from sparsefed.audit.history import HistoryWriter
 from sparsefed.budget.plan import Plan
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.features import Rows
-from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.protocol.credentials import Credential
 from sparsefed.simulation.devices.built_in_model import BuiltInModel
@@ -101,13 +101,12 @@ class SimulatedDevice(ABC):
         """Return the active slice, or None without a trained model."""
 
     def create_predictor(
-        self, time: float, uses_model: bool = True, refits: bool = False
+        self, time: float, uses_model: bool = True, is_final: bool = True
     ) -> DevicePredictor:
-        """Return the device's outputs, with its weights and, unless `refits`, fits as of `time`."""
-        weights = self._get_trained_weights() if uses_model else None
-        model = None if weights is None else (weights, self.get_held_model()[1])
-        if refits and isinstance(self._model, BuiltInModel):
-            predictor = self._model.create_agent_predictor(model)
+        """Return the device's outputs in the test period, with its weights as of `time`."""
+        model = self._get_model_slice() if uses_model else None
+        if isinstance(self._model, BuiltInModel):
+            predictor = self._model.create_predictor(model, is_final)
         else:
             predictor = self._model.create_predictor(model, self._count_readable_rows(time))
         plan = self._context.plan
@@ -119,7 +118,12 @@ class SimulatedDevice(ABC):
         """Return the rows that forecasts are scored on. Only the built-in model has a cleaner."""
         if isinstance(self._model, OwnModel):
             return self.telemetry
-        return dataclasses.replace(self.telemetry, values=self._model.get_scored_telemetry().values)
+        rows = self._model.get_scored_telemetry()
+        return dataclasses.replace(rows, start_time=self.telemetry.start_time)
+
+    def _get_model_slice(self) -> ModelSlice | None:
+        weights = self._get_trained_weights()
+        return None if weights is None else (weights, self.get_held_model()[1])
 
     def _create_forecaster(self, get_time: Callable[[], float]) -> Forecaster | OwnModel:
         return self._model.create_trainer(lambda: self._count_readable_rows(get_time()))
@@ -127,7 +131,7 @@ class SimulatedDevice(ABC):
     def _create_surge_reporter(self, get_time: Callable[[], float]) -> SurgeReporter | None:
         scenario, manifest = self._context.setup.scenario, self._context.setup.manifest
         stride = math.ceil(scenario.fleet.device_count / REPORTING_DEVICE_COUNT)
-        if scenario.model.factory or self.profile.index % stride:
+        if not isinstance(model := self._model, BuiltInModel) or self.profile.index % stride:
             return None
 
         def get_telemetry() -> Telemetry:
@@ -135,9 +139,8 @@ class SimulatedDevice(ABC):
             return dataclasses.replace(self.telemetry, values=values)
 
         def predict_surges(rows: Rows) -> Surges:
-            predict = self.create_predictor(get_time()).predict_surges
-            assert predict is not None
-            return predict(rows)
+            row_count = self._count_readable_rows(get_time())
+            return model.predict_past_surges(self._get_model_slice(), rows, row_count)
 
         config = ForecasterConfig.from_manifest(manifest)
         counter = SurgeCounter(config, scenario.telemetry.false_alarms_per_day, storage=None)

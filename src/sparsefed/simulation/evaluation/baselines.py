@@ -50,7 +50,7 @@ def fit_reference_regression(
     training_row_count: int,
     target_scale: float = 1.0,
 ) -> Callable[[_Rows], _Values]:
-    """Return the predictor that every gain is measured against. Its definition never changes."""
+    """Return one fit of the reference regression. `reference.py` repeats it at each row."""
     config = ForecasterConfig(
         target_column=target_column,
         feature_columns=telemetry.columns,

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
@@ -19,8 +19,9 @@ from sparsefed.forecasting.upper_forecast import (
     UpperForecaster,
 )
 from sparsefed.protocol.surges import REPORT_DAY_COUNT
-from sparsefed.simulation.evaluation import baselines
+from sparsefed.simulation.evaluation import baselines, congestion
 from sparsefed.simulation.evaluation.fleet_threshold import ROW_TYPE, SurgeRows
+from sparsefed.simulation.evaluation.reference import predict_reference
 from sparsefed.simulation.evaluation.surge_metrics import ScoreHistogram, SurgeSums
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import (
@@ -92,7 +93,6 @@ class DeviceEvaluation:
         tier: int,
         telemetry: Telemetry,
         gain_scale: float = 1.0,
-        refits: bool = False,
     ) -> None:
         self._device_id, self._gain_scale = device_id, gain_scale
         self._site, self._tier, self._telemetry = site, tier, telemetry
@@ -119,11 +119,14 @@ class DeviceEvaluation:
         self._is_onset = outcomes > self._thresholds
         self._log_outcomes = apply_log_scale(outcomes)
         self._scaled_outcomes = apply_log_scale(outcomes, gain_scale)
-        self._predict_reference = self._fit_reference(telemetry, self._training_row_count)
-        self._frozen_reference_error = self._reference_error = self._measure_reference_error()
-        if refits:  # The gain would otherwise include that of refitting.
-            self._predict_reference = self._refit_reference()
-            self._reference_error = self._measure_reference_error()
+        self._references = np.full(telemetry.row_count, np.nan, np.float32)
+        self._references[self.origin_rows] = predict_reference(
+            telemetry, self._target_column, self._horizon_steps, self.origin_rows, gain_scale
+        )
+        self._reference_error = self._sum_scaled_errors(self._references[self.origin_rows])
+        self._capacity = congestion.compute_capacity(
+            self._history, scenario.telemetry.capacity_quantile
+        )
 
     def predict_rows(self, predict: Predictor, origin_rows: NDArray[np.intp]) -> Forecasts:
         """Return finite forecasts from `predict`."""
@@ -154,7 +157,7 @@ class DeviceEvaluation:
                 horizon_steps,
                 telemetry.interval_seconds,
             ),
-            "regression": self._predict_reference,
+            "regression": self._references.take,
             "ridge": baselines.fit_ridge(
                 telemetry,
                 self._target_column,
@@ -164,8 +167,7 @@ class DeviceEvaluation:
             ),
         }
 
-    def measure_errors(self, forecasts: Forecasts, is_final: bool = True) -> DeviceErrors:
-        """Before the final evaluation, the fits of `forecasts` and of the reference are frozen."""
+    def measure_errors(self, forecasts: Forecasts) -> DeviceErrors:
         squared_errors = np.square(forecasts - self._log_outcomes, dtype=np.float64)
         onset_errors = squared_errors[self._is_onset]
         return DeviceErrors(
@@ -175,9 +177,27 @@ class DeviceEvaluation:
             float(squared_errors.sum()),
             len(onset_errors),
             float(onset_errors.sum()),
-            self._reference_error if is_final else self._frozen_reference_error,
+            self._reference_error,
             self._sum_scaled_errors(forecasts),
         )
+
+    def score_congestion(self, predictor: DevicePredictor) -> bytes:
+        """Return what the fleet ranks each test row by: its forecast, in capacities."""
+        if self._capacity is None:
+            return b""
+        forecasts = self.predict_rows(predictor.predict, self._all_origin_rows)
+        return congestion.encode_loads(invert_log_scale(forecasts), self._capacity)
+
+    def list_congestion_rows(self, scores: dict[str, bytes]) -> list[congestion.CongestionRows]:
+        """Return nothing for a device without a capacity or without test rows."""
+        rows, capacity = self._all_origin_rows, self._capacity
+        if capacity is None or len(rows) == 0:
+            return []
+        return [
+            congestion.create_congestion_rows(
+                self._target, capacity, rows, self._horizon_steps, scores
+            )
+        ]
 
     def add_baseline_scores(
         self, histograms: dict[str, ScoreHistogram], predict: Predictor, forecasts: Forecasts
@@ -230,22 +250,6 @@ class DeviceEvaluation:
             table.tobytes(),
             round(predictor.contact_delay_seconds / telemetry.interval_seconds),
         )
-
-    def _fit_reference(self, telemetry: Telemetry, row_count: int) -> Predictor:
-        return baselines.fit_reference_regression(
-            telemetry, self._target_column, self._horizon_steps, row_count, self._gain_scale
-        )
-
-    def _refit_reference(self) -> Predictor:
-        """Return the reference's forecasts from `origin_rows`, each fitted to the rows up to it."""
-        forecasts = np.full(self._telemetry.row_count, np.nan, np.float32)
-        for row in self.origin_rows.tolist():
-            known_rows = replace(self._telemetry, values=self._telemetry.values[: row + 1])
-            [forecasts[row]] = self._fit_reference(known_rows, row + 1)(np.array([row]))
-        return forecasts.take
-
-    def _measure_reference_error(self) -> float:
-        return self._sum_scaled_errors(self._predict_reference(self.origin_rows))
 
     def _sum_scaled_errors(self, forecasts: Forecasts) -> float:
         scaled = apply_log_scale(invert_log_scale(forecasts), self._gain_scale)

@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from sparsefed.simulation.evaluation.congestion import CongestionRows, summarize_congestion
 from sparsefed.simulation.evaluation.device_evaluation import (
     DeviceErrors,
     DeviceEvaluation,
@@ -40,6 +41,8 @@ class QualitySums(msgspec.Struct):
     surges_alone: SurgeSums = msgspec.field(default_factory=SurgeSums)
     gain_scale: float = 1.0
     refits: bool = False
+    """False in the results of older releases that froze the fits."""
+    congestion: list[CongestionRows] = []
 
 
 def select_evaluated_devices(scenario: Scenario) -> list[int]:
@@ -56,17 +59,12 @@ def select_forecast_devices(scenario: Scenario) -> list[int]:
 class QualityRecorder:
     """Evaluates one shard's devices."""
 
-    def __init__(
-        self,
-        scenario: Scenario,
-        test_start_time: float,
-        gain_scale: float = 1.0,
-        refits: bool = False,
-    ) -> None:
-        self.sums = QualitySums(gain_scale=gain_scale, refits=refits)
+    def __init__(self, scenario: Scenario, test_start_time: float, gain_scale: float = 1.0) -> None:
+        self.sums = QualitySums(gain_scale=gain_scale, refits=True)
         self._scenario = scenario
         self._test_start_time = test_start_time
         self._devices: dict[str, DeviceEvaluation] = {}
+        self._alone_scores: dict[str, bytes] = {}
 
     def add_device(
         self, device_id: str, site: str, tier: int, telemetry: Telemetry, alone: DevicePredictor
@@ -83,9 +81,9 @@ class QualityRecorder:
             tier,
             telemetry,
             self.sums.gain_scale,
-            self.sums.refits,
         )
         self._devices[device_id] = device
+        self._alone_scores[device_id] = device.score_congestion(alone)
         for name, predict in (device.create_baselines() | {"alone": alone.predict}).items():
             forecasts = predict(device.origin_rows)
             self.sums.by_baseline.setdefault(name, []).append(device.measure_errors(forecasts))
@@ -97,13 +95,18 @@ class QualityRecorder:
 
     def record_quality(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the model that the device holds `day` days after the run's start."""
-        self._record_errors(day, self._devices[device_id], predictor.predict, is_final=False)
+        self._record_errors(day, self._devices[device_id], predictor.predict)
 
     def record_final(self, day: float, device_id: str, predictor: DevicePredictor) -> None:
         """Evaluate the device's final model and its surge flag, instead of `record_quality`."""
         device = self._devices[device_id]
-        forecasts = self._record_errors(day, device, predictor.predict, is_final=True)
+        forecasts = self._record_errors(day, device, predictor.predict)
         device.add_surge_flags(self.sums.surges, predictor, forecasts)
+        scores = {
+            "fleet": device.score_congestion(predictor),
+            "alone": self._alone_scores[device_id],
+        }
+        self.sums.congestion += device.list_congestion_rows(scores)
 
     def write_forecasts(self, path: Path, models: Iterable[tuple[str, DevicePredictor]]) -> None:
         """Write `forecasts.csv` for `models`, which pairs device IDs with their final models."""
@@ -122,11 +125,9 @@ class QualityRecorder:
                 writer.writerows((cell, *row) for row in zip(*columns, strict=True))
             path.write_bytes(merge_forecasts([file.getvalue()], [self.sums]).encode())
 
-    def _record_errors(
-        self, day: float, device: DeviceEvaluation, predict: Predictor, is_final: bool
-    ) -> Forecasts:
+    def _record_errors(self, day: float, device: DeviceEvaluation, predict: Predictor) -> Forecasts:
         forecasts = device.predict_rows(predict, device.origin_rows)
-        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts, is_final))
+        self.sums.by_day.setdefault(day, []).append(device.measure_errors(forecasts))
         return forecasts
 
 
@@ -152,13 +153,16 @@ def summarize_quality(shards: Sequence[QualitySums]) -> dict[str, Any]:
     by_day = _merge_groups(shard.by_day for shard in shards)
     by_baseline = _merge_groups(shard.by_baseline for shard in shards)
     last_day = max(by_day, default=0.0)
+    quality = [_summarize_fleet(day, by_day[day]) for day in sorted(by_day)]
+    baselines = {name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()}
+    gain = quality[-1]["gain"] if quality else None
     return {
         "gain_scale": shards[0].gain_scale,
         "refit": shards[0].refits,
-        "quality": [_summarize_fleet(day, by_day[day]) for day in sorted(by_day)],
-        "baselines": {
-            name: _summarize_fleet(last_day, devices) for name, devices in by_baseline.items()
-        },
+        "quality": quality,
+        "baselines": baselines,
+        "training_gain": None if gain is None else gain - baselines["alone"]["gain"],
+        "congestion": summarize_congestion([rows for shard in shards for rows in shard.congestion]),
         "surges": summarize_surges([shard.surges for shard in shards]),
         "surges_alone": summarize_surges([shard.surges_alone for shard in shards]),
     }

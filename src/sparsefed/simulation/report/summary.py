@@ -1,5 +1,6 @@
 """The summary of a report for the terminal."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -15,10 +16,8 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
     console = Console(highlight=False, markup=False, soft_wrap=True)
     if report["quality"]:  # Some shards of a large fleet have no evaluated device.
         console.print(_create_quality_table(report))
-        if not report["refit"]:
-            console.print(
-                "Scores:   with fits that are frozen in the test period (evaluation.refit)"
-            )
+        for line in describe_benefits(report):
+            console.print(line)
     budget, rounds, updates = report["budget"], report["rounds"], report["updates"]
     console.print(
         f"Training: {report['device_count']:,} devices, {rounds['committed']:,} versions, "
@@ -40,6 +39,18 @@ def print_summary(report: dict[str, Any], output_directory: Path) -> None:
     for gap in report["audit_gaps"][:_MAXIMUM_FINDING_COUNT]:
         console.print(f"          Not checked: {gap}")
     console.print(f"Report:   {output_directory / HTML_FILE_NAME}")
+
+
+def describe_benefits(scores: dict[str, Any]) -> Iterator[str]:
+    """Yield a line each for what training adds and for congestion, if they were measured."""
+    if (gain := scores["training_gain"]) is not None:
+        yield f"Gain:     training adds {100 * gain:z.1f} points to an agent without a version"
+    if (minutes := scores["congestion"])["never"] is not None:
+        yield (
+            f"Widening: {minutes['fleet']:.1f} congested minutes per device-day remain, against "
+            f"{minutes['alone']:.1f} without a version, {minutes['reactive']:.1f} with the best "
+            f"reactive rule and {minutes['never']:.1f} without widening"
+        )
 
 
 def _create_quality_table(report: dict[str, Any]) -> Table:

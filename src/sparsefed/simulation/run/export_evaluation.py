@@ -1,6 +1,5 @@
 """Scores an exported slice of the built-in forecaster as a simulation scores its final model."""
 
-import sys
 from collections.abc import Sequence
 from dataclasses import asdict
 from functools import partial
@@ -13,7 +12,6 @@ from safetensors import SafetensorError, safe_open
 from sparsefed.errors import InputError
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.forecaster import ModelSlice
-from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT
 from sparsefed.model.layout import flatten_slice
 from sparsefed.model.manifest import Manifest
 from sparsefed.model.weights import compute_weights
@@ -79,7 +77,6 @@ def evaluate_export(
     options: ReadOptions,
     test_share: float,
     device_count: int,
-    refit: bool | None = None,
 ) -> dict[str, Any]:
     """Return the scores on the newest `test_share` of up to `device_count` evenly spaced files."""
     export = read_export(weights_path)
@@ -95,24 +92,18 @@ def evaluate_export(
         days=0.0,
         fleet=FleetSection(device_count=len(telemetry_paths)),
         telemetry=TelemetrySection(**section),
-        evaluation=EvaluationSection(device_count, refit=refit),
+        evaluation=EvaluationSection(device_count),
     )
     paths = [telemetry_paths[index] for index in select_evaluated_devices(scenario)]
     fleet = FleetTelemetry(scenario, paths)
-    if notice := fleet.describe_long_refit("--no-refit"):
-        print(notice, file=sys.stderr)
     evaluate_device = partial(
         _evaluate_device, weights_path, scenario, fleet, fleet.compute_gain_scale()
     )
-    process_count = len(paths) if fleet.refits else len(paths) // _DEVICES_PER_PROCESS
-    with open_parallel_map(process_count) as map_function:
+    with open_parallel_map(len(paths) // _DEVICES_PER_PROCESS) as map_function:
         scores = summarize_quality(list(map_function(evaluate_device, range(len(paths)))))
     test_start = format_timestamp(fleet.test_start_time)
     if scores["quality"][0]["log_rmse"] is None:
-        raise InputError(
-            f"no file has a {fleet.target_column!r} to forecast after {test_start}, "
-            f"and {MINIMUM_TRAINING_ROW_COUNT} earlier rows to fit to"
-        )
+        raise InputError(f"no file has a {fleet.target_column!r} to forecast after {test_start}")
     return {
         "version": export.version,
         "width": export.manifest.widths[export.model[1] - 1],
@@ -135,12 +126,10 @@ def _evaluate_device(
     row_count = telemetry.count_rows_until(fleet.test_start_time)
     tier = TIERS[export.model[1] - 1]
     model = BuiltInModel(scenario, export.manifest, telemetry, row_count, tier)
-    recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale, fleet.refits)
-    create_frozen_predictor = partial(model.create_predictor, row_count=row_count)
-    create_predictor = model.create_agent_predictor if fleet.refits else create_frozen_predictor
-    alone = create_predictor(None)
+    recorder = QualityRecorder(scenario, fleet.test_start_time, gain_scale)
+    alone = model.create_predictor(None)
     # A file names no site, so each device is its own.
     recorder.add_device(device_id, device_id, tier, model.get_scored_telemetry(), alone)
-    final = create_predictor(export.model) if export.is_trained else alone
+    final = model.create_predictor(export.model) if export.is_trained else alone
     recorder.record_final(scenario.days, device_id, final)
     return recorder.sums

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from sparsefed.audit.history import EVENTS_FILE_NAME
+from sparsefed.budget.pace import is_pace_automatic
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.process.cores import count_usable_cores
 from sparsefed.simulation.evaluation.results import record_faults
@@ -48,12 +49,11 @@ def run_simulation(scenario: Scenario, options: RunOptions) -> dict[str, Any]:
     )
     _remove_previous_output(options.output_directory)
     with ProgressDisplay(scenario.days, options.is_quiet) as display:
-        if notice := setup.telemetry.describe_long_refit("evaluation.refit = false"):
-            display.show_notice(notice)
         display.show_stage("Starting the cluster")
         with ShardPool(shard_count) as shards, _run_cluster(setup, options, shard_count) as cluster:
             display.show_stage(f"Enrolling {scenario.fleet.device_count:,} devices")
             assignments = layout.enroll_shards(cluster.config, range(shard_count))
+            display.show_stage("Preparing the devices' telemetry and baselines")
             shards.assign_shards(assignments)
             clock = ClockClient(cluster.config, 0, 1, timeout_seconds)
             with clock, FaultInjector(setup, cluster) as faults:
@@ -75,7 +75,8 @@ def _run_local_windows(
 ) -> None:
     """Run the clock until the end of the run, and beyond it until the last fault has recovered."""
     window = clock.join_run()
-    display.show_stage("Training")
+    note = "; the first 0.1 days, at the fast pace, take far longer than later ones"
+    display.show_stage("Training" + note * is_pace_automatic(setup.settings))
     while (has_faults := faults.needs_clock()) or window.start < setup.end_time:
         end_time = window.end if has_faults else min(window.end, setup.end_time)
         faults.gate.start_window(window)

@@ -41,9 +41,6 @@ class ProgressDisplay:
         if not self._console.is_terminal:
             self._console.out(f"{self._line_time - self._start_time:6.1f} s  {description}")
 
-    def show_notice(self, text: str) -> None:
-        self._console.out(text)
-
     def show_day(self, day: float, acknowledged_count: int) -> None:
         description = f"Day {day:.2f} of {self._days:g}: {acknowledged_count:,} updates"
         self._progress.update(self._task, completed=day, description=description)

@@ -82,14 +82,12 @@ class Shard:
         self._usage: dict[float, tuple[int, int]] = {}
         fleet = setup.telemetry
         self._quality = QualityRecorder(
-            setup.scenario, fleet.test_start_time, fleet.compute_gain_scale(), fleet.refits
+            setup.scenario, fleet.test_start_time, fleet.compute_gain_scale()
         )
         self._evaluated = self._select_devices(select_evaluated_devices(setup.scenario))
         for device in self._evaluated:
             profile, telemetry = device.profile, device.get_scored_telemetry()
-            predict_alone = device.create_predictor(
-                setup.end_time, uses_model=False, refits=fleet.refits
-            )
+            predict_alone = device.create_predictor(setup.end_time, uses_model=False)
             self._quality.add_device(
                 device.device_id, profile.site, profile.tier, telemetry, predict_alone
             )
@@ -183,11 +181,11 @@ class Shard:
     def _evaluate(self, day: float) -> None:
         now, is_final = self._setup.get_time(day), day == self._setup.scenario.days
         record = self._quality.record_final if is_final else self._quality.record_quality
-        refits, replays = is_final and self._setup.telemetry.refits, {}
+        predictors = {}
         for device in self._evaluated:
-            record(day, device.device_id, predictor := device.create_predictor(now, refits=refits))
-            if refits:  # `forecasts.csv` must not need a second replay.
-                replays[device] = predictor
+            record(day, device.device_id, predictor := device.create_predictor(now, True, is_final))
+            if is_final and self._assignment.writes_forecasts:  # Saves a second replay.
+                predictors[device] = predictor
         counts = Counter(
             (device.profile.tier, *device.get_held_model())
             for device in self._devices
@@ -202,10 +200,7 @@ class Shard:
             devices = self._select_devices(select_forecast_devices(self._setup.scenario))
             self._quality.write_forecasts(
                 self._assignment.output_directory / results.FORECASTS_FILE_NAME,
-                (
-                    (device.device_id, replays.get(device) or device.create_predictor(now))
-                    for device in devices
-                ),
+                ((device.device_id, predictors[device]) for device in devices),
             )
 
     def _observe_cluster(self) -> results.ClusterSummary:

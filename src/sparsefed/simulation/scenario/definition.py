@@ -165,6 +165,8 @@ class TelemetrySection(_ReadOptionsSection, frozen=True):
         DEFAULT_FALSE_ALARMS_PER_DAY
     )
     """The surge flag's false alarms per device and day, as a mean over the fleet."""
+    capacity_quantile: Annotated[float, Meta(gt=0, le=1)] = 0.9
+    """A device's capacity is this quantile of its nonzero rows before the test period."""
     full_history: bool = False
     """Whether devices can read all rows before the test period from the run's start."""
     cache_fits: bool = False
@@ -205,11 +207,7 @@ class EvaluationSection(_Section, frozen=True):
     interval_share: _Share = 0.0
     """Lengthens the interval, in whole multiples, up to this share of the elapsed time."""
     refit: bool | None = None
-    """Whether the final scores are those of agents, which refit at each test row.
-
-    That takes several hundred times as long as fits that stay frozen, so `None` does it only for
-    telemetry files. See journal/bug-frozen-fits.md.
-    """
+    """Has no effect: every score is that of agents, which refit. Older files have the key."""
 
 
 class ClusterFault(_Section, frozen=True):

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
-from statistics import fmean
 
 import numpy as np
 
@@ -17,8 +16,6 @@ from sparsefed.telemetry.reader import read_rotated_telemetry
 from sparsefed.units import SECONDS_PER_DAY
 
 _SCALE_SAMPLE_COUNT = 32
-_REFIT_SECONDS_PER_ROW = 0.1
-_MINIMUM_NOTICE_MINUTES = 3
 
 
 class FleetTelemetry:
@@ -32,15 +29,11 @@ class FleetTelemetry:
     feature_columns: tuple[str, ...]
     interval_seconds: float
     test_start_time: float
-    refits: bool
-    """`evaluation.refit`, or its default for these rows."""
 
     def __init__(self, scenario: Scenario, paths: Sequence[Path] = ()) -> None:
         """`paths` selects files of the scenario's directory, instead of its first ones."""
         self._scenario = scenario
         self._paths = paths
-        refit, has_files = scenario.evaluation.refit, scenario.telemetry.directory is not None
-        self.refits = has_files and not scenario.model.factory if refit is None else refit
         self.target_column = scenario.telemetry.target_column
         self.target_scale = scenario.telemetry.target_scale
         if scenario.telemetry.directory is None:
@@ -80,18 +73,6 @@ class FleetTelemetry:
         scales = [compute_target_scale(target) for target in targets if np.nansum(target)]
         return float(1000.0 ** round(math.log(np.median(scales or 1), 1000)))
 
-    def describe_long_refit(self, option: str) -> str | None:
-        """Return a notice if the replay of agents takes long. `option` turns it off."""
-        device_count = min(len(self.device_ids), self._scenario.evaluation.device_count)
-        row_count = device_count * self._test_seconds / self.interval_seconds
-        minutes = row_count * _REFIT_SECONDS_PER_ROW / 60
-        if not self.refits or minutes < _MINIMUM_NOTICE_MINUTES:
-            return None
-        return (
-            f"Replaying {row_count:,.0f} test rows as agents do takes about {minutes:,.0f} minutes "
-            f"of CPU time. {option} gives a quick estimate."
-        )
-
     def _configure_generator(self) -> None:
         scenario, section = self._scenario, self._scenario.telemetry
         self.target_scale = section.target_scale or 1.0  # Its rates are in Mbit/s.
@@ -107,9 +88,6 @@ class FleetTelemetry:
         self.interval_seconds = traffic.INTERVAL_SECONDS
         day_count = section.history_days + scenario.days
         self.test_start_time = traffic.START_TIME + day_count * SECONDS_PER_DAY
-        self._test_seconds = (
-            day_count * SECONDS_PER_DAY * section.test_share / (1 - section.test_share)
-        )
 
     def _read_directory(self, directory: Path) -> None:
         section = self._scenario.telemetry
@@ -127,7 +105,6 @@ class FleetTelemetry:
         self.interval_seconds = telemetry_directory.get_common_interval(periods)
         self.test_start_time = self._find_test_start_time(periods)
         telemetry_directory.check_overlap(periods, self.run_start_time, self.test_start_time)
-        self._test_seconds = fmean(max(p.end_time - self.test_start_time, 0) for p in periods)
 
     def _add_target(self, columns: Sequence[str]) -> tuple[str, ...]:
         return tuple(dict.fromkeys([*columns, self.target_column]))
