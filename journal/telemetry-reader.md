@@ -84,3 +84,48 @@ are ignored, with a note:
 If they are more than a quarter of the file, that is an error. Rows with the firmware's date are ignored too:
 at most a quarter of the file, before a gap of over a day and over 100 times their own duration. A run that only fills a gap or continues
 other rows, as in concatenated exports, is sorted into place.
+
+## A contract instead of inference (0.4.0)
+
+**Problem.** By 0.3.1, twelve known issues concerned whole files. In each, two different histories gave the same rows, and the
+reader chose one. Each fix had added a rule, and the package had grown to 3,192 lines, much of it to guess what a running
+agent's stored rows meant.
+
+**Decision.** A file has one series, one interval and one unit. The line parser keeps no rows, and the importer sees a whole
+file once. Where the rows have two readings, it refuses, and names the option.
+
+| Input | 0.3.1 | Now |
+|---|---|---|
+| A second interval, such as a slow night | Chose one, by rules for idle periods and long weekends | Refused (`interval_seconds`) |
+| Rows in regular groups, without a key | Read at an interval of seconds | Refused (`interval_seconds`) |
+| Runs in opposite phases | Read at half the interval | Refused; `interval_seconds` selects a clock step or two pollers |
+| A row of another label within a series' interval | Averaged, unless the column had a known name | Refused (`row_filter`, `state_columns`) |
+| Dates that are valid in two orders | The order with more consecutive days | Refused, unless rows continue through midnight in only one |
+| A file within the repeated hour | The first pass | Refused (a fixed `time_zone`) |
+| A counter's gap that is shorter than its jitter explains | A raised rate | Missing |
+| Two first headers; a comment that annotates the header | Refused | The next row's cell count decides; the comment is skipped |
+| A level that falls by 1,000 | `unit_change` | Rescaled as before, but a fault only above a factor of 100,000 |
+| Days at 100,000 times the usual level; short overflows on most days | Load | Bounded; removed |
+
+The 311 real files give the same grids bit for bit, and the same cleaned values at three lengths each. Their three
+`unit_change` faults are gone. Reading them took 3.2 s instead of 5.4 s (one run each, on shared cores). Of 1,866 windows of 5 to
+300 rows, 2 are now refused: `megabytes` rose in them by chance, and its name is a counter's.
+
+**Rejected.**
+
+- **Refusing every file whose dates are valid in two orders.** That is each file within the first 12 days of a month, the
+  example included. Rows through midnight mislead only if a logger ran for one whole day in each of several months.
+- **Refusing every new label with a late clock.** A reboot changes the channel and sets the clock back, and such files were read
+  before. A forward step of at least the same size within 2 hours still shows a reboot. It need not be the first gap, so a missing
+  row no longer hides it.
+- **Deleting the conversion of units.** It keeps the fits usable after a jump of either cause, so only the name was wrong.
+- **Bounding long episodes by their peak** (100,000 times the other rows' peak). A weekend in bit/s is only 7,000 times a
+  workday's peak, and stayed. The rule now compares the episodes' low values with the column's median.
+- **Removing short overflows first.** The first rows after each reset of a counter then split it into short runs, which were named
+  spikes. They are removed after counters and units.
+
+**What stays a limit.** A 32-bit counter's reset and its wrap give the same rows. Refusing both would refuse every SNMP counter,
+and no option can tell the two apart in one file. A wrap now also needs a rate above the lowest of its 12 neighbors, so a misread
+reset gets a value within their range. On the 311 files, as counters with a mean of 3e8 per row, that changes little: 76,833
+instead of 76,981 of 98,220 wraps are recovered, and 303 instead of 341 of 4,502 resets are read as wraps. A second counter, such
+as the uptime, decides, and `check-telemetry` says so.
