@@ -65,31 +65,23 @@ def _convert_to_second_pass(time: float, time_zone: tzinfo) -> float:
     return convert_to_datetime(time).astimezone(time_zone).replace(fold=1).timestamp()
 
 
-def find_misdated_rows(
-    times: _Times, interval: float | None, known_interval: float | None = None
-) -> NDArray[np.bool_]:
-    """Return which of `times`, in the order of measurement, contradict the last row's clock.
-
-    `known_interval` is that of the rows that a device has stored.
-    """
+def find_misdated_rows(times: _Times, interval: float | None) -> NDArray[np.bool_]:
+    """Return which of `times`, in the order of measurement, contradict the last row's clock."""
     is_misdated = np.zeros(len(times), bool)
     steps, sorted_times = np.diff(times), np.sort(times, kind="stable")
     gaps = np.diff(sorted_times)
     if 0 < np.sum(steps < 0) <= max(2, _MAXIMUM_BACKWARD_SHARE * len(steps)):
         typical_gap = float(np.quantile(gaps[gaps > 0], 0.5, method="lower"))
-        has_interval = bool((steps > 0).any())
-        if len(times) == 2 and known_interval:  # The only gap is the backward step itself.
-            typical_gap, has_interval = known_interval, True
         # Sorting interleaves two runs with different phases, which makes the gaps uneven.
         typical_step = compute_median(steps)
         gap_share = np.isclose(gaps[gaps > 0], typical_gap, _JITTER_SHARE).mean()
         step_share = np.isclose(steps, typical_step, _JITTER_SHARE).mean()
         is_uneven = gap_share < min(step_share, _MINIMUM_REGULAR_SHARE)
         # Opposite phases give even gaps, as two pollers that take turns do at half the interval.
-        is_known = np.isclose(typical_step, interval or known_interval or 0, _JITTER_SHARE)
-        if (is_uneven or is_known) and is_confirmed(times, typical_step):
+        is_declared = np.isclose(typical_step, interval or 0, _JITTER_SHARE)
+        if (is_uneven or is_declared) and is_confirmed(times, typical_step):
             typical_gap = max(typical_gap, typical_step)
-        if has_interval and steps.min() < -(interval or typical_gap) / 2:
+        if (steps > 0).any() and steps.min() < -(interval or typical_gap) / 2:
             # A run that only continues a misdated one is misdated too.
             while (is_wrong := _find_displaced_rows(times[~is_misdated], typical_gap)).any():
                 is_misdated[~is_misdated] = is_wrong

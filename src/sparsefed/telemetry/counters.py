@@ -19,7 +19,6 @@ _MAXIMUM_NAMED_FALLING_SHARE = 0.25
 _GAP_TOLERANCE = 0.05
 _GAP_DEVIATION_FACTOR = 6
 _MAXIMUM_WRAP_FACTOR = 1.25
-_MAXIMUM_REVISION_FACTOR = 1.25
 _MAXIMUM_START_FACTOR = 10
 _MAXIMUM_ERROR_CODE_COUNT = 2
 _LIMITS = (-(2.0**31), *(2.0**width - 1 for width in (31, 32, 63, 64)))
@@ -129,26 +128,6 @@ def find_shortened_gaps(times: _Floats, interval: float) -> _Rows:
     deviations = np.sort(np.abs(neighbors - medians[:, None]))[:, _NEIGHBOR_COUNT]
     tolerances = np.maximum(_GAP_TOLERANCE * medians, _GAP_DEVIATION_FACTOR * deviations)
     return rows.compress(gaps[rows] < medians - tolerances)
-
-
-def find_doubled_increases(times: _Floats, increases: _Floats, repeated_times: _Floats) -> _Rows:
-    """Return the indices of the `increases` that a backward clock step of one interval explains.
-
-    Such a step repeats one of `times`, and adds the next interval's traffic to it. In doubt it is
-    a step, unless the logger often writes a row again.
-    """
-    rows = times.searchsorted(repeated_times)
-    rows = rows[times.searchsorted(repeated_times, "right") > rows]
-    rows = rows[np.diff(rows, prepend=0) > _NEIGHBOR_COUNT] - 1
-    rates = increases / np.diff(times)
-    return rows.compress(rates[rows] > _MAXIMUM_REVISION_FACTOR * rates[rows - 1])
-
-
-def mark_ambiguous_gaps(times: _Floats, counter: _Floats, increases: _Floats) -> NDArray[np.bool_]:
-    """Return the gaps between `times` in which a 32-bit `counter` can pass its whole range."""
-    seconds = np.diff(times)
-    highest_rate = np.fmax.reduce(increases / seconds, initial=0)
-    return np.asarray((highest_rate * seconds >= 2**32) & (counter < 2**32).all())
 
 
 def find_resets(times: _Floats, counter: _Floats) -> NDArray[np.bool_]:

@@ -13,10 +13,9 @@ _ROUND_SECONDS = (3600.0, 60.0, 10.0, 1.0, 0.1)
 _INTERVAL_TOLERANCE = 0.02
 _MINIMUM_REGULARITY_SAMPLE = 50
 _CONFIRMING_GAP_COUNT = 12
-_GAP_TOLERANCE = 0.25  # In intervals.
 _STEADY_WINDOW_RATIO = 1.3
 _DISTINCT_PERIOD_RATIO = 20
-_STEADY_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.05, 1.15
+_OTHER_GAP_RATIO = 1.07
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
 
 _Times = NDArray[np.float64]
@@ -50,7 +49,7 @@ def is_confirmed(times: _Times, interval: float) -> bool:
 def find_other_interval(times: _Times, interval: float) -> tuple[int, float] | None:
     """Return where `times` first keep another interval than `interval`, and that interval."""
     gaps = np.diff(times)
-    is_other = np.abs(np.log(gaps / interval)) > np.log(_CHANGED_INTERVAL_RATIO) / 2
+    is_other = np.abs(np.log(gaps / interval)) > np.log(_OTHER_GAP_RATIO)
     if np.count_nonzero(is_other) < _CONFIRMING_GAP_COUNT:
         return None
     windows = sliding_window_view(gaps, _CONFIRMING_GAP_COUNT)
@@ -76,90 +75,6 @@ def find_group_period(times: _Times, interval: float) -> float | None:
     minimum_count = 2 if period >= _DISTINCT_PERIOD_RATIO * interval else _CONFIRMING_GAP_COUNT
     is_daily = period >= MINIMUM_DAILY_SECONDS  # A logger that runs during office hours.
     return period if count >= max(minimum_count, 0.6 * len(periods)) and not is_daily else None
-
-
-def find_longer_intervals(times: _Times, interval: float) -> list[tuple[int, int]]:
-    """Return the first and last index of each run of `times` with another, longer interval.
-
-    A stray or a missing row does not end such a run. Three gaps of `interval` do.
-    """
-    gaps = np.diff(times)
-    is_short = gaps <= 1.5 * interval
-    runs = []
-    for first, last in _find_sparse_runs(is_short):
-        ratios = gaps[first:last] / estimate_interval(times[first : last + 1])
-        is_single = (np.abs(ratios - 1) <= _GAP_TOLERANCE) & ~is_short[first:last]
-        if is_single.sum() >= max(_CONFIRMING_GAP_COUNT, 0.75 * len(ratios)):
-            runs.append((first, last))
-        elif last == len(gaps):  # The interval may have grown twice.
-            is_latest = ~is_short & (
-                np.abs(gaps / compute_median(gaps[-_CONFIRMING_GAP_COUNT:]) - 1) <= _GAP_TOLERANCE
-            )
-            # The best suffix in which three of four gaps match.
-            scores = np.where(is_latest[first:], 1, -3)[::-1].cumsum()
-            if scores.max() >= _CONFIRMING_GAP_COUNT:
-                runs.append((last - 1 - int(scores.argmax()), last))
-    return runs
-
-
-def find_slow_runs(times: _Times, interval: float) -> list[tuple[int, int]]:
-    """Like `find_longer_intervals`, but return whole runs, with any number of longer intervals."""
-    gaps = np.diff(times)
-    runs = []
-    for first, last in _find_sparse_runs(gaps <= 1.5 * interval):
-        # Randomly missing rows seldom give the same long gap twice in succession.
-        is_repeated = _mark_repeated_gaps(gaps[first:last], interval)
-        scores = np.append(0, np.where(is_repeated, 1, -1).cumsum())
-        if (scores - np.minimum.accumulate(scores)).max() >= _CONFIRMING_GAP_COUNT - 1:
-            runs.append((first, last))
-    return runs
-
-
-def mark_slow_gaps(times: _Times, interval: float) -> NDArray[np.bool_]:
-    """Return which gaps between `times` are a longer interval of the logger, and not an outage."""
-    is_slow = np.zeros_like(times[1:], np.bool_)
-    for first, last in find_slow_runs(times, interval):
-        is_repeated = _mark_repeated_gaps(np.diff(times[first : last + 1]), interval)
-        triples = first + np.flatnonzero(is_repeated[:-1] & is_repeated[1:])
-        is_slow[triples] = is_slow[triples + 1] = is_slow[triples + 2] = True
-    return is_slow
-
-
-def _find_sparse_runs(is_short: NDArray[np.bool_]) -> list[tuple[int, int]]:
-    """Return the bounds of each long run of gaps without three consecutive short ones."""
-    triples = np.flatnonzero(is_short[:-2] & is_short[1:-1] & is_short[2:])
-    firsts, lasts = np.append(0, triples + 3), np.append(triples, len(is_short))
-    is_long = lasts - firsts >= _CONFIRMING_GAP_COUNT
-    return list(zip(firsts[is_long].tolist(), lasts[is_long].tolist(), strict=True))
-
-
-def _mark_repeated_gaps(gaps: _Times, interval: float) -> NDArray[np.bool_]:
-    """Return which of `gaps[1:]` are longer than `interval` and match their predecessor."""
-    return (gaps[1:] > 1.5 * interval) & (np.abs(np.diff(gaps)) <= _GAP_TOLERANCE * gaps[1:])
-
-
-def find_small_interval_change(times: _Times, interval: float) -> tuple[float, int] | None:
-    """Return the earlier interval of a change that `interval` has averaged as jitter, if any.
-
-    The second result is an index from which `times` have the newer interval.
-    """
-    gaps = np.diff(times)
-    starts = np.arange(len(gaps) % _CONFIRMING_GAP_COUNT, len(gaps), _CONFIRMING_GAP_COUNT)
-    if len(starts) < 2:
-        return None
-    shortest, longest = np.minimum.reduceat(gaps, starts), np.maximum.reduceat(gaps, starts)
-    is_steady = longest <= _STEADY_GAP_RATIO * shortest
-    is_steady &= (longest > interval / 2) & (shortest <= 1.5 * interval)
-    starts, shortest = starts[is_steady], shortest[is_steady]
-    is_other = np.abs(np.log(shortest / shortest[-1:])) > np.log(_CHANGED_INTERVAL_RATIO)
-    if not is_other.any():
-        return None
-    earlier_start, start = starts[np.flatnonzero(is_other)[-1] :][:2].tolist()
-    earlier_interval = estimate_interval(times[earlier_start:][: _CONFIRMING_GAP_COUNT + 1])
-    # Later rows with jitter may have returned to the earlier interval.
-    return (
-        None if estimate_interval(times[start:]) == earlier_interval else (earlier_interval, start)
-    )
 
 
 def is_regular(times: _Times, interval: float) -> bool:
