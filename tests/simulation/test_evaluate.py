@@ -174,3 +174,12 @@ def test_file_that_starts_in_the_test_period_is_scored_as_a_new_device(tmp_path,
     scores = read_scores(tmp_path, capsys)
     assert scores["surges"]["onset_count"] > expected["surges"]["onset_count"]
     assert scores["quality"][0]["gain"] == pytest.approx(expected["quality"][0]["gain"], abs=0.1)
+
+
+def test_target_that_is_never_positive_is_refused(tmp_path, targets, capsys):
+    write_export(tmp_path, create_manifest(ForecasterConfig()))
+    path = tmp_path / "telemetry" / "1.csv"
+    header, rows = path.read_text().split("\n", 1)
+    path.write_text(f"{header}\n{rows.replace(',', ',-')}")
+    assert run_evaluate(tmp_path) == 1
+    assert "1.csv: downlink_mbps is never positive" in capsys.readouterr().err

@@ -101,7 +101,9 @@ class FleetTelemetry:
         self.feature_columns = self._add_target(
             section.feature_columns or read_rotated_telemetry(paths[0], None, options).columns
         )
-        periods = telemetry_directory.scan_files(paths, self.feature_columns, options)
+        periods = telemetry_directory.scan_files(
+            paths, self.feature_columns, self.target_column, options
+        )
         self.interval_seconds = telemetry_directory.get_common_interval(periods)
         self.test_start_time = self._find_test_start_time(periods)
         telemetry_directory.check_overlap(periods, self.run_start_time, self.test_start_time)

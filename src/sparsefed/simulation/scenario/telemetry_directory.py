@@ -7,8 +7,9 @@ from typing import NamedTuple
 
 from sparsefed.errors import InputError
 from sparsefed.process.worker_pool import open_parallel_map
+from sparsefed.telemetry.importer import describe_negative_target
 from sparsefed.telemetry.measurements import format_timestamp
-from sparsefed.telemetry.read_options import ReadOptions
+from sparsefed.telemetry.read_options import ReadOptions, format_fault
 from sparsefed.telemetry.reader import read_rotated_telemetry
 
 _BYTES_PER_PROCESS = 8 * 2**20  # Parsing this much takes longer than starting a process.
@@ -22,10 +23,10 @@ class FilePeriod(NamedTuple):
 
 
 def scan_files(
-    paths: Sequence[Path], columns: Sequence[str], options: ReadOptions
+    paths: Sequence[Path], columns: Sequence[str], target: str, options: ReadOptions
 ) -> list[FilePeriod]:
     """Read every file, so that an invalid one stops the run before it starts."""
-    scan_file = partial(_scan_file, columns, options)
+    scan_file = partial(_scan_file, columns, target, options)
     byte_count = sum(path.stat().st_size for path in paths)
     with open_parallel_map(min(byte_count // _BYTES_PER_PROCESS, len(paths))) as map_function:
         return list(map_function(scan_file, paths))
@@ -62,6 +63,8 @@ def check_overlap(
     raise InputError(f"{cause}: {', but '.join(spans)}; correct the timestamps or remove a file")
 
 
-def _scan_file(columns: Sequence[str], options: ReadOptions, path: Path) -> FilePeriod:
+def _scan_file(columns: Sequence[str], target: str, options: ReadOptions, path: Path) -> FilePeriod:
     telemetry = read_rotated_telemetry(path, columns, options)
+    if message := describe_negative_target(target, telemetry.get_column(target), options):
+        raise InputError(format_fault(path, message))
     return FilePeriod(telemetry.start_time, telemetry.end_time, telemetry.interval_seconds, path)
