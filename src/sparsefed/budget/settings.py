@@ -9,6 +9,7 @@ import msgspec
 from sparsefed.budget.recipe import PRESETS, Preset, Recipe, change_recipe
 from sparsefed.errors import InputError
 from sparsefed.protocol.addresses import ADDRESS_PATTERN, MAXIMUM_ANNOUNCED_COUNT, parse_address
+from sparsefed.protocol.widening import Widening
 from sparsefed.units import SECONDS_PER_DAY
 
 MAXIMUM_DAILY_BYTES = 2**40
@@ -44,6 +45,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     """Replaces the preset's hyperparameters."""
     device_addresses: tuple[str, ...] | None = None
     """Announced to the devices, which prefer them to the addresses in their credentials."""
+    widening: Widening | None = None
+    """For the sites without their own. `None` is `DEFAULT_WIDENING`."""
 
     def get_recipe(self) -> Recipe:
         return self.recipe or PRESETS[self.preset]

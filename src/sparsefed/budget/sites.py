@@ -29,6 +29,7 @@ from sparsefed.protocol.slack import (
     compute_margin_bytes,
     compute_reset_bytes,
 )
+from sparsefed.protocol.widening import Widening
 from sparsefed.telemetry.read_options import load_time_zone
 
 _HOURS_PATTERN = re.compile(r"([01]\d|2[0-3]):[0-5]\d-(([01]\d|2[0-3]):[0-5]\d|24:00)", re.ASCII)
@@ -45,13 +46,14 @@ _logger = structlog.get_logger()
 class SiteSettings(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
 ):
-    """`None` means the fleet's budget, and training at any time."""
+    """`None` means the fleet's budget and widening, and training at any time."""
 
     daily_bytes: int | None = None
     training_hours: str | None = None
     """HH:MM-HH:MM in `time_zone`. An end that is not after the start is on the next day."""
     time_zone: str | None = None
     paused: bool = False
+    widening: Widening | None = None
 
     def check_hours(self) -> None:
         """Raise InputError unless `find_training_window` can use the values on every node."""

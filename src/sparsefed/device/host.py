@@ -5,6 +5,7 @@ import time
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.surges import SurgeCounts
+from sparsefed.protocol.widening import Widening
 
 
 class Host:
@@ -44,6 +45,9 @@ class Host:
 
     def record_surge_threshold(self, threshold: float | None) -> None:
         """Receive the probability above which to flag a surge. None withdraws the last one."""
+
+    def record_widening(self, widening: Widening) -> None:
+        """Receive the operator's choice of when to widen the link, with each check-in."""
 
     def record_coordinator_time(self, unix_time: float) -> None:
         """Receive the time of a reply, which is correct even if the wall clock is not."""

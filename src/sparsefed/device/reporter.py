@@ -10,6 +10,7 @@ from sparsefed.device.trainer import Trainer
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.messages import Action, CheckIn, Reply, round_error_percent
 from sparsefed.protocol.surges import SurgeCounts, decode_threshold
+from sparsefed.protocol.widening import decode_widening
 from sparsefed.units import SECONDS_PER_HOUR
 
 _ERROR_RATIO_SECONDS = 6.0 * SECONDS_PER_HOUR
@@ -55,6 +56,8 @@ class Reporter:
 
     def receive_threshold(self, reply: Reply) -> None:
         self._host.record_surge_threshold(decode_threshold(reply.surge_threshold))
+        if reply.identity is None:  # A reply with an identity has no settings.
+            self._host.record_widening(decode_widening(reply.widening))
 
     def _measure_errors(self) -> _Percents:
         """Return the error in percent of the baseline's and of the regression's, if it is due."""

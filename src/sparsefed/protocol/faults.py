@@ -31,6 +31,8 @@ class DeviceFault(IntFlag):
     """The busy signal is set. Unlike the others, this bit ends with its cause."""
     OTHER_INTERVAL = 1 << 11
     """Its row interval, and so its horizon, is not the fleet's. The coordinator sets this bit."""
+    HOOK = 1 << 12
+    """The program that sets the link's width failed or timed out."""
 
 
 def is_other_interval(seconds: int, fleet_seconds: int) -> bool:

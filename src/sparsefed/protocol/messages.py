@@ -267,6 +267,8 @@ class Reply:
     A device with another one deletes its rows."""
     model_id: int = DEFAULT_MODEL_ID
     """That of the request."""
+    widening: int = 0
+    """In the reply to a check-in: the index in `widening.WIDENINGS`."""
 
 
 @dataclass(frozen=True, slots=True)

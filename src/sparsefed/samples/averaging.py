@@ -38,6 +38,8 @@ class SampleBatch:
 
 class RowAverager:
     def __init__(self, is_counter: NDArray[np.bool_], state: AveragerState) -> None:
+        self.newest_target = np.nan
+        """That of the last batch's newest sample with one, in the unit of the means."""
         self._is_counter = is_counter
         self._window = np.frombuffer(state.window, "<f8").reshape(-1, 1 + is_counter.sum())
         self._totals = np.frombuffer(state.totals, "<f8").reshape(-1, 2, len(is_counter))
@@ -61,6 +63,8 @@ class RowAverager:
                 weights[run, self._is_counter] = seconds[len(window) :]
                 self._window = samples[-_WINDOW_SAMPLE_COUNT:].copy()
         rows, is_known = batch.starts_row.cumsum(), ~np.isnan(sums)
+        known_rows = np.flatnonzero(is_known[:, 0] & (weights[:, 0] > 0))[-1:]
+        [self.newest_target] = (sums[known_rows, 0] / weights[known_rows, 0]).tolist() or [np.nan]
         totals = np.zeros((rows[-1] + 1, 2, sums.shape[1]))
         totals[: len(self._totals)] = self._totals
         for index, terms in enumerate((sums, weights)):

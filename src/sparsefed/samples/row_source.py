@@ -1,5 +1,6 @@
 """What the agent needs from whatever fills its row log."""
 
+import math
 import zlib
 from abc import ABC, abstractmethod
 from dataclasses import dataclass
@@ -39,6 +40,10 @@ class RowSource(ABC):
     @abstractmethod
     def read_rows(self) -> bool:
         """Append the rows that are available, or a part. Return whether there was any input."""
+
+    def pop_present_load(self) -> float:
+        """Return the newest sample's target in the unit of a row, once. NaN if there is none."""
+        return math.nan
 
     def check_start(self) -> None:  # noqa: B027
         """Raise InputError if the first read shows that the agent cannot work."""

@@ -1,5 +1,6 @@
 """The contract between a source of measurements and the agent."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -40,6 +41,11 @@ class SampleSource(ABC):
         """What the log calls this source."""
         self.faults: FileFaults = {}
         """What the last read has found."""
+        self.maximum_sleep_seconds = math.inf
+        """A source that measures when it is read needs a read within each row."""
+
+    def check_columns(self, columns: tuple[str, ...]) -> None:  # noqa: B027
+        """Raise InputError if no sample can ever have the target `columns[0]`."""
 
     @abstractmethod
     def read_samples(self) -> list[Sample]:

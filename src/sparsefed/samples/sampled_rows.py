@@ -47,6 +47,7 @@ class _State:
 
 class SampledRows(RowSource):
     def __init__(self, source: SampleSource, schema: Schema, log: RowLog) -> None:
+        source.check_columns(schema.columns)
         super().__init__(source.name, log, (type(source).__name__, schema))
         state = self._load_state(_State)
         self._source, self._state = source, state or _State()
@@ -58,7 +59,12 @@ class SampledRows(RowSource):
         self.interval_seconds, self.has_rows = schema.interval_seconds, len(times) > 0
         source.seek(self._state.position)
 
+    def pop_present_load(self) -> float:
+        load, self._averager.newest_target = self._averager.newest_target, math.nan
+        return load * self.interval_seconds if self.log.is_counter[0] else load
+
     def check_columns(self, columns: tuple[str, ...]) -> None:
+        self._source.check_columns(columns)
         if self._column_names and columns[0] not in self._column_names:
             names = ", ".join(sorted(self._column_names))
             raise InputError(f"{self.name} has no value in the column {columns[0]!r}, only {names}")

@@ -29,7 +29,7 @@ _DUPLICATE_CHECK_IN_BYTES = 4 * CONTACT_OVERHEAD_BYTES
 # A meter holds this share back, for the recovery from its own loss.
 _RECOVERY_SHARE = 0.01
 # These faults never keep a device from training.
-_HARMLESS_FAULTS = DeviceFault.GAP | DeviceFault.OUTPUT | DeviceFault.SPIKE
+_HARMLESS_FAULTS = DeviceFault.GAP | DeviceFault.HOOK | DeviceFault.OUTPUT | DeviceFault.SPIKE
 # The codec omits zeros.
 _ZERO_UPDATE_DIGEST = compute_digest(b"")
 # With its jitter, a device's backoff is at most twice as long as its failures so far, or this.

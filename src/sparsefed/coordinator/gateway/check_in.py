@@ -34,6 +34,7 @@ from sparsefed.protocol.messages import (
     UpdateHeader,
     Verdict,
 )
+from sparsefed.protocol.widening import WIDENINGS
 
 
 async def decide_check_in(
@@ -94,7 +95,7 @@ def register_renewal_key(
 def _add_announcements(
     context: RequestContext, record: DeviceRecord, check_in: CheckIn, reply: Reply
 ) -> Reply:
-    """Add the device addresses, a move and the surge threshold, which every check-in gets."""
+    """Add the settings that every check-in gets."""
     if record.enrollment.has_moved:
         move_tag = record.enrollment.get_location_digest()[:MOVE_TAG_BYTES]
         reply = dataclasses.replace(reply, move_tag=move_tag)
@@ -106,6 +107,9 @@ def _add_announcements(
         control.alarm_curve, control.alarm_limit, record.progress.surge_report
     ):
         reply = dataclasses.replace(reply, surge_threshold=threshold)
+    site = context.view.sites.get(record.enrollment.site)
+    if widening := (site.widening if site else None) or control.settings.widening:
+        reply = dataclasses.replace(reply, widening=WIDENINGS.index(widening))
     return reply
 
 

@@ -1,0 +1,1 @@
+"""Decides whether the link is wide or narrow, and tells the firmware."""

@@ -1,0 +1,110 @@
+"""Connects the width decision to the agent's rows, its forecasts and the hook."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import TypedDict
+
+from sparsefed.access_point.forecast_stream import Forecast
+from sparsefed.access_point.row_feed import RowFeed
+from sparsefed.access_point.width.decision import (
+    Width,
+    WidthDecision,
+    WidthPolicy,
+    estimate_congestion_probability,
+)
+from sparsefed.access_point.width.hook import HookRunner
+from sparsefed.protocol.faults import DeviceFault
+from sparsefed.protocol.widening import Widening
+from sparsefed.telemetry.measurements import format_timestamp
+
+_PROBABILITY_DIGIT_COUNT = 6
+_MAXIMUM_BACKLOG_SECONDS = 5.0
+
+
+class WidthFields(TypedDict):
+    """What `--capacity` adds to an output line."""
+
+    congestion_probability: float
+    width: Width
+
+
+class WidthControl:
+    """One for the process, so that a new enrollment or model does not change the width."""
+
+    def __init__(
+        self, policy: WidthPolicy, hook: HookRunner | None, get_uptime: Callable[[], float]
+    ) -> None:
+        self._policy, self._hook, self._get_uptime = policy, hook, get_uptime
+        self._decision = WidthDecision(policy, get_uptime())
+        self._last_origin = ""
+        self._current_uptime: float | None = None  # Of the last poll without a backlog.
+
+    def set_widening(self, widening: Widening) -> None:
+        self._decision.widening = widening
+
+    def record_rows(
+        self, feed: RowFeed, forecasts: Sequence[Forecast], horizon_steps: int
+    ) -> list[WidthFields]:
+        """Record the due rows of `feed` and its present load. Return the fields of each forecast.
+
+        A due row without a forecast still counts with its load.
+        """
+        uptime, telemetry = self._get_uptime(), feed.get_telemetry()
+        interval, capacity = feed.row_source.interval_seconds, self._policy.capacity
+        probabilities = {
+            each.origin_timestamp: estimate_congestion_probability(
+                each.forecast, each.upper_forecast, capacity
+            )
+            for each in forecasts
+        }
+        widths = {}
+        rows = telemetry.find_nearest_rows(feed.due_times) if len(feed.due_times) else ()
+        for time, row in zip(feed.due_times, rows, strict=True):
+            origin = format_timestamp(time)
+            load = float(telemetry.values[row, 0]) if 0 <= row < telemetry.row_count else math.nan
+            if origin != self._last_origin:  # A row of a file can be forecast after each line.
+                self._last_origin = origin
+                self._decision.record_new_row(uptime, interval)
+            self._decision.record_load(uptime, load, interval)
+            probability = probabilities.get(origin, 0.0)
+            self._decision.record_forecast(uptime, probability, interval, horizon_steps)
+            widths[origin] = self._decision.get_width(uptime)
+        if not feed.has_backlog:  # The newest sample follows every finished row.
+            self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)
+        if widths and _has_old_rows(feed):
+            self._decision.expire_load(uptime)
+        width = self._decision.get_width(uptime) or self._policy.default_width
+        return [
+            WidthFields(
+                congestion_probability=round(probabilities[origin], _PROBABILITY_DIGIT_COUNT),
+                width=widths.get(origin) or width,
+            )
+            for origin in (each.origin_timestamp for each in forecasts)
+        ]
+
+    def poll_hook(self, has_backlog: bool) -> str | None:
+        """Move the link toward the decided width. Return the hook's error, if it has one."""
+        uptime = self._get_uptime()
+        if not has_backlog or self._current_uptime is None:
+            self._current_uptime = uptime
+        if self._hook is None:
+            return None
+        # The widths of past rows must not reach the link, unless the backlog never ends.
+        is_current = not has_backlog or uptime > self._current_uptime + _MAXIMUM_BACKLOG_SECONDS
+        if is_current and (width := self._decision.get_width(uptime)):
+            self._hook.poll(width)
+        return self._hook.error
+
+    def close(self) -> str | None:
+        """Leave the link at the default width. Return the hook's error, if it has one."""
+        # An agent that has never started, such as a second one, must not change the link.
+        if self._hook is None or self._current_uptime is None:
+            return None
+        self._hook.close(self._policy.default_width)
+        return self._hook.error
+
+
+def _has_old_rows(feed: RowFeed) -> bool:
+    """A file's last row is forecast again at each start, however old it is."""
+    fault = feed.freshness.find_fault() if feed.row_source.repeats_last_row else None
+    return fault is not None and fault.kind is DeviceFault.STALE

@@ -1,0 +1,102 @@
+import math
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from sparsefed.access_point.width.decision import (
+    Width,
+    WidthDecision,
+    WidthPolicy,
+    estimate_congestion_probability,
+)
+
+INTERVAL = 300
+WIDE, NARROW = Width.WIDE, Width.NARROW
+
+
+def create_decision(hold_seconds=600, default_width=NARROW):
+    return WidthDecision(WidthPolicy(100, hold_seconds, default_width), 0)
+
+
+def record_load(decision, uptime, load):
+    decision.record_load(uptime, load, INTERVAL)
+    return decision.get_width(uptime)
+
+
+def test_link_is_wide_from_an_overload_until_the_hold_time_after_the_last_one():
+    decision = create_decision()
+    loads = {1: 10, 2: 95, 100: 10, 200: 95, 201: 10, 799: 10, 800: 10}
+    widths = [record_load(decision, *pair) for pair in loads.items()]
+    assert widths == [NARROW, WIDE, WIDE, WIDE, WIDE, WIDE, NARROW]
+
+
+def test_link_stays_wide_without_a_hold_time_until_a_low_load():
+    decision = create_decision(0)
+    assert [record_load(decision, 1, 95), record_load(decision, 200, math.nan)] == [WIDE, WIDE]
+    assert record_load(decision, 201, 10) is NARROW
+
+
+@pytest.mark.parametrize(("probability", "expected"), [(0.05, NARROW), (0.2, WIDE)])
+def test_forecast_widens_until_the_end_of_its_row(probability, expected):
+    decision = create_decision(0)
+    record_load(decision, 1, 10)
+    decision.record_forecast(1, probability, INTERVAL, 2)
+    assert record_load(decision, 600, 10) is expected
+    assert record_load(decision, 601, 10) is NARROW
+
+
+@pytest.mark.parametrize(("widening", "expected"), [("reactive", WIDE), ("off", NARROW)])
+def test_widening_disables_the_forecast_or_both_reasons(widening, expected):
+    decision = create_decision()
+    decision.widening = widening
+    record_load(decision, 1, 10)
+    decision.record_forecast(1, 1, INTERVAL, 2)
+    assert [record_load(decision, 2, 10), record_load(decision, 3, 95)] == [NARROW, expected]
+
+
+@pytest.mark.parametrize(("default_width", "load"), [(NARROW, 95), (WIDE, 10)])
+def test_missing_loads_end_in_the_default_width_whatever_is_held(default_width, load):
+    decision = create_decision(86_400, default_width)
+    width = record_load(decision, 1, load)
+    assert record_load(decision, 900, math.nan) is width
+    assert decision.get_width(901) is default_width is not width
+
+
+def test_start_has_no_width_for_some_seconds_and_a_wide_default_is_held():
+    decision = create_decision(600, WIDE)
+    assert [decision.get_width(1), decision.get_width(5)] == [None, WIDE]
+    assert [record_load(decision, 604, 10), record_load(decision, 605, 10)] == [WIDE, NARROW]
+
+
+def test_rows_that_arrive_late_together_do_not_shorten_the_hold_time():
+    decision = create_decision()
+    for uptime, load in ((1, 10), (901, 95), (901, 10), (901, 10)):
+        decision.record_new_row(uptime, INTERVAL)
+        record_load(decision, uptime, load)
+    assert decision.get_width(1_500) is WIDE
+
+
+@given(st.lists(st.tuples(st.floats(0, 120), st.floats(0, 0.15)), max_size=30))
+def test_backlog_has_the_widths_of_live_rows(rows):
+    def list_widths(seconds_per_row):
+        decision, widths = create_decision(), []
+        for index, (load, probability) in enumerate(rows):
+            uptime = 1 + seconds_per_row * index
+            decision.record_new_row(uptime, INTERVAL)
+            decision.record_load(uptime, load, INTERVAL)
+            decision.record_forecast(uptime, probability, INTERVAL, 3)
+            widths.append(decision.get_width(uptime))
+        return widths
+
+    assert list_widths(0) == list_widths(INTERVAL)
+
+
+@pytest.mark.parametrize("unit", [1e-6, 1, 1e9])
+def test_probability_has_the_quantiles_of_the_two_forecasts(unit):
+    def estimate(*values):
+        return estimate_congestion_probability(*(unit * value for value in values))
+
+    assert [estimate(50, 80, 50), estimate(50, 80, 80)] == pytest.approx([0.5, 0.1])
+    assert [estimate(50, 50, 49), estimate(50, 50, 51), estimate(-5, 0, 1)] == [1, 0, 0]
+    assert estimate(1, 1.000001, 1e6) < 1e-9

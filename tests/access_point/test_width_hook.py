@@ -1,0 +1,85 @@
+"""The hook runner with real programs, on a clock that the test advances."""
+
+import os
+
+import psutil
+import pytest
+
+from sparsefed.access_point.width.decision import Width
+from sparsefed.access_point.width.hook import HookRunner
+from tests.support.polling import wait_until
+
+WIDE, NARROW = Width.WIDE, Width.NARROW
+
+
+class Hook:
+    """A program that records its argument, and then runs the shell commands `body`."""
+
+    def __init__(self, directory, body):
+        self.path, self.uptime, self._log_path = directory / "a hook", 0, directory / "calls"
+        self._log_path.touch()
+        self.path.write_text(f'#!/bin/sh\ncd "{directory}"\necho "$1" >> calls\n{body}\n')
+        self.path.chmod(0o755)
+        self.runner = HookRunner(str(self.path), lambda: self.uptime, 30)
+
+    def list_calls(self):
+        return self._log_path.read_text().split()
+
+    def poll_until_exit(self, width):
+        """Poll, and if that starts a call, poll again once it has exited."""
+        self.runner.poll(width)
+        if process := self.runner._process:
+            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+            self.runner.poll(width)
+
+
+def test_each_change_is_one_call_and_the_output_stays_clean(tmp_path, capfd):
+    hook = Hook(tmp_path, "echo changed")
+    for width in (NARROW, NARROW, WIDE, WIDE):
+        hook.uptime += 100
+        hook.poll_until_exit(width)
+    hook.runner.close(NARROW)
+    assert hook.list_calls() == ["narrow", "wide", "narrow"]
+    assert capfd.readouterr().out == ""
+
+
+def test_failed_call_is_repeated_with_a_limit_until_the_width_changes(tmp_path):
+    hook, call_uptimes = Hook(tmp_path, 'test "$1" = narrow || exit 3'), {}
+    for hook.uptime in range(200):
+        hook.poll_until_exit(WIDE)
+        call_uptimes.setdefault(len(hook.list_calls()), hook.uptime)
+    assert call_uptimes == {1: 0, 2: 1, 3: 5, 4: 21}
+    assert hook.runner.error == f"{hook.path} wide exited with status 3"
+    hook.poll_until_exit(NARROW)
+    assert hook.runner.error is None
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_hanging_call_is_killed_with_its_children(tmp_path, is_closed):
+    hook = Hook(tmp_path, 'test "$1" = narrow && exit; sleep 600 & echo $! > id; mv id child; wait')
+    hook.runner.poll(WIDE)
+    wait_until((tmp_path / "child").exists)
+    child = psutil.Process(int((tmp_path / "child").read_text()))
+    hook.runner.poll(NARROW)
+    assert hook.list_calls() == ["wide"]
+    if not is_closed:
+        hook.uptime = 30
+        hook.runner.poll(NARROW)
+        assert "wide did not exit in time" in hook.runner.error
+    hook.runner.close(NARROW)
+    assert (hook.list_calls(), hook.runner.error) == (["wide", "narrow"], None)
+    wait_until(lambda: has_ended(child))
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_program_that_was_removed_is_an_error(tmp_path):
+    hook = Hook(tmp_path, "")
+    hook.path.unlink()
+    hook.runner.poll(WIDE)
+    assert "cannot be started: No such file" in hook.runner.error
