@@ -27,6 +27,7 @@ async def context(tmp_path):
     metadata = SqliteStore(tmp_path / "metadata.sqlite")
     context = CoordinatorContext("node0", MANIFEST, metadata, None, tmp_path)
     await store_cluster_secret(metadata)
+    await context.model.register_model(b"digest")
     await initialize_cluster(context, SETTINGS, START_TIME)
     rows = [InventoryRow(device_id, "Oslo", 128) for device_id in DEVICE_IDS]
     await Registrar(context).enroll(EnrollmentRequest(rows))
