@@ -17,7 +17,7 @@ from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.migration import metadata as migration
 from sparsefed.coordinator.migration.control import CONTROL_KEY, EarlierControl
 from sparsefed.coordinator.migration.formats import FORMAT_KEY, INCARNATION_VALUE, MetadataFormat
-from sparsefed.coordinator.migration.metadata import MigrationPendingError, migrate_metadata
+from sparsefed.coordinator.migration.metadata import migrate_metadata
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY, decode_value, encode_value
 from sparsefed.coordinator.state.schema import encode_control
 from sparsefed.errors import InputError
@@ -149,12 +149,15 @@ async def test_migration_waits_for_a_majority_of_the_voters(metadata):
     await metadata.transact({}, puts)
     released = await read_values(metadata)
 
-    with pytest.raises(MigrationPendingError, match="waiting for b, c to start"):
-        await migrate_metadata(metadata, uses_etcd=True)
+    reasons = asyncio.Queue()
+    migrations = asyncio.gather(
+        *(migrate_metadata(metadata, True, reasons.put_nowait) for _ in range(3))
+    )
+    assert (await reasons.get()).startswith("waiting for b, c to start")
     assert await read_values(metadata) == released
 
     await metadata.transact({}, {get_incarnation_key("c"): INCARNATION_VALUE})
-    await asyncio.gather(*(migrate_metadata(metadata, uses_etcd=True) for _ in range(3)))
+    await migrations
     membership = msgspec.json.decode((await read_values(metadata))[MEMBERSHIP_KEY])
     assert membership == {"format_version": 4, "nodes": nodes}
 
@@ -175,10 +178,7 @@ async def test_default_recipe_of_0_2_0_is_replaced_and_training_continues(tmp_pa
     control = replace(control, settings=settings, plan=replace(control.plan, recipe=recipe))
     await context.metadata.transact({}, encode_control(control))
     await harness.run_round()
-    fields = {
-        key: v for key, v in asdict(control).items() if key in EarlierControl.__struct_fields__
-    }
-    puts = {CONTROL_KEY: encode_value(EarlierControl(**fields))}
+    puts = {CONTROL_KEY: encode_value(EarlierControl(**asdict(control)))}
     await context.metadata.transact({}, puts, list(map(get_key_range, encode_control(control))))
     with pytest.raises(MetadataUnavailableError, match="not been migrated"):
         await harness.read_view()
@@ -190,7 +190,7 @@ async def test_default_recipe_of_0_2_0_is_replaced_and_training_continues(tmp_pa
     control = (await harness.read_view()).control
     assert control.settings.recipe == (step_count and Recipe(step_count=5))
     assert control.plan.recipe.server_optimizer is ServerOptimizer.KRONECKER
-    assert not control.is_plan_outdated
+    assert not control.plan.is_outdated
     await harness.run_round()
     harness.publisher = Publisher(context)  # A new leader replays both optimizers.
     await harness.run_round()

@@ -34,7 +34,7 @@ def test_smallest_budget_supplies_a_whole_cohort_at_every_pace(pace, changes, en
 async def test_budget_of_an_earlier_release_keeps_its_plan(harness):
     context, control = harness.context, (await harness.read_view()).control
     settings = replace(control.settings, daily_bytes=3000)
-    stored = replace(control, settings=settings, is_plan_outdated=True)
+    stored = replace(control, settings=settings, plan=replace(control.plan, is_outdated=True))
     await context.metadata.transact({}, encode_control(stored))
     await initialize_cluster(context, settings, None)
 

@@ -57,6 +57,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """The factor on the noise with which devices keep the model from memorizing their rows."""
     fast_seconds: float = 7_200.0
     """The duration of the fast pace. The default is that of release 0.2.0."""
+    is_outdated: bool = False
+    """True if a migration has changed the settings, until the leader plans again."""
 
     @property
     def rounds_per_day(self) -> float:

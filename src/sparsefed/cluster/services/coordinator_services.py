@@ -43,7 +43,7 @@ from sparsefed.coordinator.gateway.device_listener import serve_devices
 from sparsefed.coordinator.gateway.handler import Gateway
 from sparsefed.coordinator.gateway.steering import Steering
 from sparsefed.coordinator.leader.loop import Leader
-from sparsefed.coordinator.migration.metadata import MigrationPendingError, migrate_metadata
+from sparsefed.coordinator.migration.metadata import migrate_metadata
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import initialize_cluster
 from sparsefed.coordinator.state.view import RestoreInProgressError, read_view
@@ -140,7 +140,7 @@ async def _initialize_cluster(
 
     while node.life_cycle.phase not in INITIALIZED_PHASES:
         try:
-            await _migrate_metadata(node, context.metadata)
+            await migrate_metadata(context.metadata, config.uses_etcd, node.set_migration_reason)
             await certificates.drop_revoked_authorities()
             await check_secret(node, credentials)
             await credentials.encrypt_plain_values()
@@ -159,15 +159,6 @@ async def _initialize_cluster(
             await asyncio.sleep(_RETRY_SECONDS)
         except InputError as error:
             raise FatalNodeError(f"{config.directory}: {error}") from error
-
-
-async def _migrate_metadata(node: Node, metadata: MetadataStore) -> None:
-    try:
-        await migrate_metadata(metadata, node.cluster_config.uses_etcd)
-    except MigrationPendingError as error:
-        node.set_migration_reason(str(error))
-        raise
-    node.set_migration_reason("")
 
 
 def _create_startup_middleware(node: Node, initialized: asyncio.Event) -> Middleware:

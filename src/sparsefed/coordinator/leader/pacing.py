@@ -32,7 +32,7 @@ async def update_pace(
     control = view.control
     if progress is not None:
         control = replace(control, progress=progress)
-    elif not control.is_plan_outdated:
+    elif not control.plan.is_outdated:
         return False
     control = refresh_plan(context.manifest, dataclasses.replace(view, control=control, time=now))
     is_written = await write_observations(context, view, control)

@@ -38,8 +38,9 @@ def convert_control(value: bytes) -> dict[str, bytes]:
     fields = asdict(earlier := decode_value(EarlierControl, value))
     if not fields.pop("release"):
         recipe = earlier.settings.recipe and upgrade_recipe(earlier.settings.recipe)
+        fields["settings"] = replace(earlier.settings, recipe=recipe)
         # A plan needs the manifest, which a backup does not have, so the leader makes the new one.
-        fields |= {"settings": replace(earlier.settings, recipe=recipe), "is_plan_outdated": True}
+        fields["plan"] = replace(earlier.plan, is_outdated=True)
     return encode_control(Control(**fields))
 
 

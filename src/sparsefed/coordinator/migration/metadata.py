@@ -15,6 +15,7 @@ can continue after a kill, several can try at once, and one that was paused comm
 """
 
 import asyncio
+from collections.abc import Callable
 
 import msgspec
 import structlog
@@ -54,20 +55,24 @@ OBSOLETE_PREFIXES = ("device_id/", "factory/")
 _BATCH_SIZE = 2000
 # After a conflict, which means that another node is doing the same work.
 _BACKOFF_SECONDS = 1.0
+_POLL_SECONDS = 0.05
 
 _logger = structlog.get_logger()
 
 
-class MigrationPendingError(MetadataUnavailableError):
-    """Too few voters run this release. The message names the others."""
+async def migrate_metadata(
+    metadata: MetadataStore, uses_etcd: bool, report_state: Callable[[str], object] = str
+) -> None:
+    """Return once `metadata` has `METADATA_FORMAT`. Raise InputError if it has a later one.
 
-
-async def migrate_metadata(metadata: MetadataStore, uses_etcd: bool) -> None:
-    """Return once `metadata` has `METADATA_FORMAT`. Raise InputError if it has a later one."""
+    `report_state` gets the reason why the node is not ready yet, and finally an empty one.
+    """
     while True:
         (entry,) = await metadata.read([FORMAT_KEY])
         if entry is None:
-            await _begin_migration(metadata, uses_etcd)
+            if reason := await _begin_migration(metadata, uses_etcd):
+                report_state(reason)
+                await asyncio.sleep(_POLL_SECONDS)
             continue
         progress = decode_value(MetadataFormat, entry.value)
         if progress.format_version != METADATA_FORMAT:
@@ -76,12 +81,15 @@ async def migrate_metadata(metadata: MetadataStore, uses_etcd: bool) -> None:
                 f"needs format {METADATA_FORMAT}; install the release of the other nodes"
             )
         if progress.batch_index is None:
+            report_state("")
             return
+        report_state(f"migrating the metadata, at device {progress.batch_index * _BATCH_SIZE:,}")
         if not await _run_step(metadata, entry, progress, progress.batch_index):
             await asyncio.sleep(_BACKOFF_SECONDS if progress.batch_index else 0)
 
 
-async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> None:
+async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> str | None:
+    """Return the reason if the migration must wait."""
     control, membership = await metadata.read([CONTROL_KEY, MEMBERSHIP_KEY])
     comparisons = {FORMAT_KEY: 0, CONTROL_KEY: control.revision if control else 0}
     progress = MetadataFormat(METADATA_FORMAT, 0, control.value if control else None)
@@ -90,25 +98,28 @@ async def _begin_migration(metadata: MetadataStore, uses_etcd: bool) -> None:
         if membership is None:
             raise MetadataUnavailableError("the voters have not stored the membership yet")
         fields = msgspec.json.decode(membership.value)
-        await _check_voters(metadata, [node["name"] for node in fields["nodes"] if node["voter"]])
+        voter_names = [node["name"] for node in fields["nodes"] if node["voter"]]
+        other_names = await _list_unregistered_names(metadata, voter_names)
+        if 2 * len(other_names) >= len(voter_names):
+            return (
+                f"waiting for {', '.join(other_names)} to start with metadata format "
+                f"{METADATA_FORMAT}; all nodes need the same release"
+            )
         comparisons[MEMBERSHIP_KEY] = membership.revision
         puts[MEMBERSHIP_KEY] = msgspec.json.encode(fields | {"format_version": METADATA_FORMAT})
     if await metadata.transact(comparisons, puts, [get_key_range(CONTROL_KEY)]) and control:
         _logger.info("migration_started", format_version=METADATA_FORMAT)
+    return None
 
 
-async def _check_voters(metadata: MetadataStore, voter_names: list[str]) -> None:
-    entries = await metadata.read(list(map(get_incarnation_key, voter_names)))
-    other_names = [
+async def _list_unregistered_names(metadata: MetadataStore, names: list[str]) -> list[str]:
+    """Return those of the nodes `names` whose last start was not with this format."""
+    entries = await metadata.read(list(map(get_incarnation_key, names)))
+    return [
         name
-        for name, entry in zip(voter_names, entries, strict=True)
+        for name, entry in zip(names, entries, strict=True)
         if entry is None or entry.value != INCARNATION_VALUE
     ]
-    if 2 * len(other_names) >= len(voter_names):
-        raise MigrationPendingError(
-            f"waiting for {', '.join(other_names)} to start with metadata format "
-            f"{METADATA_FORMAT}; all nodes need the same release"
-        )
 
 
 async def _run_step(

@@ -255,4 +255,3 @@ class StoredPlan(Record, frozen=True):
 
     plan: Plan
     schedule_origin: float
-    is_outdated: bool = False

@@ -100,7 +100,6 @@ def replan_control(
         device_counts=device_counts,
         plan=plan,
         schedule_origin=origin,
-        is_plan_outdated=False,
     )
 
 
@@ -115,7 +114,7 @@ def refresh_plan(manifest: Manifest, view: ClusterView) -> Control:
     except InputError as error:
         remedy = "change the settings with 'sparsefed configure'"
         _logger.warning("previous_plan_kept", error=str(error), remedy=remedy)
-        return replace(control, is_plan_outdated=False)
+        return replace(control, plan=replace(control.plan, is_outdated=False))
 
 
 def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) -> Control:

@@ -39,7 +39,7 @@ def split_control(control: Control) -> ControlParts:
         StoredSettings(control.settings, control.sites_digest),
         DeviceCounts(control.device_counts),
         Observations(*(getattr(control, name) for name in Observations.__struct_fields__)),
-        StoredPlan(control.plan, control.schedule_origin, control.is_plan_outdated),
+        StoredPlan(control.plan, control.schedule_origin),
     )
 
 
@@ -50,6 +50,5 @@ def join_control(parts: ControlParts) -> Control:
         device_counts=parts.counts.by_tier,
         plan=parts.plan.plan,
         schedule_origin=parts.plan.schedule_origin,
-        is_plan_outdated=parts.plan.is_outdated,
         **asdict(parts.observations),
     )

@@ -135,8 +135,6 @@ class Control(Record, frozen=True):
     """The `surges.AlarmSums.device_limit` with which `alarm_curve` was computed."""
     interval_seconds: int = 0
     """The median of the devices' row intervals. 0: none has reported one."""
-    is_plan_outdated: bool = False
-    """True if a migration has changed `settings`, until the leader plans again."""
 
 
 def get_change_key(change_number: int) -> str:

@@ -64,6 +64,7 @@ from sparsefed.coordinator.models.records import (
 from sparsefed.coordinator.state import records
 from sparsefed.coordinator.state.control_parts import ControlParts, join_control, split_control
 from sparsefed.coordinator.state.records import Control, decode_value, encode_value
+from sparsefed.errors import InputError
 from sparsefed.storage.blobs import BlobPointer
 
 
@@ -151,6 +152,9 @@ def encode_control(control: Control) -> dict[str, bytes]:
 
 
 def decode_control(values: Mapping[str, bytes]) -> Control:
+    """Raise InputError for the header of a backup that an earlier release has sent."""
+    if SETTINGS_KEY not in values:
+        raise InputError("this command and the nodes have different releases; install the same")
     return join_control(
         ControlParts(
             decode_value(StoredSettings, values[SETTINGS_KEY]),
