@@ -2,9 +2,15 @@
 
 import argparse
 import sys
+from collections.abc import Mapping, Sequence
+from typing import Any
 
-from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
+import msgspec
+
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.cli.options import connect_operator, format_option
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.site_budget_file import save_site_budgets
 from sparsefed.errors import InputError
 from sparsefed.operations.changes.requests import update_site
 
@@ -35,6 +41,29 @@ def get_site_changes(arguments: argparse.Namespace) -> dict[str, object]:
     return {name: None if value == "auto" else value for name, value in values.items()}
 
 
+def parse_site_settings(items: Sequence[Sequence[str]]) -> dict[str, dict[str, Any]]:
+    """Return the changes of `restore --site-setting SITE NAME VALUE`, by site."""
+    changes: dict[str, dict[str, Any]] = {}
+    for site, option, text in items:
+        name = option.replace("-", "_")
+        try:
+            fields = {name: None if text == "auto" else text}
+            settings = msgspec.convert(fields, SiteSettings, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"--site-setting {site!r} {option!r} {text!r}: {error}") from error
+        changes.setdefault(site, {})[name] = getattr(settings, name)
+    return changes
+
+
+def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteSettings]) -> None:
+    """Save the budgets in the configuration directory, if a cluster can be started from it."""
+    if (config := load_config(arguments.config)).secret_path.exists():
+        try:
+            save_site_budgets(config, sites)
+        except OSError as error:
+            print(f"{config.directory} lacks the sites' budgets: {error}", file=sys.stderr)
+
+
 def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
     if arguments.site is None:
         raise InputError("--training-hours, --time-zone, --pause and --resume need --site")
@@ -44,6 +73,8 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
         status, fleet = client.get_status(), client.get_fleet()
+    if "daily_bytes" in changes:
+        record_site_budgets(arguments, status.sites)
     if fleet is not None and arguments.site not in fleet.sites:
         print(f"No device is enrolled at the site {arguments.site!r} yet.", file=sys.stderr)
     site = status.sites.get(arguments.site, DEFAULT_SITE_SETTINGS)

@@ -2,15 +2,19 @@
 
 import argparse
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
 from sparsefed.cli.operations.backup import describe_backup
 from sparsefed.cli.operations.configure import add_setting_arguments, get_setting_changes
 from sparsefed.cli.operations.revoke import save_revocations
 from sparsefed.cli.options import add_config_argument, connect_operator
+from sparsefed.cli.site_options import parse_site_settings, record_site_budgets
 from sparsefed.cluster.config.cluster_config import ClusterConfig, load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
+from sparsefed.cluster.config.site_budget_file import load_site_budgets
 from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
 from sparsefed.errors import InputError
@@ -60,6 +64,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--pause", action="store_true", help="train only after 'sparsefed resume'")
     add_setting_arguments(parser)
+    parser.add_argument(
+        "--site-setting",
+        nargs=3,
+        metavar=("SITE", "NAME", "VALUE"),
+        action="append",
+        default=[],
+        help="set daily-bytes, training-hours, time-zone or paused of one site; repeatable",
+    )
     parser.epilog = (
         "All nodes must be running on empty data directories. Revocations and settings are in "
         "force before the cluster serves a device. After an interruption, repeat the command."
@@ -74,6 +86,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         # Without its key, a device that the backup lacks is an error.
         revoked_keys |= read_key_digests(inventory_path)
     changes = get_setting_changes(arguments) | ({"paused": True} if arguments.pause else {})
+    site_changes = parse_site_settings(arguments.site_setting)
     with spool_archive(arguments.file) as path:
         if arguments.verify_only:
             keyless_ids = set(revoked_ids) - dict(revoked_keys).keys()
@@ -91,6 +104,7 @@ def run_command(arguments: argparse.Namespace) -> int:
                 directory=directory,
                 revocations=recorded,
                 revoked_keys=revoked_keys,
+                site_changes=site_changes,
             )
     save_revocations(
         arguments, encode_pages([item for item in revocations if item not in recorded])
@@ -108,6 +122,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
     print(_LOSS_NOTICE)
     with connect_operator(arguments) as client:
+        if (sites := client.get_status().sites) != view.sites:
+            record_site_budgets(arguments, sites)
+            _report_site_budgets(view.sites, sites)
         if was_complete:  # The earlier command may have ended before it saved them.
             save_revocations(arguments, client.list_revocation_pages())
         if client.request("GET", "/v1/restore/restricted-overlap", None, float) > time.time():
@@ -115,7 +132,20 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def _report_site_budgets(
+    saved: Mapping[str, SiteSettings], sites: Mapping[str, SiteSettings]
+) -> None:
+    for name in sorted({*saved, *sites}):
+        saved_bytes, daily_bytes = (
+            item.get(name, DEFAULT_SITE_SETTINGS).daily_bytes or "auto" for item in (saved, sites)
+        )
+        if daily_bytes != saved_bytes:
+            print(f"The site {name!r} has daily_bytes = {daily_bytes}, not {saved_bytes}.")
+
+
 def _read_directory_state(config: ClusterConfig) -> DirectoryState | None:
     if not config.secret_path.exists():  # The holder of a named token needs no secret.
         return None
-    return DirectoryState(read_certificate_stage(config), config.load_secrets())
+    return DirectoryState(
+        read_certificate_stage(config), config.load_secrets(), load_site_budgets(config)
+    )

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 from sparsefed.cluster.config.credential_files import read_certificate
 from sparsefed.cluster.config.initial_weights import read_initial_weights
 from sparsefed.cluster.config.lattice import check_lattice
+from sparsefed.cluster.config.site_budget_file import load_site_budgets
 from sparsefed.cluster.config.tls import create_gateway_context
 from sparsefed.cluster.node.current_model import (
     load_current_model,
@@ -33,6 +34,7 @@ from sparsefed.cluster.rotation.revocation_sync import (
     maintain_revocation_files,
     store_saved_revocations,
 )
+from sparsefed.cluster.rotation.site_budget_sync import maintain_site_budget_file
 from sparsefed.cluster.services.membership_changes import MembershipChanges
 from sparsefed.cluster.services.shared_secret import check_secret
 from sparsefed.coordinator.clock.driver import ClockDriver
@@ -118,6 +120,7 @@ async def run_controller(node: Node) -> None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(maintain_configuration(node, context.metadata))
                 tasks.create_task(maintain_revocation_files(node.cluster_config, context.metadata))
+                tasks.create_task(maintain_site_budget_file(node.cluster_config, context))
                 tasks.create_task(watch_model(node, context))
                 tasks.create_task(certificates.watch_rotation())
                 await leader.run()
@@ -221,6 +224,7 @@ def _create_interface(node: Node, stores: Stores, context: CoordinatorContext) -
         list_nodes=partial(list_nodes, node, stores),
         get_unready_reason=node.get_unready_reason,
         lacks_quorum=lambda: node.is_waiting_for_quorum() or bool(node.state.is_isolated),
+        load_site_budgets=partial(load_site_budgets, config),
         initial_weights_path=config.find_initial_weights(),
         rotated_device_authorities=tuple(
             read_certificate(config.get_device_authority_path(generation))

@@ -51,10 +51,11 @@ class BackupContents(msgspec.Struct, frozen=True):
 
 
 class DirectoryState(msgspec.Struct, frozen=True):
-    """The rotations in the operator's configuration directory, which the nodes' may lack."""
+    """The rotations and budgets in the operator's directory, which the nodes' may lack."""
 
     certificate_stage: int
     secrets: records.ClusterSecrets
+    site_budgets: dict[str, int] | None = None
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):
@@ -71,6 +72,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """The backup's value of `SITES_KEY`, whose budgets the settings must fit."""
     revocation_pages: tuple[bytes, ...] = ()
     """In the last request: the revocations that the cluster has not recorded yet."""
+    site_changes: dict[str, dict[str, Any]] = {}
+    """Fields of `SiteSettings`, by site."""
 
 
 class EntryRequest(msgspec.Struct, frozen=True):

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from sparsefed.budget.settings import apply_changes
+from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
@@ -41,6 +42,8 @@ from sparsefed.coordinator.state.schema import (
     encode_control,
     select_values,
 )
+from sparsefed.coordinator.state.site_budgets import check_sites, check_sites_after_change
+from sparsefed.coordinator.state.transactions import Transaction
 from sparsefed.coordinator.state.view import ClusterView, Revisions
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.messages import (
@@ -49,6 +52,7 @@ from sparsefed.operations.backup.messages import (
     RestoreRequest,
     compute_credential_digest,
 )
+from sparsefed.operations.backup.sites import restore_sites
 from sparsefed.operations.node import NodeInterface
 from sparsefed.operations.revocations import create_page_puts
 from sparsefed.protocol.manifest_transfer import decompress_manifest
@@ -63,7 +67,7 @@ _COPY_REMEDY = (
 )
 
 
-def decode_view(header: BackupHeader) -> ClusterView:
+def decode_view(header: BackupHeader, sites: bytes | None = None) -> ClusterView:
     """Return the cluster-wide records at the time of the backup."""
     return ClusterView(
         head=decode_value(Head, header.values[HEAD_KEY]),
@@ -71,6 +75,7 @@ def decode_view(header: BackupHeader) -> ClusterView:
         clock=decode_value(Clock, header.values[CLOCK_KEY]),
         revisions=Revisions(),
         time=header.time,
+        sites=decode_value(Sites, sites).settings if sites else {},
     )
 
 
@@ -164,7 +169,7 @@ class Restorer:
 
     async def _create_final_values(self, request: RestoreRequest) -> dict[str, bytes]:
         """Raise InputError if the backup does not fit this cluster, or the settings do not fit."""
-        header, view = request.header, decode_view(request.header)
+        header, view = request.header, decode_view(request.header, request.sites)
         secrets = await self._merge_secrets(request)
         await self._check_rotations(request)
         epoch = decode_value(Epoch, header.values[EPOCH_KEY])
@@ -174,17 +179,6 @@ class Restorer:
         clock = request.simulated_clock or view.clock
         if entry and (decode_value(Clock, entry.value).window is None) != (clock.window is None):
             raise InputError("only one of the backup and this cluster has a simulated clock")
-        control = view.control
-        if request.setting_changes:
-            settings = apply_changes(control.settings, request.setting_changes)
-            manifest = self._context.manifest
-            if view.head.model_version:
-                if request.model is None:
-                    raise InputError("use 'sparsefed restore' of the nodes' release")
-                manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
-            if request.sites:
-                view = dataclasses.replace(view, sites=decode_value(Sites, request.sites).settings)
-            control = apply_settings(manifest, view, settings)
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
         values = {
             HEAD_KEY: amend_replacement(view.head, request.setting_changes),
@@ -195,7 +189,38 @@ class Restorer:
             and replace(header.configuration, backup_time=header.time),
         }
         puts = {key: encode_value(record) for key, record in values.items() if record}
-        return puts | encode_control(control)
+        return puts | self._create_settings(request, view)
+
+    def _create_settings(self, request: RestoreRequest, view: ClusterView) -> dict[str, bytes]:
+        """Return the fleet's and the sites' settings with the operator's changes."""
+        manifest, control = self._context.manifest, view.control
+        if view.head.model_version:
+            if request.model is None:
+                raise InputError("use 'sparsefed restore' of the nodes' release")
+            manifest = decompress_manifest(decode_value(StoredModel, request.model).manifest)
+        if request.setting_changes:
+            settings = apply_changes(control.settings, request.setting_changes)
+            # The sites are checked once their final budgets are known.
+            control = apply_settings(manifest, dataclasses.replace(view, sites={}), settings)
+        records = [self._node.load_site_budgets()]
+        records += [request.directory.site_budgets] if request.directory else []
+        recorded = [budgets for budgets in records if budgets is not None]
+        sites = restore_sites(view.sites, request.site_changes, recorded, control.plan.daily_bytes)
+        changed_sites = {
+            name: site
+            for name, site in sites.items()
+            if site.daily_bytes != view.sites.get(name, DEFAULT_SITE_SETTINGS).daily_bytes
+        }
+        try:
+            check_sites(changed_sites, manifest, control)
+            if control != view.control:
+                check_sites_after_change(sites, manifest, view.control, control)
+        except InputError as error:
+            raise InputError(f"{error}. Pass another to --site-setting") from error
+        transaction = Transaction(puts=encode_control(control))
+        if sites != view.sites:
+            self._context.fleet.set_sites(transaction, control.settings, Sites(sites))
+        return transaction.puts
 
     async def _merge_secrets(self, request: RestoreRequest) -> ClusterSecrets:
         """End each overlap that the nodes, the operator's directory or the backup has ended."""

@@ -107,6 +107,7 @@ def restore_backup(
     report_repair: Callable[[str], None] = print,
     revocations: Iterable[Revocation] = (),
     revoked_keys: Iterable[tuple[str, bytes]] = (),
+    site_changes: dict[str, dict[str, Any]] | None = None,
 ) -> RestoreResult:
     """Load `path` into an empty cluster. It serves only once the changes are in force too.
 
@@ -119,13 +120,15 @@ def restore_backup(
     revocations += map(Revocation.from_device_id, keyless_ids)
     index = verify_backup(path, keyless_ids, report_repair, revocations)
     header, model = index.header, index.values.get(MODEL_KEY)
-    options = [header.backup_id, revoked_ids, changes, *keys]
+    options = [header.backup_id, revoked_ids, changes, site_changes or {}, *keys]
     identity = msgspec.json.encode(options, order="sorted")
     restore_id = xxhash.xxh3_128_hexdigest(identity)
     sites = index.values.get(SITES_KEY)
     request = RestoreRequest(restore_id, header, changes, simulated_clock, model, directory, sites)
+    request = replace(request, site_changes=site_changes or {})
+    view = decode_view(header, sites)
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
-        return RestoreResult(decode_view(header), was_complete=True)
+        return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
     for part_type, parts in itertools.groupby(read_archive(path), type):
         if part_type is BlobBatch:
@@ -145,7 +148,7 @@ def restore_backup(
     pages = encode_pages([item for item in all_revocations if item not in stored])
     request = replace(request, revocation_pages=tuple(pages))
     client.request_binary("POST", "/v1/restore/finish", request, object)
-    return RestoreResult(decode_view(header), False, all_revocations, history.later_revoked_ids)
+    return RestoreResult(view, False, all_revocations, history.later_revoked_ids)
 
 
 def verify_backup(

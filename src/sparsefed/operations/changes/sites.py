@@ -1,5 +1,8 @@
 """Changes one site's settings. No device record is read or written."""
 
+from collections.abc import Mapping
+from typing import Any
+
 import msgspec
 from msgspec.structs import asdict
 
@@ -15,22 +18,29 @@ from sparsefed.operations.enrollment import check_name
 _MAXIMUM_SITE_COUNT = 25_000
 
 
+def apply_site_changes(
+    sites: dict[str, SiteSettings], name: str, changes: Mapping[str, Any]
+) -> SiteSettings:
+    """Change one of `sites`, and return its settings. The caller checks the budget."""
+    fields = {**asdict(sites.get(name, DEFAULT_SITE_SETTINGS)), **changes}
+    settings = sites[name] = msgspec.convert(fields, SiteSettings)
+    if changes.keys() & {"training_hours", "time_zone"}:
+        settings.check_hours()
+    if settings == DEFAULT_SITE_SETTINGS:
+        del sites[name]
+    else:
+        check_name("site", name)
+    if len(sites) > _MAXIMUM_SITE_COUNT:
+        raise InputError(f"at most {_MAXIMUM_SITE_COUNT:,} sites can have their own settings")
+    return settings
+
+
 async def change_site(context: CoordinatorContext, request: SiteRequest) -> SiteSettings | None:
     """Return the site's new settings, or None if `request.observed_revision` is out of date."""
     view = await read_view(context)
-    fields = asdict(view.sites.get(request.site, DEFAULT_SITE_SETTINGS)) | request.changes
-    settings = msgspec.convert(fields, SiteSettings)
-    if request.changes.keys() & {"training_hours", "time_zone"}:
-        settings.check_hours()
+    settings = apply_site_changes(sites := dict(view.sites), request.site, request.changes)
     if "daily_bytes" in request.changes:
         check_sites({request.site: settings}, context.manifest, view.control)
-    sites = {**view.sites, request.site: settings}
-    if settings == DEFAULT_SITE_SETTINGS:
-        del sites[request.site]
-    else:
-        check_name("site", request.site)
-    if len(sites) > _MAXIMUM_SITE_COUNT:
-        raise InputError(f"at most {_MAXIMUM_SITE_COUNT:,} sites can have their own settings")
     if view.revisions.settings != request.observed_revision:
         return None
     transaction = compare_plan(context, view)
