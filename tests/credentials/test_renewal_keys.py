@@ -4,6 +4,8 @@ import secrets
 
 import pytest
 
+from sparsefed.cluster.config.cluster_config import load_config
+from sparsefed.cluster.config.revocation_files import list_page_paths
 from sparsefed.cluster.rotation.shared_secrets import rotate_cluster_secret
 from sparsefed.device.enrollment.exchange import RenewalFile
 from sparsefed.device.observer import Observer
@@ -17,6 +19,7 @@ from tests.support.devices.credential_agents import (
     send_message,
 )
 from tests.support.devices.device_processes import enroll_device
+from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
@@ -97,18 +100,8 @@ def test_restore_lets_no_copy_exchange_the_secret_of_a_device_without_a_key(clus
     assert exchange_secret(device) == 401
 
 
-class RepeatedExchangeError(Exception):
-    """Unlike the exception of `pytest.fail`, no timeout raises it."""
-
-
-LOST_EXCHANGE = pytest.mark.xfail(
-    strict=True, raises=RepeatedExchangeError, reason="the backup lacks the exchange"
-)
-
-
 @pytest.mark.parametrize(
-    ("has_factory_key", "is_exposed"),
-    [pytest.param(False, False, marks=LOST_EXCHANGE), (True, False), (False, True)],
+    ("has_factory_key", "is_exposed"), [(False, False), (True, False), (False, True)]
 )
 def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(
     cluster, agent, tmp_path, has_factory_key, is_exposed
@@ -128,12 +121,35 @@ def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(
     else:
         cluster.run_cli("rotate", "cluster-secret")
     agent.train_once()
+    wait_until(lambda: list_page_paths(load_config(tmp_path / "node0")))
 
     cluster.restore_to_empty_disks(tmp_path / "backup")
 
-    if (status := exchange_secret(copy, copy_key)) == 200:
-        raise RepeatedExchangeError("the copy got a new secret")
-    assert status == 401
+    assert exchange_secret(copy, copy_key) == 401
+    agent.train_once()
+
+
+def test_recorded_exchange_can_be_repeated_after_a_lost_response(cluster, agent, tmp_path):
+    cluster.run_cli("backup", "--output", tmp_path / "backup")
+    agent.train_once()
+    (agent.directory / "renewal-key").unlink()
+    agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+    agent.lose_next_credential()
+    wait_until(lambda: list_page_paths(load_config(tmp_path / "node0")))
+
+    cluster.restore_to_empty_disks(tmp_path / "backup")
+
+    agent.run_until("saved")
+
+
+def test_exchange_with_the_only_renewal_key_is_not_recorded(cluster, agent):
+    agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+
+    agent.train_once()
+
+    assert not list(cluster.client.list_revocation_pages())
 
 
 def test_restore_says_how_to_admit_a_device_without_a_key(cluster, tmp_path):

@@ -13,9 +13,9 @@ from sparsefed.cli.operations import restore
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_pages
 from sparsefed.cluster.rotation.revocation_sync import maintain_revocation_files
+from sparsefed.coordinator.devices.revocations import decode_pages
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import LARGE_BATCH_SIZE, EnrollmentRequest, InventoryRow
-from sparsefed.operations.revocations import decode_pages
 from sparsefed.protocol.credentials import compute_factory_key_digest
 from sparsefed.protocol.messages import FactoryEnrollment
 from tests.support.backups import call_after_request, lose_all_disks

@@ -16,6 +16,7 @@ import msgspec
 import xxhash
 from aiohttp import web
 
+from sparsefed.coordinator.devices.revocations import PAGE_PREFIX
 from sparsefed.coordinator.state.records import (
     CHANGE_PREFIX,
     LAST_CHANGE_KEY,
@@ -25,7 +26,6 @@ from sparsefed.coordinator.state.records import (
     get_change_key,
 )
 from sparsefed.operations.connection import LAST_CHANGE_HEADER
-from sparsefed.operations.revocations import PAGE_PREFIX
 from sparsefed.storage.metadata import KeyRange, MetadataStore, get_key_range, get_prefix_end
 from sparsefed.storage.store_wrapper import StoreWrapper
 

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
 from sparsefed.coordinator.devices.flat_records import FlatRecord
+from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH
 from sparsefed.coordinator.fleet.activity import DeviceState
 from sparsefed.coordinator.fleet.records import Window
 from sparsefed.coordinator.fleet.summary import FleetSummary
@@ -39,7 +40,6 @@ from sparsefed.operations.enrollment import (
 )
 from sparsefed.operations.messages import RollbackRequest, StagedUpdateStatus
 from sparsefed.operations.registry import DEVICE_PAGE_SIZE
-from sparsefed.operations.revocations import REVOCATIONS_PATH
 from sparsefed.protocol.credentials import Credential, compute_location_digest
 
 ItemT = TypeVar("ItemT")
@@ -209,7 +209,7 @@ class OperatorClient:
         self._change_devices("/v1/devices/revoke", device_ids)
 
     def list_revocation_pages(self) -> list[bytes]:
-        """Return the pages of `operations.revocations`."""
+        """Return the pages of `coordinator.devices.revocations`."""
         return self.request("GET", REVOCATIONS_PATH, None, list[bytes], _LONG_TIMEOUT_SECONDS)
 
     def quarantine_devices(self, device_ids: Iterable[str]) -> None:

@@ -12,6 +12,13 @@ import structlog
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
+from sparsefed.coordinator.devices.revocations import (
+    LAST_PAGE_QUERY,
+    RevocationIndex,
+    create_revocation_puts,
+    decode_pages,
+    read_pages,
+)
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
@@ -24,13 +31,6 @@ from sparsefed.errors import InputError
 from sparsefed.operations.change_guard import GUARD_OPERATION_COUNT
 from sparsefed.operations.registry import (
     change_devices,
-)
-from sparsefed.operations.revocations import (
-    LAST_PAGE_QUERY,
-    RevocationIndex,
-    create_revocation_puts,
-    decode_pages,
-    read_pages,
 )
 from sparsefed.protocol.credentials import (
     compute_location_digest,

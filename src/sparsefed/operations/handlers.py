@@ -13,6 +13,7 @@ from aiohttp import web
 
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.devices.flat_records import FlatRecord
+from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH, read_pages
 from sparsefed.coordinator.downloads.differences import DifferenceStore
 from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
@@ -55,7 +56,6 @@ from sparsefed.operations.registry import (
     omit_replaced_devices,
     require_devices,
 )
-from sparsefed.operations.revocations import REVOCATIONS_PATH, read_pages
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError, CorruptBlobError

@@ -17,13 +17,13 @@ from sparsefed.cluster.config.revocation_files import collect_revocations
 from sparsefed.cluster.config.site_budget_file import load_site_budgets
 from sparsefed.cluster.rotation.certificates import register_authorities
 from sparsefed.cluster.rotation.configuration_state import read_certificate_stage
+from sparsefed.coordinator.devices.revocations import encode_pages
 from sparsefed.errors import InputError
 from sparsefed.operations.backup.archive import spool_archive
 from sparsefed.operations.backup.messages import DirectoryState
 from sparsefed.operations.backup.restore import decode_view
 from sparsefed.operations.backup.transfer import restore_backup, verify_backup
 from sparsefed.operations.inventory import read_device_ids, read_key_digests
-from sparsefed.operations.revocations import encode_pages
 
 _LOSS_NOTICE = """\
 Lost: all later updates, versions, enrollments and settings, every named token, and the

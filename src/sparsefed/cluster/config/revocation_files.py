@@ -1,14 +1,14 @@
-"""The pages of `operations.revocations` in a configuration directory."""
+"""The pages of `coordinator.devices.revocations` in a configuration directory."""
 
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
+from sparsefed.coordinator.devices.revocations import Revocation, compute_page_name, decode_pages
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, sync_directory, write_with_cleanup
 from sparsefed.operations.client import OperatorClient
-from sparsefed.operations.revocations import Revocation, compute_page_name, decode_pages
 
 _DIRECTORY_NAME = "revocations"
 

@@ -6,16 +6,16 @@ import structlog
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig
 from sparsefed.cluster.config.revocation_files import list_page_paths, load_page, save_pages
-from sparsefed.coordinator.devices.store import DeviceStore
-from sparsefed.errors import InputError
-from sparsefed.operations.registry import DEVICE_PAGE_SIZE
-from sparsefed.operations.revocations import (
+from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_KEY,
     compute_page_name,
     create_page_puts,
     create_revocation_puts,
     read_pages,
 )
+from sparsefed.coordinator.devices.store import DeviceStore
+from sparsefed.errors import InputError
+from sparsefed.operations.registry import DEVICE_PAGE_SIZE
 from sparsefed.storage.metadata import Entry, MetadataStore
 from sparsefed.storage.watches import repeat_on_change
 

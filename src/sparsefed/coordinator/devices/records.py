@@ -42,6 +42,8 @@ class Enrollment(Record, frozen=True):
     """Identifies whose telemetry the unit measures. None: it follows from the ID and the site."""
     has_moved: bool = False
     """Whether the device may still have rows of an earlier location."""
+    has_replaced_key: bool = False
+    """Whether a renewal key has replaced another since the last exchange, as a copy's does."""
 
     def get_location_digest(self) -> bytes:
         return self.location_digest or compute_location_digest(self.device_id, self.site)

@@ -81,7 +81,9 @@ def register_renewal_key(
     if digest != record.enrollment.renewal_key_digest:
         serial = max(record.enrollment.renewal_key_serial + 1, int(time))
         record = (decision.record or record).replace_enrollment(
-            renewal_key_digest=digest, renewal_key_serial=serial
+            renewal_key_digest=digest,
+            renewal_key_serial=serial,
+            has_replaced_key=record.enrollment.renewal_key_digest is not None,
         )
         decision = decision._replace(record=record)
     # `add_renewal_key_tag` signs the serial.

@@ -13,6 +13,7 @@ from typing import NamedTuple, NoReturn
 import structlog
 
 from sparsefed.coordinator.devices.records import DeviceRecord
+from sparsefed.coordinator.devices.revocations import ContestedExchange, create_exchange_puts
 from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.state.cluster_secrets import (
     MAXIMUM_CACHE_SECONDS,
@@ -22,7 +23,7 @@ from sparsefed.coordinator.state.cluster_secrets import (
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
-from sparsefed.coordinator.state.transactions import run_queries
+from sparsefed.coordinator.state.transactions import Transaction, run_queries
 from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
@@ -49,6 +50,8 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 KEY_SERIAL_BYTES = 5
 """A `Reply.renewal_key_tag` starts with the key's `Enrollment.renewal_key_serial`."""
 _KEY_SIGNATURE_BYTES = 8
+# Per process. Each costs a file on every node, and a firmware upgrade can drop a fleet's keys.
+_MAXIMUM_CONTESTED_EXCHANGE_COUNT = 256
 
 _logger = structlog.get_logger()
 
@@ -78,6 +81,7 @@ class _Read(NamedTuple):
 class DeviceCredentials:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
+        self._contested_exchange_count = 0
         self.secrets = SharedRead(partial(read_secrets, context))
 
     async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
@@ -100,7 +104,10 @@ class DeviceCredentials:
             _check_exchange(read, signed)
         raise RenewalRequiredError
 
-    async def exchange_secret(self, signed: SignedMessage, nonce: bytes) -> IssuedCredential:
+    async def exchange_secret(
+        self, signed: SignedMessage, request: SecretExchange
+    ) -> IssuedCredential:
+        nonce = request.nonce
         while True:
             read = await self._read_signer(signed.prefix)
             if read.record.enrollment.nonce_digest == compute_digest(nonce):
@@ -110,8 +117,28 @@ class DeviceCredentials:
                 raise MetadataUnavailableError(
                     "this node cannot tell whether the overlap has ended"
                 )
-            if credential := await self._issue_secret(read, read.record, nonce):
+            record = read.record.replace_enrollment(has_replaced_key=False)
+            transaction = self._record_contested_exchange(read, request)
+            if credential := await self._issue_secret(read, record, nonce, transaction):
                 return credential
+
+    def _record_contested_exchange(self, read: _Read, request: SecretExchange) -> Transaction:
+        """Return the writes that keep a restore from losing the exchange, if a copy may exist."""
+        enrollment = read.record.enrollment
+        digest = compute_digest(request.renewal_key[:RENEWAL_KEY_BYTES])
+        if not enrollment.has_replaced_key and enrollment.renewal_key_digest in (None, digest):
+            return Transaction()
+        self._contested_exchange_count += 1
+        if self._contested_exchange_count > _MAXIMUM_CONTESTED_EXCHANGE_COUNT:
+            _logger.warning("contested_exchange_not_recorded", device_id=enrollment.device_id)
+            return Transaction()
+        exchange = ContestedExchange(
+            read.number,
+            enrollment.enrollment_id,
+            read.secrets.generation,
+            compute_digest(request.nonce),
+        )
+        return Transaction(puts=create_exchange_puts(exchange))
 
     async def enroll_unit(
         self, request: framing.FactoryRequest, channel_binding: bytes
@@ -184,14 +211,18 @@ class DeviceCredentials:
         return _Read(*device, results.get_result(SECRETS_QUERY), view)
 
     async def _issue_secret(
-        self, read: _Read, record: DeviceRecord, nonce: bytes
+        self,
+        read: _Read,
+        record: DeviceRecord,
+        nonce: bytes,
+        transaction: Transaction | None = None,
     ) -> IssuedCredential | None:
         """Return None if the record has changed since `read`."""
         record = record.replace_enrollment(
             secret_generation=read.secrets.generation, nonce_digest=compute_digest(nonce)
         )
         if await self._context.devices.write_records(
-            [StoredDevice(read.number, record, read.revision)]
+            [StoredDevice(read.number, record, read.revision)], transaction
         ):
             return _create_credential(read, record)
         return None

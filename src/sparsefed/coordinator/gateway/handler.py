@@ -177,7 +177,7 @@ class Gateway:
         binding, factory_key = connection.get_channel_binding(), ""
         with self._count_request():
             if isinstance(message, SecretExchange):
-                issued = await self._credentials.exchange_secret(signed, message.nonce)
+                issued = await self._credentials.exchange_secret(signed, message)
             else:
                 issued, factory_key = await self._credentials.enroll_unit(message, binding)
         if has_retired_authority:

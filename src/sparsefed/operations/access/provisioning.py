@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.revocations import Revocation, RevocationIndex
 from sparsefed.errors import InputError
 from sparsefed.operations.client import OperatorClient
 from sparsefed.operations.enrollment import (
@@ -17,7 +18,6 @@ from sparsefed.operations.enrollment import (
     interleave_sites,
 )
 from sparsefed.operations.parallel_requests import send_in_parallel
-from sparsefed.operations.revocations import Revocation, RevocationIndex
 from sparsefed.protocol.credentials import (
     BOOTSTRAP_FILE_NAME,
     INITIAL_WEIGHTS_FILE_NAME,

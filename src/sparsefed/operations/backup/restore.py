@@ -16,6 +16,7 @@ from sparsefed.coordinator.devices.keys import DEVICE_COUNTS_KEY
 from sparsefed.coordinator.devices.records import (
     DeviceCounts,
 )
+from sparsefed.coordinator.devices.revocations import create_page_puts
 from sparsefed.coordinator.fleet.keys import CLOCK_KEY, RESTORE_KEY, SETTINGS_KEY
 from sparsefed.coordinator.fleet.records import Clock, Restore, Sites
 from sparsefed.coordinator.models.epochs import create_epoch
@@ -54,7 +55,6 @@ from sparsefed.operations.backup.messages import (
 )
 from sparsefed.operations.backup.sites import restore_sites
 from sparsefed.operations.node import NodeInterface
-from sparsefed.operations.revocations import create_page_puts
 from sparsefed.protocol.manifest_transfer import decompress_manifest
 from sparsefed.storage.blob_directory import KEY_PATTERN
 from sparsefed.storage.blobs import get_blob_version, is_intact

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from functools import cached_property
 
 from sparsefed.coordinator.devices.records import DeviceRecord
-from sparsefed.operations.revocations import Revocation, decode_pages
+from sparsefed.coordinator.devices.revocations import Revocation, decode_pages
 
 
 class _Units:

@@ -11,6 +11,14 @@ import msgspec
 import xxhash
 from msgspec.structs import replace
 
+from sparsefed.coordinator.devices.revocations import (
+    PAGE_PREFIX,
+    Revocation,
+    compute_page_name,
+    decode_exchanges,
+    decode_pages,
+    encode_pages,
+)
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.fleet.records import Clock
 from sparsefed.coordinator.models.keys import MODEL_KEY
@@ -39,13 +47,6 @@ from sparsefed.operations.connection import (
     ClusterUnavailableError,
 )
 from sparsefed.operations.parallel_requests import post_in_parallel
-from sparsefed.operations.revocations import (
-    PAGE_PREFIX,
-    Revocation,
-    compute_page_name,
-    decode_pages,
-    encode_pages,
-)
 from sparsefed.process.output_files import STANDARD_STREAM
 
 ItemT = TypeVar("ItemT")
@@ -130,13 +131,14 @@ def restore_backup(
     if not client.request_binary("POST", "/v1/restore/begin", request, bool):
         return RestoreResult(view, was_complete=True)
     route, incarnations = f"/v1/restore/{request.restore_id}", dict[str, int]()
+    exchanges = decode_exchanges(client.list_revocation_pages())
     for part_type, parts in itertools.groupby(read_archive(path), type):
         if part_type is BlobBatch:
             for written in post_in_parallel(client, f"{route}/blobs", parts, dict[str, int]):
                 merge_incarnations(incarnations, written)
         elif part_type is EntryBatch:
             for part in cast(Iterator[EntryBatch], parts):
-                values = index.prepare_entries(part, revoked_ids)
+                values = index.prepare_entries(part, revoked_ids, exchanges)
                 body = EntryRequest(values, incarnations)
                 client.request_binary("POST", f"{route}/entries", body, object)
         elif cast(BackupHeader, next(parts)).backup_id != header.backup_id:

@@ -1,6 +1,6 @@
 """Follows every reference in a backup, and repairs those that separate reads can break."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from sparsefed.coordinator.devices.lookup import create_page_puts
 from sparsefed.coordinator.devices.records import (
     encode_record,
 )
+from sparsefed.coordinator.devices.revocations import PAGE_PREFIX, ContestedExchange, Revocation
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.migration.devices import convert_record
 from sparsefed.coordinator.migration.metadata import OBSOLETE_PREFIXES
@@ -35,7 +36,6 @@ from sparsefed.operations.backup.messages import BackupHeader, BackupPart, BlobB
 from sparsefed.operations.backup.restore import count_devices, decode_view
 from sparsefed.operations.backup.revocation_history import RevocationHistory
 from sparsefed.operations.backup.snapshot import find_incomplete_version, list_updates
-from sparsefed.operations.revocations import PAGE_PREFIX, Revocation
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobPointer, is_intact
 
@@ -73,7 +73,12 @@ class BackupIndex:
         self._repair_header()
         self._check_references()
 
-    def prepare_entries(self, batch: EntryBatch, revoked_ids: Collection[str]) -> dict[str, bytes]:
+    def prepare_entries(
+        self,
+        batch: EntryBatch,
+        revoked_ids: Collection[str],
+        exchanges: Mapping[int, list[ContestedExchange]],
+    ) -> dict[str, bytes]:
         """Return the values of `batch` as a restore writes them. Call it once per batch."""
         values = select_values(batch.values, BackupPolicy.COPIED, BackupPolicy.PAGED)
         if MODEL_KEY in values:
@@ -91,6 +96,8 @@ class BackupIndex:
                     is_named=record.enrollment.device_id in revoked_ids,
                 ):
                     record = record.replace_enrollment(revoked=True)
+                for exchange in exchanges.get(number, ()):
+                    record = exchange.apply_to_record(record)
                 values[key] = encode_record(record)
         if devices:
             values |= create_page_puts(self._page_count, devices)

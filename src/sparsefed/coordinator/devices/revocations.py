@@ -1,4 +1,4 @@
-"""The record of revoked devices, which outlives the metadata in the configuration directories.
+"""The revoked devices and secrets, which outlive the metadata in the configuration directories.
 
 It consists of immutable pages that are named by their hash, so copies merge without conflicts.
 It can only deny: no page makes a credential valid.
@@ -77,9 +77,31 @@ class RevocationIndex:
         )
 
 
-class _Page(msgspec.Struct, frozen=True):
+class ContestedExchange(msgspec.Struct, frozen=True):
+    """The exchange of a secret under which two renewal keys were registered.
+
+    Both keys have a valid tag, so a restore that lost the exchange would allow another.
+    """
+
+    device_number: int
+    enrollment_id: int
+    secret_generation: int
+    nonce_digest: bytes
+
+    def apply_to_record(self, record: DeviceRecord) -> DeviceRecord:
+        enrollment = record.enrollment
+        is_lost = enrollment.secret_generation < self.secret_generation
+        if is_lost and enrollment.enrollment_id == self.enrollment_id:
+            return record.replace_enrollment(
+                secret_generation=self.secret_generation, nonce_digest=self.nonce_digest
+            )
+        return record
+
+
+class _Page(msgspec.Struct, frozen=True, omit_defaults=True):
     format_version: Literal[1]
     devices: list[Revocation]
+    exchanges: tuple[ContestedExchange, ...] = ()
 
 
 def encode_pages(revocations: list[Revocation]) -> list[bytes]:
@@ -89,6 +111,19 @@ def encode_pages(revocations: list[Revocation]) -> list[bytes]:
 
 def decode_pages(pages: Iterable[bytes]) -> set[Revocation]:
     return {item for page in pages for item in msgspec.json.decode(page, type=_Page).devices}
+
+
+def decode_exchanges(pages: Iterable[bytes]) -> dict[int, list[ContestedExchange]]:
+    """Return them by device number."""
+    exchanges: dict[int, list[ContestedExchange]] = {}
+    for page in pages:
+        for item in msgspec.json.decode(page, type=_Page).exchanges:
+            exchanges.setdefault(item.device_number, []).append(item)
+    return exchanges
+
+
+def create_exchange_puts(exchange: ContestedExchange) -> dict[str, bytes]:
+    return create_page_puts(msgspec.json.encode(_Page(1, [], (exchange,))))
 
 
 def compute_page_name(page: bytes) -> str:
