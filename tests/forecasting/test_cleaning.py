@@ -282,13 +282,10 @@ def test_simulated_device_sees_a_new_unit_only_from_later_origin_rows():
     telemetry.values[change_row:, 0] *= 1e6
     origin_rows = np.array([100, change_row - 1, change_row + ROWS_PER_DAY])
 
-    views = CleanedViews(telemetry, training_row_count).generate_views(2000, origin_rows)
+    views = CleanedViews(telemetry, training_row_count).generate_views(origin_rows)
 
-    (earlier_mask, earlier_history, earlier_view), (later_mask, later_history, _) = views
-    assert (earlier_mask.tolist(), later_mask.tolist()) == (
-        [True, True, False],
-        [False, False, True],
-    )
-    np.testing.assert_array_equal(earlier_view.values, telemetry.values)
-    np.testing.assert_array_equal(earlier_history.values, expected[:2000])
-    np.testing.assert_allclose(later_history.values, expected[:2000] * [1e6, 1], rtol=1e-5)
+    (earlier_view, earlier_rows), (later_view, later_rows) = views
+    assert [earlier_rows.tolist(), later_rows.tolist()] == [[100, change_row - 1], [origin_rows[2]]]
+    np.testing.assert_array_equal(earlier_view.telemetry.values, telemetry.values)
+    later_values = later_view.telemetry.values[:2000]
+    np.testing.assert_allclose(later_values, expected[:2000] * [1e6, 1], rtol=1e-5)
