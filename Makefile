@@ -4,7 +4,7 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check 
 	--constraint requirements.lock
 EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
-.PHONY: install install-development demo lint test test-lowest-versions lock
+.PHONY: install install-development demo lint test test-lowest-versions test-virtual-radios lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
@@ -24,6 +24,10 @@ lint: install-development
 
 test: lint
 	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal
+
+# The agent with a real hostapd, in a virtual machine. tools/virtual_radios/run.sh lists its needs.
+test-virtual-radios: install
+	tools/virtual_radios/run.sh output/virtual-radios $(BIN)/python
 
 test-lowest-versions: install
 	scripts/test_lowest_versions.sh

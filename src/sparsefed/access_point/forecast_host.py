@@ -16,6 +16,8 @@ from sparsefed.access_point.output import TextOutput
 from sparsefed.access_point.row_feed import RowFeed, open_row_source
 from sparsefed.access_point.surge_counter import SurgeCounter, get_last_finished_day
 from sparsefed.access_point.termination import defer_termination
+from sparsefed.access_point.width.control import WidthControl
+from sparsefed.access_point.width.widening_file import WideningFile
 from sparsefed.device.agent import Agent
 from sparsefed.device.host import Host
 from sparsefed.files import delete_temporary_files, write_atomically
@@ -25,6 +27,7 @@ from sparsefed.forecasting.surge.flag import DEFAULT_FALSE_ALARMS_PER_DAY
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.surges import SurgeCounts
+from sparsefed.protocol.widening import Widening
 from sparsefed.samples.sample import SampleSource
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.units import SECONDS_PER_DAY
@@ -53,6 +56,7 @@ class ForecastHost(Host):
         forecast_path: Path | None = None,
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
         is_reopened: bool = False,
+        width_control: WidthControl | None = None,
     ) -> None:
         config = ForecasterConfig.from_manifest(agent.manifest)
         self._fault_log = FaultLog(self.get_uptime)
@@ -75,6 +79,11 @@ class ForecastHost(Host):
         self._surge_counts: SurgeCounts | None = None
         self._counted_state: tuple[int, bool] | None = None
         self._threshold_expiry_uptime = math.inf
+        self._width_control, self._horizon_steps = width_control, config.horizon_steps
+        self._widening_file = WideningFile(agent.storage, agent.observer)
+        self._maximum_sleep_seconds = (
+            math.inf if isinstance(telemetry, Path) else telemetry.maximum_sleep_seconds
+        )
         self._output = output
         self._busy_path = busy_path
         self._forecast_path = forecast_path
@@ -123,6 +132,11 @@ class ForecastHost(Host):
         self.stream.fleet_threshold = threshold
         self._threshold_expiry_uptime = self.get_uptime() + _FLEET_THRESHOLD_SECONDS
 
+    def record_widening(self, widening: Widening) -> None:
+        if self._width_control is not None:
+            with self._record_errors(DeviceFault.OUTPUT, "store the widening policy"):
+                self._widening_file.save_widening(widening)
+
     def load_state(self) -> None:
         self._surge_counter.load_counts()
 
@@ -147,6 +161,7 @@ class ForecastHost(Host):
     def sleep(self, seconds: float) -> None:
         # An agent sleeps during a contact only while its training is paused, so this never delays
         # an upload and never adds to the memory of training.
+        seconds = min(seconds, self._maximum_sleep_seconds)
         start, is_training = self.get_uptime(), self._model.training_slice is not None
         with self._record_errors(DeviceFault.OUTPUT, "calibrate the forecasts"):
             while not is_training and self.stream.update_calibration(self.is_busy()):
@@ -160,10 +175,20 @@ class ForecastHost(Host):
             self.source.poll()
         if self.get_uptime() > self._threshold_expiry_uptime:
             self.stream.fleet_threshold = None
+        forecasts = []
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             forecasts = self.stream.poll(self.source.due_times)
-            for forecast in forecasts:
-                self._newest_line = json.dumps(dataclasses.asdict(forecast)) + "\n"
+        records = [dataclasses.asdict(forecast) for forecast in forecasts]
+        if (control := self._width_control) is not None:
+            with self._record_errors(DeviceFault.HOOK, "set the width"):
+                control.set_widening(self._widening_file.get_widening())
+                fields = control.record_rows(self.source, forecasts, self._horizon_steps)
+                records = [each | dict(extra) for each, extra in zip(records, fields, strict=True)]
+                if error := control.poll_hook(self.source.has_backlog):
+                    self._fault_log.record_fault(DeviceFault.HOOK, error, error)
+        with self._record_errors(DeviceFault.OUTPUT, "write a forecast"):
+            for record in records:
+                self._newest_line = json.dumps(record) + "\n"
                 self._output.write(self._newest_line)
             if forecasts:
                 self._surge_counter.record_forecasts(self.source.get_telemetry(), forecasts)

@@ -16,7 +16,8 @@ from sparsefed.access_point.forecast_host import ForecastHost
 from sparsefed.access_point.heap import collect_garbage, limit_heap_growth
 from sparsefed.access_point.output import NonBlockingOutput
 from sparsefed.access_point.row_feed import open_row_source
-from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options
+from sparsefed.cli.telemetry_options import add_read_arguments, get_read_options, split_names
+from sparsefed.cli.width_options import add_width_arguments, open_width_control
 from sparsefed.device.agent import Agent
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from sparsefed.device.host import Host
@@ -30,8 +31,14 @@ from sparsefed.forecasting.surge.flag import (
 )
 from sparsefed.model.manifest import Manifest
 from sparsefed.process.output_files import resolve_output_file
+from sparsefed.samples.hostapd import DEFAULT_CONTROL_DIRECTORY
+from sparsefed.samples.interfaces import InterfaceSource
 from sparsefed.samples.json_lines import SampleFile, SampleStream
-from sparsefed.samples.sample import MINIMUM_INTERVAL_SECONDS, SampleSource
+from sparsefed.samples.sample import (
+    DEFAULT_INTERVAL_SECONDS,
+    MINIMUM_INTERVAL_SECONDS,
+    SampleSource,
+)
 from sparsefed.telemetry.read_options import DEFAULT_READ_OPTIONS, ReadOptions
 
 _LOWEST_PRIORITY = 19
@@ -46,9 +53,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="this device's directory from 'sparsefed enroll' or 'provision'; it is written to",
     )
     sources = parser.add_mutually_exclusive_group(required=True)
+    sources.add_argument(
+        "--interface",
+        type=split_names,
+        metavar="NAME,...",
+        help="sample these interfaces: downlink_mbps is what they transmit",
+    )
     sources.add_argument("--telemetry", type=Path, metavar="FILE", help="an appended CSV file")
     sources.add_argument(
         "--samples", metavar="FILE", help="an appended file of JSON Lines, or - for standard input"
+    )
+    parser.add_argument(
+        "--hostapd-directory",
+        type=Path,
+        default=DEFAULT_CONTROL_DIRECTORY,
+        metavar="DIRECTORY",
+        help="with --interface: hostapd's control sockets (default: %(default)s)",
     )
     parser.add_argument(
         "--busy-file",
@@ -75,6 +95,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="URL",
         help=f"an HTTP proxy, as http://[USER:PASSWORD@]HOST[:PORT] (default: ${_PROXY_VARIABLE})",
     )
+    add_width_arguments(parser)
     add_read_arguments(parser)
 
 
@@ -113,15 +134,17 @@ def run_command(arguments: argparse.Namespace) -> int:
                 forecast_path,
                 arguments.false_alarms_per_day,
                 is_reopened=has_started,
+                width_control=width_control,
             )
         except InputError as error:
             return FailedStartHost(agent, error, partial(check_model, agent))
         has_started = True
         return host
 
-    while True:
-        with contextlib.suppress(EnrollmentChanged):
-            _run_device(arguments.enrollment_directory, create_host, proxy)
+    with open_width_control(arguments) as width_control:
+        while True:
+            with contextlib.suppress(EnrollmentChanged):
+                _run_device(arguments.enrollment_directory, create_host, proxy)
 
 
 def _open_telemetry(arguments: argparse.Namespace, options: ReadOptions) -> Path | SampleSource:
@@ -135,6 +158,11 @@ def _open_telemetry(arguments: argparse.Namespace, options: ReadOptions) -> Path
         raise InputError(
             f"--interval-seconds must be at least {MINIMUM_INTERVAL_SECONDS:g}, not {interval:g}"
         )
+    if arguments.interface is not None:
+        if options.counter_columns:
+            raise InputError("--counter-columns does not apply to --interface, which gives rates")
+        interval = interval or DEFAULT_INTERVAL_SECONDS
+        return InterfaceSource(arguments.interface, interval, Host(), arguments.hostapd_directory)
     if arguments.samples != "-":
         return SampleFile(Path(arguments.samples))
     if sys.stdin is None:

@@ -19,7 +19,9 @@ _SITE_OPTIONS = ("training_hours", "time_zone", "paused")
 
 def add_site_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("one site", argument_default=argparse.SUPPRESS)
-    group.add_argument("--site", default=None, help="apply --daily-bytes and these to one site")
+    group.add_argument(
+        "--site", default=None, help="apply --daily-bytes, --widening and these to one site"
+    )
     group.add_argument(
         "--training-hours", metavar="HH:MM-HH:MM|auto", help="local time; auto: at any time"
     )
@@ -67,7 +69,7 @@ def record_site_budgets(arguments: argparse.Namespace, sites: Mapping[str, SiteS
 def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, object]) -> None:
     if arguments.site is None:
         raise InputError("--training-hours, --time-zone, --pause and --resume need --site")
-    if names := setting_changes.keys() - {"daily_bytes"}:
+    if names := setting_changes.keys() - {"daily_bytes", "widening"}:
         raise InputError(f"{format_option(min(names))} applies to the whole fleet, not to --site")
     with connect_operator(arguments) as client:
         if changes := setting_changes | get_site_changes(arguments):
@@ -83,3 +85,5 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
     print(f"training_hours = {site.training_hours or 'auto'}")
     print(f"time_zone = {site.time_zone or 'auto'}")
     print(f"paused = {str(site.paused).lower()}")
+    if site.widening:
+        print(f"widening = {site.widening}")

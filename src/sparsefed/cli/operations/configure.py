@@ -11,6 +11,7 @@ from sparsefed.cli.options import (
     format_option,
 )
 from sparsefed.cli.site_options import add_site_arguments, configure_site, get_site_changes
+from sparsefed.protocol.widening import DEFAULT_WIDENING, WIDENINGS
 
 _AUTOMATIC = "auto"
 
@@ -19,6 +20,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_config_argument(parser)
     parser.epilog = "Without a setting, the command prints the current values."
     add_setting_arguments(parser)
+    parser.add_argument(
+        "--widening",
+        choices=[*WIDENINGS, _AUTOMATIC],
+        help="when devices with --capacity widen their link, in the fleet or at --site "
+        f"(default: {DEFAULT_WIDENING})",
+    )
     add_site_arguments(parser)
 
 
@@ -49,6 +56,8 @@ def get_setting_changes(arguments: argparse.Namespace) -> dict[str, object]:
 
 def run_command(arguments: argparse.Namespace) -> int:
     changes = get_setting_changes(arguments)
+    if arguments.widening is not None:
+        changes["widening"] = None if arguments.widening == _AUTOMATIC else arguments.widening
     if arguments.site is not None or get_site_changes(arguments):
         configure_site(arguments, changes)
         return 0
@@ -60,6 +69,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(f"{name} = {value} ({source})")
     if addresses := state.settings.device_addresses:
         print(f"device_addresses = {', '.join(addresses)} (fixed)")
+    if widening := state.settings.widening:
+        print(f"widening = {widening} (fixed)")
     device_count = sum(tier.device_count for tier in state.plan.tiers.values())
     if state.plan.quorum > device_count:
         print(f"No version can commit yet: {device_count} devices are enrolled.", file=sys.stderr)

@@ -129,7 +129,8 @@ def apply_settings(manifest: Manifest, view: ClusterView, settings: Settings) ->
         check_upload_budget(control.plan)
     # These settings must change even while the fleet is too small for its cohort.
     previous = view.control.settings
-    exempt = {name: getattr(previous, name) for name in ("paused", "quorum", "device_addresses")}
+    exempt_names = ("paused", "quorum", "device_addresses", "widening")
+    exempt = {name: getattr(previous, name) for name in exempt_names}
     if replace(settings, **exempt) != previous:
         check_cohort_size(control.plan, settings)
     if replace(settings, **exempt) != previous or settings.quorum != previous.quorum:
