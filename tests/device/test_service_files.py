@@ -3,6 +3,7 @@
 import argparse
 import configparser
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -41,10 +42,26 @@ def test_procd_service_keeps_the_forecast_in_memory(tmp_path):
     assert arguments.forecast_file == tmp_path / "sparsefed-forecast.json"
 
 
-def test_procd_service_keeps_the_enrollment_across_a_sysupgrade(tmp_path):
-    (tmp_path / "keep.d").mkdir()
+def test_sysupgrade_keeps_every_documented_file_but_the_telemetry(tmp_path):
+    text = (DEPLOY_DIRECTORY.parents[1] / "docs" / "device.md").read_text()
+    tables = text.partition("## State files")[2].partition("### Copies")[0].split("| File |")[1:]
+    paths = {
+        f"{prefix}{name}"
+        for prefix, table in zip(["state/", ""], tables, strict=True)
+        for cell in re.findall(r"^\| ([^|]+)", table, re.MULTILINE)
+        for name in re.findall(r"`([^`]+)`", cell)
+    }
+    private_paths = {"state/history", "state/surges", "state/.history.12345678.tmp"}
+    (root := tmp_path / "etc" / "sparsefed").joinpath("state").mkdir(parents=True)
+    for path in paths | private_paths:
+        (root / path).touch()
+    (keep_path := tmp_path / "keep.d" / "sparsefed").parent.mkdir()
+    keep_path.write_text("/etc/sparsefed/\n")
     start_procd_service(tmp_path, "")
-    assert (tmp_path / "keep.d" / "sparsefed").read_text() == "/etc/sparsefed/\n"
+    # sysupgrade gives the lines to `find` without quotes.
+    command = ["sh", "-c", 'find $(sed "s|^|$1|" "$0") -type f', keep_path, tmp_path]
+    kept_paths = subprocess.check_output(command, text=True).replace(f"{root}/", "").split()
+    assert set(kept_paths) == paths - private_paths > {"state/meter", "state/update"}
 
 
 def read_systemd_service():

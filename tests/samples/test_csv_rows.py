@@ -101,6 +101,13 @@ def test_first_start_names_the_missing_column_or_option(tmp_path, content, messa
         device.start_agent()
 
 
+def test_unset_clock_of_the_first_row_is_no_interval(tmp_path):
+    device = AccessPoint(tmp_path, row_count=0)
+    append_text(device, "60,20\n")
+    assert device.poll() == device.add_rows(1) == []
+    assert device.add_rows(1) == [60, *device.loads]
+
+
 def test_first_start_reads_the_rotated_file_first(tmp_path):
     device = AccessPoint(tmp_path, row_count=0)
     rows = [(START_TIME + INTERVAL * row, 20 + row % 3) for row in range(6)]
@@ -108,6 +115,13 @@ def test_first_start_reads_the_rotated_file_first(tmp_path):
     device.path.write_text(HEADER + format_rows(rows[4:]))
     assert device.start_agent() == [rows[-1][0]]
     assert device.get_loads() == [load for _, load in rows]
+
+
+def test_stored_rows_decide_the_interval_of_a_file_that_is_imported_again(device):
+    for row in range(30):
+        add_line(device, 20 + row % 5, 3 * INTERVAL if row > 10 else INTERVAL)
+    device.options = ReadOptions(gauge_columns=("load",))
+    assert device.start_agent() == [device.time]
 
 
 def test_header_may_change_and_a_missing_column_is_a_fault_until_it_returns(device):

@@ -58,6 +58,12 @@ def test_repeated_samples_and_boots_count_once(tmp_path):
     assert len(read_rows(tmp_path, lines)[1]) == 5
 
 
+def test_reboot_without_a_new_boot_id_is_a_fault(tmp_path):
+    lines = [format_sample(600, 1), format_sample(60, 2, offset=START_TIME + 700)]
+    [message] = read_rows(tmp_path, lines)[0].faults.values()
+    assert "boot_id must change" in message
+
+
 def test_counter_has_no_increase_across_a_reset_a_reboot_or_a_gap(tmp_path):
     totals = {0: 0, 60: 500, 120: 2**32 - 100, 180: 50, 240: 150, 420: 900, 480: 1_000}
     lines = [format_sample(uptime, total) for uptime, total in totals.items()]

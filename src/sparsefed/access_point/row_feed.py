@@ -83,7 +83,7 @@ class RowFeed:
         self.row_source, self._log = row_source, row_source.log
         self.due_times: Doubles = np.empty(0)
         """The timestamps of the rows to forecast before `confirm_forecasts`."""
-        self.freshness = FreshnessMonitor(host, has_past=row_source.repeats_last_row)
+        self.freshness = FreshnessMonitor(host, row_source.has_past)
         self._options, self._fault_log, self._row_limit = options, fault_log, row_limit
         self._due_count, self._has_input, self._is_outdated = 0, False, True
         self._grid_time: float | None = None

@@ -16,6 +16,7 @@ from sparsefed.telemetry import chronology, time_grid
 from sparsefed.telemetry.faults import FileFault, FileFaults
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.row_parser import RowParser, Rows
+from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_LINE_COUNT = 50_000
 _SERIES_LINE_COUNT = 24
@@ -85,7 +86,8 @@ class CsvLines:
                     rows = self.join_rows([rows, new_rows])
                     self.row_position = self._follower.position
                     if start is FileStart.REPLACED:
-                        is_kept = rows["time"] >= known_time
+                        # A local time can still move by an hour, to its second pass.
+                        is_kept = rows["time"] >= known_time - 2 * SECONDS_PER_HOUR
                         is_kept[-_SERIES_LINE_COUNT:] = True
                         rows = rows[is_kept]
         except OSError as error:

@@ -14,7 +14,7 @@ one. Once it has reached that date, further lines count as appended.
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -59,6 +59,8 @@ class _State:
 
 
 class CsvRows(RowSource):
+    repeats_last_row = True
+
     def __init__(
         self, path: Path, options: ReadOptions, log: RowLog, get_uptime: Callable[[], float]
     ) -> None:
@@ -68,16 +70,20 @@ class CsvRows(RowSource):
         if state.columns != log.columns:  # The file is read again, for a new model's columns.
             state = _State(log.columns, state.file_format, state.interval_seconds)
         self._state = state
-        self._lines = CsvLines(path, log.columns, options, state.file_format, state.position)
+        self._update_interval()
+        settled = replace(
+            options, interval_seconds=options.interval_seconds or state.interval_seconds or None
+        )
+        self._lines = CsvLines(path, log.columns, settled, state.file_format, state.position)
         self._averager = RowAverager(log.is_counter, state.averager)
         self._file_row_count = 1
-        self._start_line_limit = _CONFIRMING_LINE_COUNT  # A logger may have started earlier.
+        # The lines that a logger can have written to a new file before this poll.
+        self._start_line_limit = _CONFIRMING_LINE_COUNT
         self._read_uptime, self._is_starting = get_uptime(), True
         self._unsettled_rows: Rows | None = None
         self._row_faults: dict[FileFault, str] = {}
         self._may_follow_reboot = bool(state.line_times)
-        self.has_rows, self.repeats_last_row = self._lines.is_resumed, True
-        self._update_interval()
+        self.has_rows = self._lines.is_resumed
 
     def check_start(self) -> None:
         for kind, message in self.faults.items():
@@ -105,12 +111,15 @@ class CsvRows(RowSource):
                 # A file continues `<path>.1` only if that has had the newest line.
                 state.file_start = FileStart.REPLACED if state.is_export else start
                 state.is_export, self._file_row_count = False, 0
-                if not self._is_starting:
-                    self._start_line_limit = 1 if len(rows) else _CONFIRMING_LINE_COUNT
+                if len(rows) and not self._is_starting:
+                    self._start_line_limit = 1
             if len(rows):
                 has_input, self._row_faults = True, {}
                 (self._add_lines if state.line_times else self._import_lines)(rows)
-                self._read_uptime = self._get_uptime()
+                self._read_uptime, self._start_line_limit = (
+                    self._get_uptime(),
+                    _CONFIRMING_LINE_COUNT,
+                )
                 self._file_row_count += len(rows)
                 if self._file_row_count > 1 or state.is_export:
                     state.file_start = None
@@ -143,11 +152,7 @@ class CsvRows(RowSource):
         if self._unsettled_rows is not None:
             return
         interval = file.options.interval_seconds
-        if (
-            interval
-            and not state.interval_seconds
-            and time_grid.is_confirmed(file.rows["time"], interval)
-        ):
+        if interval and time_grid.is_confirmed(file.rows["time"], interval):
             state.interval_seconds = self.interval_seconds = interval
         state.grid_time = file.telemetry.start_time
         state.is_export = len(rows) > 2 and chronology.is_newest_first(rows["time"])
@@ -208,7 +213,9 @@ class CsvRows(RowSource):
         row_times, starts_row = times, np.ones(len(rows), np.bool_)
         if self._options.interval_seconds:
             row_times, starts_row = self._assign_grid_rows(times, is_step)
-        state.line_times = (*state.line_times, *times[-20:].tolist())[-_CONFIRMING_LINE_COUNT - 1 :]
+        state.line_times = tuple(
+            np.append(state.line_times, times)[-_CONFIRMING_LINE_COUNT - 1 :].tolist()
+        )
         batch = SampleBatch(times, rows["values"], starts_row, is_step)
         interval = interval or DEFAULT_INTERVAL_SECONDS
         means = self._averager.add_samples(batch, interval, self._subtract_counters)

@@ -46,6 +46,8 @@ class _JsonLinesSource(SampleSource):
 
 
 class SampleFile(_JsonLinesSource):
+    has_past = True
+
     def __init__(self, path: Path) -> None:
         super().__init__(str(path))
         self._path, self._follower = path, LineFollower(path, Position())

@@ -85,7 +85,8 @@ class RowLog:
         self._log_id, self._counter_seconds = os.urandom(8), 0.0
         # The state on flash: its commit's number, its rows, and those that are still the same.
         self._commit_number = self._saved_count = self._unchanged_count = 0
-        self._is_loaded = self._can_append = self._has_failed = self._is_open = False
+        self._is_loaded = self._can_append = self._is_open = False
+        self._failed_count: int | None = None  # Of the rows at the last storage error.
         self._load_rows()
 
     def list_times(self) -> Doubles:
@@ -169,7 +170,8 @@ class RowLog:
             self._rows, self._can_append = self._rows[is_current], False
             self.pending_count = min(self.pending_count, len(self._rows))
         is_due = (len(self._rows) - self._saved_count) * interval >= SAVE_INTERVAL_SECONDS
-        if not self._is_loaded:
+        # A source may commit each second, but failing flash gets one attempt for each row.
+        if not self._is_loaded or (self._failed_count == len(self._rows) and not is_final):
             return
         try:
             if is_final or is_due or not (self._is_open and self._can_append):
@@ -209,7 +211,7 @@ class RowLog:
             write_state(self._storage, HISTORY_FILE_NAME, record, [frame], ROW_LOG_FORMAT_VERSION)
         self._commit_number += 1
         self._saved_count = self._unchanged_count = len(self._rows)
-        self._can_append, self._has_failed, self._is_open = True, False, not is_final
+        self._can_append, self._failed_count, self._is_open = True, None, not is_final
 
     def _create_record(self) -> _HistoryRecord:
         checksums = tuple(
@@ -285,9 +287,9 @@ class RowLog:
         return tuple(names) if record.option_checksums else record.columns
 
     def _report_failure(self, error: OSError) -> None:
-        if not self._has_failed:
+        if self._failed_count is None:
             _logger.error("the state file %r failed: %s", HISTORY_FILE_NAME, error)
-        self._has_failed = True
+        self._failed_count = len(self._rows)
 
 
 def get_history_capacity(interval_seconds: float) -> int:
@@ -299,7 +301,7 @@ def estimate_interval(times: Doubles) -> tuple[float, bool]:
     """Return the interval of the newest `times` or 0, and whether enough of them confirm it."""
     # Sorting would interleave the rows from before and after a backward clock step.
     steps = np.diff(times[-100:]).round(3)
-    times = np.append(0, steps[steps > 0].cumsum())
+    times = np.append(0, steps[(steps > 0) & (steps < _KEPT_SECONDS)].cumsum())
     interval = time_grid.estimate_interval(times) if len(times) > 1 else 0.0
     return interval, time_grid.is_confirmed(times, interval)
 

@@ -25,6 +25,11 @@ class RowSource(ABC):
     That state is valid only for the same kind of source with equal `settings`.
     """
 
+    has_past = True
+    """As in `SampleSource`."""
+    repeats_last_row = False
+    """Whether the newest row is forecast again after a start."""
+
     def __init__(self, name: str, log: RowLog, settings: object) -> None:
         self.name, self.log = name, log
         self.faults: FileFaults = {}
@@ -33,8 +38,6 @@ class RowSource(ABC):
         """0 while it is unknown."""
         self.has_rows = False
         """Whether the log's newest row may describe the present."""
-        self.repeats_last_row = False
-        """Whether the newest row is forecast again after a start."""
         self._settings_checksum = zlib.crc32(ascii(settings).encode())
 
     @abstractmethod

@@ -36,6 +36,9 @@ class Schema:
 class SampleSource(ABC):
     """The agent polls a source twice a second, also during training, so it must never block."""
 
+    has_past = False
+    """Whether it has samples from before the agent's start, so that none at all is a fault."""
+
     def __init__(self, name: str) -> None:
         self.name = name
         """What the log calls this source."""

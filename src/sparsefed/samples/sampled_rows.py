@@ -55,8 +55,9 @@ class SampledRows(RowSource):
         self._column_names: set[str] = set()
         times = log.list_times()
         self._newest_time = float(times[-1]) if len(times) else None
-        self._is_merging = state is None and len(times) > 0
+        self._is_merging = state is None and len(times) > 0 and source.has_past
         self.interval_seconds, self.has_rows = schema.interval_seconds, len(times) > 0
+        self.has_past = source.has_past
         source.seek(self._state.position)
 
     def pop_present_load(self) -> float:
@@ -72,7 +73,7 @@ class SampledRows(RowSource):
     def read_rows(self) -> bool:
         samples, state = self._source.read_samples(), self._state
         self.faults = dict(self._source.faults)
-        times = [state.row_time or 0.0]
+        times, interval = [state.row_time or 0.0], self.interval_seconds
         accepted: list[Sample] = []
         was_open, flags = state.is_row_open, []
         for sample in samples:
@@ -81,10 +82,12 @@ class SampledRows(RowSource):
                 state.boot_checksums = (*state.boot_checksums, boot_checksum)[-_STORED_BOOT_COUNT:]
                 if not accepted:  # No sample of this boot had a forecast before the power loss.
                     self.log.recovered_seconds = 0
-            elif (
-                boot_checksum != state.boot_checksums[-1]
-                or sample.uptime_seconds <= state.uptime_seconds
-            ):
+            elif boot_checksum != state.boot_checksums[-1]:
+                continue
+            elif sample.uptime_seconds <= state.uptime_seconds:
+                if sample.timestamp > state.uptime_seconds + state.offset_seconds + interval:
+                    message = "uptime_seconds has decreased; boot_id must change at each boot"
+                    self.faults[FileFault.INVALID_ROWS] = message
                 continue
             if starts_row := self._assign_row(sample, is_new_boot):
                 times.append(state.row_time or 0.0)
@@ -95,18 +98,17 @@ class SampledRows(RowSource):
             values = [[x.values.get(name, math.nan) for name in self.log.columns] for x in accepted]
             uptimes = np.array([sample.uptime_seconds for sample in accepted])
             batch = SampleBatch(uptimes, np.array(values, np.float64), *np.array(flags).T)
-            means = self._averager.add_samples(batch, self.interval_seconds, _subtract_counters)
+            means = self._averager.add_samples(batch, interval, _subtract_counters)
             finished = slice(int(not was_open), len(times) - state.is_row_open)
             if times[finished]:
                 append = self.log.merge_rows if self._is_merging else self.log.append_rows
-                append(np.array(times[finished]), means[finished], self.interval_seconds)
-                self._is_merging &= not self.log.pending_count
+                append(np.array(times[finished]), means[finished], interval)
                 self.has_rows = True
         if samples:
             state.position, state.averager = self._source.get_position(), self._averager.get_state()
             self._store_state(state)
         else:
-            self.log.recovered_seconds = 0
+            self.log.recovered_seconds, self._is_merging = 0, False
         return bool(samples)
 
     def _assign_row(self, sample: Sample, is_new_boot: bool) -> bool:
@@ -120,13 +122,13 @@ class SampledRows(RowSource):
             gap = interval
         time = sample.uptime_seconds + state.offset_seconds + max(_JITTER_SHARE * gap, 1e-3)
         row_time, previous_time = time // interval * interval, state.row_time
-        is_late = step_seconds > -interval / 2 and previous_time is not None
-        if step_seconds <= -interval / 2 and sample.timestamp >= EARLIEST_PLAUSIBLE_TIME:
+        starts_row = True
+        if step_seconds <= -interval / 2:
             message = f"the clock was set back by {-step_seconds:g} s; later rows have its dates"
             self.faults[FileFault.WRONG_DATES] = message
-        if is_late and previous_time is not None:
+        elif previous_time is not None:
             row_time = max(row_time, previous_time + interval * (not state.is_row_open))
-        starts_row = not (is_late and state.is_row_open and row_time == previous_time)
+            starts_row = row_time != previous_time
         state.row_time, state.is_row_open = row_time, time + gap < row_time + interval
         return starts_row
 
