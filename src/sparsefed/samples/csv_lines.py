@@ -42,7 +42,7 @@ class CsvLines:
         pairs = zip(_SETTLED_OPTION_NAMES, file_format.option_values, strict=False)
         settled: dict[str, Any] = {name: value for name, value in pairs if value}
         self.parser = RowParser(columns, replace(options, **settled))
-        self.parser.add_lines(0, [file_format.header_line])
+        self.parser.add_lines(1, [file_format.header_line])
         self._follower = LineFollower(path, position)
         self.row_position = position
         """The end of the last batch of lines that had a row."""
