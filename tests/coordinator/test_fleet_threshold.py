@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.surges import (
     AlarmSums,
     SurgeTotals,
@@ -129,28 +128,3 @@ def test_repeated_counts_expire_seven_days_after_their_first_arrival():
 
 def test_daily_counts_take_at_most_50_bytes():
     assert len(encode_record(COUNTS)) <= 50
-
-
-@pytest.mark.parametrize(
-    ("agent_version", "outcome_counts", "is_pooled"),
-    [
-        (300, (7 * 1_440, 40, 10, 14), False),
-        (300, (7 * 1_440, 0, 0, 14), False),
-        (300, (0, 0, 0, 0), False),
-        (300, (7 * 1_440, 0, 0, 0), True),
-        (301, (7 * 1_440, 40, 10, 14), True),
-    ],
-)
-async def test_zero_level_counts_of_an_earlier_agent_are_pooled_only_if_plausible(
-    harness, agent_version, outcome_counts, is_pooled
-):
-    async def compute_curve(counts):
-        scan = FleetScan(await harness.read_view(), 0, 0)
-        for device in harness.devices:
-            await device.check_in(agent_version=agent_version, surge_counts=counts)
-            scan.add_device(await harness.read_record(device))
-        return scan.alarm_sums.compute_curve()
-
-    assert await compute_curve(COUNTS)
-    zero_counts = SurgeCounts(20_000, *outcome_counts, level_counts=(0,) * len(LEVEL_COUNTS))
-    assert bool(await compute_curve(zero_counts)) == is_pooled

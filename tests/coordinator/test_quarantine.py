@@ -105,16 +105,16 @@ async def test_last_good_version_is_retained_until_a_later_one_is_good(harness, 
     for _ in range(70):
         await harness.run_round()
     expected = await DifferenceStore(harness.context).read_lattice(70)
-    await update_model_health(metadata, [Comparison(70, is_worse=False)] * 8)
+    await update_model_health(ModelStore(metadata), [Comparison(70, is_worse=False)] * 8)
     for _ in range(62):
         await harness.run_round()
-    await update_model_health(metadata, [Comparison(131, is_worse=True)] * 8)
+    await update_model_health(ModelStore(metadata), [Comparison(131, is_worse=True)] * 8)
     check_version_is_retained((await harness.read_view()).head, 70)
     watermarks, _ = await list_live_blobs(ModelStore(metadata))
     assert watermarks["moves"] == watermarks["snapshot"] == 64
     assert np.array_equal(await DifferenceStore(harness.context).read_lattice(70), expected)
 
-    await update_model_health(metadata, [Comparison(132, is_worse=False)] * 8)
+    await update_model_health(ModelStore(metadata), [Comparison(132, is_worse=False)] * 8)
     await harness.run_round()
     assert (await harness.read_view()).head.oldest_version == 128
 
