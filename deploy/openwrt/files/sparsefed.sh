@@ -1,0 +1,2 @@
+#!/bin/sh
+PYTHONPATH=/usr/lib/sparsefed exec python3 -m sparsefed "$@"
