@@ -12,7 +12,6 @@ import psutil
 import pytest
 
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
-from sparsefed.forecasting.forecaster import Forecaster
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import format_timestamp
@@ -26,6 +25,7 @@ from tests.support.devices.device_processes import (
 )
 from tests.support.polling import wait_until
 from tests.support.telemetry_files import write_telemetry_file
+from tools.cleaning_cost import replay_rows
 
 TELEMETRY = generate_telemetry(0, 0, 0, day_count=7).select_columns(ForecasterConfig().columns)
 
@@ -60,12 +60,10 @@ def assert_forecasts_last_row(line, *values):
     """Compare `line` with the local forecast after rows with `values` were appended."""
     rows = np.array([[value, 3] for value in values], TELEMETRY.values.dtype)
     telemetry = replace(TELEMETRY, values=np.vstack([TELEMETRY.values, rows]))
-    forecaster = Forecaster(create_manifest(ForecasterConfig(15_000)), lambda: TELEMETRY)
-    rows = np.array([telemetry.row_count - 1])
-    [expected], _ = forecaster.predict_target(None, forecaster.fit_guard(None), telemetry, rows)
+    manifest = create_manifest(ForecasterConfig(15_000))
+    [expected], _ = replay_rows(manifest, telemetry, [telemetry.row_count - 1])
     assert line["origin_timestamp"] == format_timestamp(telemetry.end_time)
-    # A running agent also shifts its shares by its errors on the latest rows.
-    assert line["forecast"] == pytest.approx(expected, rel=0.05)
+    assert line["forecast"] == pytest.approx(expected.forecast, rel=1e-3)
 
 
 def test_device_trains_and_keeps_its_model_offline_after_a_kill(cluster, command, telemetry_path):
@@ -273,11 +271,6 @@ def test_real_size_agent_stays_within_half_of_the_smallest_tier():
     assert result["peak_rss_bytes"] <= 64 << 20
 
 
-@pytest.mark.xfail(
-    strict=False,  # An installation with fewer library pages passes.
-    raises=AssertionError,
-    reason="journal/bug-replaced-file-memory.md",
-)
 def test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier():
     options = "--column-count=10", "--day-count=60", "--replace-file"
     output = run_command(sys.executable, "-m", "experiments.device.peak_memory", *options)

@@ -71,9 +71,8 @@ class CsvRows(RowSource):
             state = _State(log.columns, state.file_format, state.interval_seconds)
         self._state = state
         self._update_interval()
-        settled = replace(
-            options, interval_seconds=options.interval_seconds or state.interval_seconds or None
-        )
+        interval = options.interval_seconds or state.interval_seconds or None
+        settled = replace(options, interval_seconds=interval)
         self._lines = CsvLines(path, log.columns, settled, state.file_format, state.position)
         self._averager = RowAverager(log.is_counter, state.averager)
         self._file_row_count = 1
@@ -116,10 +115,8 @@ class CsvRows(RowSource):
             if len(rows):
                 has_input, self._row_faults = True, {}
                 (self._add_lines if state.line_times else self._import_lines)(rows)
-                self._read_uptime, self._start_line_limit = (
-                    self._get_uptime(),
-                    _CONFIRMING_LINE_COUNT,
-                )
+                self._read_uptime = self._get_uptime()
+                self._start_line_limit = _CONFIRMING_LINE_COUNT
                 self._file_row_count += len(rows)
                 if self._file_row_count > 1 or state.is_export:
                     state.file_start = None
@@ -213,9 +210,8 @@ class CsvRows(RowSource):
         row_times, starts_row = times, np.ones(len(rows), np.bool_)
         if self._options.interval_seconds:
             row_times, starts_row = self._assign_grid_rows(times, is_step)
-        state.line_times = tuple(
-            np.append(state.line_times, times)[-_CONFIRMING_LINE_COUNT - 1 :].tolist()
-        )
+        line_times = np.append(state.line_times, times)[-_CONFIRMING_LINE_COUNT - 1 :]
+        state.line_times = tuple(line_times.tolist())
         batch = SampleBatch(times, rows["values"], starts_row, is_step)
         interval = interval or DEFAULT_INTERVAL_SECONDS
         means = self._averager.add_samples(batch, interval, self._subtract_counters)
