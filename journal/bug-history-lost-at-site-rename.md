@@ -12,5 +12,5 @@ revocation first), as it already did for provisioned units. Within one enrollmen
 
 **Cost.** An upgrade step for the move procedure.
 
-**Test.** `test_history_is_deleted_only_by_a_new_enrollment_at_another_site`, whose case without a revocation expected
-the deletion before.
+**Replaced.** That default left a moved unit with the previous owner's rows. A rename now needs `--rename-sites`: see
+[unit identity](unit-identity.md#moves).

@@ -20,8 +20,8 @@ enrollments, whose state must not be kept.
 **Cost.** Two optional fields: 2 bytes in that response, and a digest in `successor`. The gateway reads two more keys in the same request.
 An agent or a gateway before 0.3.1 ignores or lacks the field, and the state is deleted as before.
 
-**Still open.** A unit that was revoked and reused under the same ID has a second record with its key. If the backup predates the
+**Left open, and later removed by [a unit ID](unit-identity.md).** A unit that was revoked and reused under the same ID has a second record with its key. If the backup predates the
 reuse, the gateway cannot tell to which of the two enrollments the state belongs.
 
-**Tests.** `tests/credentials/test_renumbered_units.py`, whose last test is expected to fail, and
+**Tests.** `tests/credentials/test_unit_identity.py` and
 `test_update_log_stays_if_a_restore_renumbers_a_unit`.

@@ -1,4 +1,4 @@
-# A device that is revoked between two restores is valid after the second (open)
+# A device that is revoked between two restores is valid after the second
 
 **Found by** a model that tested the operator's commands.
 
@@ -19,6 +19,6 @@ is only in the operator's directory is absent from later backups, and would revo
 help `--device`. A narrower form of the attempt, only for a device that is still valid and with a record that `provision`
 ignores, would still revoke the replacement if the operator meant the old unit.
 
-**Remedy.** Pass `--revoke ID` to the second restore.
+**Fix.** The narrower form, with the epoch in the record: see [unit identity](unit-identity.md#revocations).
 
-**Test.** `test_revoked_device_stays_revoked_in_a_newer_backup`, which is expected to fail without that option.
+**Test.** `test_revoked_device_stays_revoked_in_a_newer_backup`.
