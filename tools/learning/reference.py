@@ -15,8 +15,11 @@ import numpy as np
 from sparsefed.budget.regularization import compute_input_noise
 from sparsefed.forecasting import architecture
 from sparsefed.forecasting.architecture import ForecasterConfig
+from sparsefed.forecasting.blocks import History, generate_blocks
+from sparsefed.forecasting.features import HISTORY_ROW_COUNT
 from sparsefed.forecasting.fitted_history import fit_history
-from sparsefed.forecasting.series import TrainingSet, create_series
+from sparsefed.forecasting.series import TrainingSet, create_updated_series
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.evaluation.device_evaluation import DeviceEvaluation
 from sparsefed.simulation.evaluation.quality import (
     QualitySums,
@@ -26,7 +29,6 @@ from sparsefed.simulation.evaluation.quality import (
 from sparsefed.simulation.scenario.fleet import Fleet
 from sparsefed.simulation.scenario.setup import RunSetup, prepare_run
 from sparsefed.telemetry.measurements import apply_log_scale
-from tools.frozen_forecaster import FrozenForecaster
 from tools.learning import central
 from tools.learning.trees import TreeModel
 
@@ -68,23 +70,30 @@ class Anchors:
         return summarize_quality([sums])["baselines"]
 
     def _predict_rows(self, telemetry, history, rows: np.ndarray) -> dict[str, np.ndarray]:
-        config, forecaster = self._config, FrozenForecaster(self._setup.manifest, lambda: history)
+        """The local fits follow the test rows, as those of agents and of the reference do."""
+        config, setup = self._config, self._setup
+        device = BuiltInModel(setup.scenario, setup.manifest, telemetry, history.row_count)
         forecasts = {
-            name: apply_log_scale(
-                forecaster.predict_target(model, forecaster.fit_guard(model), telemetry, rows)[0]
-            )
+            name: device.create_predictor(model, is_final=False).predict(rows)
             for name, model in (("alone", None), ("central_network", self._network))
         }
         data = fit_history(config, history)
         if data is None or len(rows) == 0:
             names = "central_lightgbm", "device_lightgbm"
             return forecasts | dict.fromkeys(names, forecasts["alone"])
-        inputs = telemetry.select_columns(config.columns)
-        series = create_series(config.design, inputs, data.statistics, config.horizon_steps)
-        return forecasts | {
-            "central_lightgbm": self._trees.compute_forecasts(series, rows),
-            "device_lightgbm": TreeModel([data]).compute_forecasts(series, rows),
-        }
+        models, parts = (self._trees, TreeModel([data])), []
+        target = telemetry.get_column(config.target_column)
+        whole_history = History(telemetry, HISTORY_ROW_COUNT, target, HISTORY_ROW_COUNT)
+        for block, origins in generate_blocks(config, whole_history, rows):
+            if not block.has_fit:
+                parts.append([apply_log_scale(block.predict_persistence(origins))] * len(models))
+                continue
+            series, _ = create_updated_series(
+                config.design, block.telemetry, config.horizon_steps, block.first_row + 1, None
+            )
+            parts.append([model.compute_forecasts(series, origins) for model in models])
+        forecasts["central_lightgbm"], forecasts["device_lightgbm"] = np.hstack(parts)
+        return forecasts
 
     def _load_device(self, index: int) -> tuple:
         """Return all rows of a device, and those before the test period."""

@@ -14,7 +14,7 @@ CHANGE_LIMIT = 6.0
 """In a robust fit, the largest change that counts fully, in local volatilities."""
 _SELECTIVITY = 50.0
 """A penalty's weight falls by a factor of e for each 1/50 of additional squared error."""
-_IGNORED_ROW_VARIANCE = 1e30
+_LARGE_VARIANCE = 1e30  # That of a row without an outcome, which then has no effect.
 
 
 class RegressionFit(NamedTuple):
@@ -93,16 +93,19 @@ class Regression:
         horizon, row_count = signals.horizon_steps, len(weights)
         indices = np.flatnonzero(weights)
         rows = indices + len(signals.target) - row_count
-        variances, outputs = np.full(row_count, _IGNORED_ROW_VARIANCE), np.zeros(row_count)
+        variances, outputs = np.full(row_count, _LARGE_VARIANCE), np.zeros(row_count)
         scales, outputs[indices] = self._create_examples(signals, rows, weights[indices])
         variances[indices] = 1 / np.square(scales, dtype=np.float64)
         inputs, changes = regressors.astype(np.float64), np.zeros(row_count)
+        covariance = np.full((row_count + 1,) * 2, _LARGE_VARIANCE**3)
         for penalty, share in zip(self.penalties, fit.penalty_shares, strict=True):
             matrix = fit.gram[:-1, :-1] + penalty * np.eye(len(inputs))
             products = inputs.T @ np.linalg.solve(matrix, np.c_[inputs, fit.gram[:-1, -1]])
-            factor = np.linalg.cholesky(products[:, :-1] + np.diag(variances))
-            innovations = np.linalg.solve(factor, outputs - products[:, -1])
-            changes += share * (products[:, -1] + np.tril(factor, -horizon) @ innovations)
+            covariance[:-1, :-1] = products[:, :-1] + np.diag(variances)
+            covariance[-1, :-1] = covariance[:-1, -1] = outputs - products[:, -1]
+            factor = np.linalg.cholesky(covariance)  # Its last row has the whitened errors.
+            effects = np.tril(factor[:-1, :-1], -horizon) @ factor[-1, :-1]
+            changes += share * (products[:, -1] + effects)
         return changes.astype(np.float32)
 
     def _create_examples(

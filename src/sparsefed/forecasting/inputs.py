@@ -11,7 +11,6 @@ from sparsefed.forecasting.features import Floats
 from sparsefed.forecasting.rolling import (
     compute_changes,
     compute_order_statistics,
-    compute_phase_sums,
     compute_rolling_means,
 )
 from sparsefed.forecasting.signals import Signals
@@ -71,11 +70,9 @@ def generate_distances(signals: Signals, forecasts: Floats, scales: Floats) -> I
 def generate_conditions(signals: Signals, _: Floats, scales: Floats) -> Iterator[Floats]:
     """Yield how volatile and how loaded the device is."""
     features, target, scaling = signals.features, signals.target, signals.scaling
-    recent, daily = (
-        np.log(
-            1.35 * (np.sqrt(compute_rolling_means(signals.squared_changes, count)) / scales + 0.1)
-        )
-        for count in (12, max(round(signals.rows_per_day), 1))
+    volatilities = np.sqrt(compute_rolling_means(signals.squared_changes, 12))
+    recent, daily = np.log(
+        1.35 * (np.array([volatilities, signals.daily_volatilities]) / scales + 0.1)
     )
     yield recent
     yield signals.mask_long_term(daily)
@@ -100,12 +97,7 @@ def generate_times(signals: Signals, *_: Floats) -> Iterator[Floats]:
     sines, cosines = signals.features.clock_phases[2:]
     yield 2 * sines * cosines
     yield np.square(cosines) - np.square(sines)
-    squares, hour = signals.squared_changes, signals.rows_per_hour
-    prior = 10 * signals.variability.volatility**2
-    sums = compute_phase_sums(squares, hour, signals.horizon_steps)
-    yield signals.mask_long_term(
-        3 * np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior)) - 3
-    )
+    yield signals.mask_long_term(3 * signals.minute_volatilities - 3)
 
 
 def _generate_level_distances(signals: Signals, forecasts: Floats) -> Iterator[Floats]:

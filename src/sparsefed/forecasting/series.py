@@ -23,6 +23,7 @@ from sparsefed.forecasting.features import (
 )
 from sparsefed.forecasting.inputs import InputGroup
 from sparsefed.forecasting.signals import (
+    SHORT_TERM_ROW_COUNT,
     Signals,
     Variability,
     compute_recent_variability,
@@ -75,6 +76,8 @@ class Series:
     rows_per_day: float
     cold_start: "Series | None" = None
     """What the forecasting network reads instead, while the device has a short history."""
+    first_input_row: int = 0
+    """An earlier origin row has no inputs for the networks."""
 
 
 @dataclass(frozen=True)
@@ -154,26 +157,59 @@ def create_training_set(
 
 
 def create_updated_series(
-    design: Design, telemetry: Telemetry, horizon_steps: int, row_count: int, fit: Fit | None
+    design: Design,
+    telemetry: Telemetry,
+    horizon_steps: int,
+    row_count: int,
+    fit: Fit | None,
+    first_input_row: int = 0,
 ) -> tuple[Series, Fit]:
     """Return the series with a fit to the first `row_count` rows, which later outcomes update.
 
-    The result for a later row depends on no row after it. `fit` is that of an earlier call.
+    The result for a later row depends on no row after it. With `fit`, which is that of an earlier
+    call, the networks' inputs may start only at `first_input_row`.
     """
-    regression, start = design.regression, row_count - horizon_steps
+    regression, start, offset = design.regression, row_count - horizon_steps, 0
     if fit is None:
         fit, signals, regressors = _fit_rows(design, telemetry, horizon_steps, row_count)
+        newest = signals
     else:
         scaling, variability = fit.statistics.scaling, fit.statistics.variability
-        signals = create_signals(telemetry, horizon_steps, scaling, variability)
-        regressors = regression.compute_regressors(signals)
-    regressors = regressors[:, start:].copy()  # The series needs the memory of the other rows.
+        newest = signals = create_signals(telemetry, horizon_steps, scaling, variability)
+        if not fit.statistics.is_cold:
+            offset = max(min(first_input_row, start) - SHORT_TERM_ROW_COUNT - 2 * horizon_steps, 0)
+        if offset:
+            newest = signals.select_newest_rows(offset)
+        regressors = regression.compute_regressors(newest)
+    regressors = regressors[:, start - offset :].copy()  # The series needs the others' memory.
     indices = list_origin_rows(telemetry.values[start:, 0], horizon_steps)
     weights = np.zeros(regressors.shape[1], np.float32)
     weights[indices] = compute_row_weights(indices + start - fit.last_row, signals.rows_per_day)
-    new_changes = regression.predict_sequentially(signals, regressors, fit.regression, weights)
+    new_changes = regression.predict_sequentially(newest, regressors, fit.regression, weights)
     changes = np.concatenate([fit.regression.fold_changes[:start], new_changes])
-    return _predict_series(design, telemetry, signals, changes, fit), fit
+    if offset == 0:
+        return _predict_series(design, telemetry, signals, changes, fit), fit
+    target, floors = signals.target, signals.floors
+    forecasts = regression.add_changes(signals, changes)
+    del signals
+    series = _assemble_series(design, telemetry, newest, forecasts[offset:], needs_cold_start=False)
+    return replace(
+        series,
+        channels=_prepend_missing_rows(series.channels, offset),
+        context=_prepend_missing_rows(series.context, offset),
+        bases=_prepend_missing_rows(series.bases, offset),
+        scales=_prepend_missing_rows(series.scales, offset),
+        latest_values=target,
+        linear_forecasts=forecasts,
+        floors=floors,
+        first_input_row=first_input_row,
+    ), fit
+
+
+def _prepend_missing_rows(values: Floats, row_count: int) -> Floats:
+    padded = np.full((*values.shape[:-1], row_count + values.shape[-1]), np.nan, np.float32)
+    padded[..., row_count:] = values
+    return padded
 
 
 def create_series(

@@ -6,7 +6,7 @@ Constant factors bring each signal near the same variance.
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -39,6 +39,16 @@ _PRECURSOR_LIMIT = 8.0
 _MINIMUM_CHANGE_DEVIATION = 0.05
 _MINIMUM_VOLATILITY = 1e-3
 _RECENT_ROW_COUNT = 36
+_LONG_TERM_SIGNALS = (
+    "floors",
+    "periodic_patterns",
+    "schedule_effects",
+    "usual_feature_changes",
+    "daily_volatilities",
+    "minute_volatilities",
+)
+SHORT_TERM_ROW_COUNT = 400
+"""With the horizon twice, the most rows that any other signal or input of the network reads."""
 
 
 @dataclass(frozen=True)
@@ -88,9 +98,21 @@ class Signals:
         return np.zeros_like(values) if self.is_cold else values
 
     def release_patterns(self) -> None:
-        """Free the two largest cached groups. A later use computes them again."""
-        for name in ("patterns", "schedule_effects"):
+        """Free the largest cached groups, after their last use."""
+        for name in ("patterns", "periodic_patterns", "schedule_effects"):
             vars(self).pop(name, None)
+
+    def select_newest_rows(self, start: int) -> "Signals":
+        """Return the rows from `start` on. After the first short-term rows, they are the same."""
+        arrays = (values[..., start:] for values in vars(self.features).values())
+        newest = replace(self, features=Features(*arrays))
+        for name in _LONG_TERM_SIGNALS:
+            values = getattr(self, name)
+            is_list = isinstance(values, list)
+            vars(newest)[name] = (
+                [x[..., start:] for x in values] if is_list else values[..., start:]
+            )
+        return newest
 
     @property
     def target(self) -> Floats:
@@ -118,8 +140,27 @@ class Signals:
         return np.sqrt((recent + self.variability.volatility**2) / 2)
 
     @cached_property
+    def daily_volatilities(self) -> Floats:
+        row_count = max(round(self.rows_per_day), 1)
+        return np.sqrt(compute_rolling_means(self.squared_changes, row_count))
+
+    @cached_property
+    def minute_volatilities(self) -> Floats:
+        """Of the forecast's minute of the hour, relative to that of all minutes."""
+        squares, hour = self.squared_changes, self.rows_per_hour
+        prior = 10 * self.variability.volatility**2
+        sums = compute_phase_sums(squares, hour, self.horizon_steps)
+        return np.sqrt((sums + prior) / (np.cumsum(squares) / hour + prior))
+
+    @cached_property
     def patterns(self) -> list[Floats]:
-        """Recent extremes and medians, and what followed this minute and this time of day."""
+        """Recent extremes and medians, and the periodic patterns."""
+        extremes = (compute_order_statistics(self.target, count) - self.target for count in (6, 24))
+        return [*extremes, *self.periodic_patterns]
+
+    @cached_property
+    def periodic_patterns(self) -> list[Floats]:
+        """What followed this minute and this time of day."""
         target, horizon = self.target, self.horizon_steps
         hour = self.rows_per_hour
         anomalies = target - compute_rolling_means(target, 2 * hour)
@@ -131,10 +172,7 @@ class Signals:
             ),
             2 * compute_periodic_means(hourly_changes, self.rows_per_day, _DAY_COUNT, hour),
         ]
-        return [
-            *(compute_order_statistics(target, count) - target for count in (6, 24)),
-            *map(self.mask_long_term, periodic),
-        ]
+        return [*map(self.mask_long_term, periodic)]
 
     @cached_property
     def schedule_effects(self) -> list[Floats]:
@@ -207,10 +245,10 @@ def compute_pattern_regressors(signals: Signals) -> list[Floats]:
 def _compute_lagged_means(series: Floats, lag_bounds: tuple[int, ...]) -> list[Floats]:
     """Return the mean over each range of adjacent `lag_bounds`. Earlier rows count as zero."""
     padding, row_count = lag_bounds[-1], series.shape[1]
-    sums = np.zeros((len(series), padding + row_count), np.float32)
-    np.cumsum(series, axis=1, out=sums[:, padding:])
+    sums = np.zeros((len(series), padding + row_count))  # float32 would depend on the first row.
+    np.cumsum(series, axis=1, dtype=np.float64, out=sums[:, padding:])
     lagged = [sums[:, padding - lag : padding - lag + row_count] for lag in lag_bounds]
     return [
-        (lagged[index] - lagged[index + 1]) / (lag_bounds[index + 1] - lag_bounds[index])
-        for index in range(len(lag_bounds) - 1)
+        np.divide(lagged[index] - lagged[index + 1], length, dtype=np.float32)
+        for index, length in enumerate(np.diff(lag_bounds))
     ]

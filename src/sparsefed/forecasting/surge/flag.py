@@ -75,6 +75,63 @@ class Surges:
         return self.flags if fleet_threshold is None else self.compute_scores() > fleet_threshold
 
 
+class SurgeFlagger:
+    """Flags origins from `first_row` on. A result depends on no later row and no other origin.
+
+    It keeps its state shortly before `first_row`, so the earlier rows must stay the same.
+    """
+
+    def __init__(self, classifier: SurgeClassifier, daily_budget: float, first_row: int) -> None:
+        self.classifier, self.first_row, self._daily_budget = classifier, first_row, daily_budget
+        replay_row = max(first_row - _REPLAY_ROW_COUNT, first_row // 2)
+        self._offset = max(replay_row - EXAMPLE_ROW_COUNT, 0)  # The row of the index 0.
+        self._start = replay_row - self._offset
+        # Until the next sort, every row of a new level is flagged. Short histories often meet one.
+        self._sort_interval = min(self._start // _SORTS_PER_HISTORY + 1, _SORT_INTERVAL_ROW_COUNT)
+        self._logits, self._flags = np.empty(0, np.float32), np.zeros(self._start, np.bool_)
+        self._log_factor = 0.0
+
+    @property
+    def first_input_row(self) -> int:
+        """The first row whose inputs `flag_rows` reads."""
+        return self._offset + len(self._logits)
+
+    def flag_rows(self, network: SurgeNetwork | None, examples: Examples, rows: Rows) -> Surges:
+        new_rows = np.arange(self.first_input_row, rows.max() + 1)
+        logits = np.append(
+            self._logits, self.classifier.compute_logits(network, examples, new_rows)
+        )
+        is_quiet = np.zeros_like(examples.is_onset)
+        is_quiet[examples.labelled_rows] = ~examples.is_onset[examples.labelled_rows]
+        is_quiet, first_index = is_quiet[self._offset :], self.first_row - self._offset
+        self._logits = logits[: first_index - (first_index - self._start) % self._sort_interval]
+        self._flags, self._log_factor = self._extend_flags(self._logits, is_quiet, examples.series)
+        flags, _ = self._extend_flags(logits, is_quiet, examples.series)
+        indices = rows - self._offset
+        return Surges(apply_sigmoid(logits[indices]), flags[indices], self.classifier.onset_rate)
+
+    def _extend_flags(self, logits: Floats, is_quiet: Mask, series: Series) -> tuple[Mask, float]:
+        """Return the flags of all `logits`, and the feedback after them."""
+        horizon, row_budget = series.horizon_steps, self._daily_budget / series.rows_per_day
+        # One alarm says little about a small budget.
+        gain = FEEDBACK_GAIN / (self._daily_budget + 0.5)
+        decay = 0.5 ** (1 / (EXCESS_HALF_LIFE_DAYS * series.rows_per_day))
+        start, log_factor = len(self._flags), self._log_factor
+        tail_shares = _estimate_tail_shares(logits, is_quiet, start, self._sort_interval, series)
+        minimum_logit = (
+            _MINIMUM_LOGIT if self.classifier.onset_rate else _MINIMUM_LOGIT_WITHOUT_ONSETS
+        )
+        tail_shares[logits[start:] < minimum_logit] = np.inf
+        flags = np.append(self._flags, np.zeros(len(tail_shares), np.bool_))
+        for index, tail_share in enumerate(tail_shares.tolist(), start):
+            is_counted = index >= horizon and is_quiet[index - horizon]  # A gap earns no budget.
+            excess = bool(flags[index - horizon]) - row_budget if is_counted else 0.0
+            log_factor = decay * log_factor - gain * excess
+            log_factor = min(max(log_factor, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
+            flags[index] = tail_share < row_budget * math.exp(log_factor)
+        return flags, log_factor
+
+
 def flag_surges(
     classifier: SurgeClassifier,
     network: SurgeNetwork | None,
@@ -83,52 +140,17 @@ def flag_surges(
     false_alarms_per_day: float,
     first_row: int | None = None,
 ) -> Surges:
-    """Return the result at each of `origin_rows`, which depends on no later row.
-
-    With the same `first_row`, which no origin precedes, it does not depend on the other origins.
-    """
+    """Return the result of a new `SurgeFlagger`, by default from the first of `origin_rows` on."""
     first_row = int(origin_rows.min()) if first_row is None else first_row
-    start = max(first_row - _REPLAY_ROW_COUNT, first_row // 2)
-    rows = np.arange(max(start - EXAMPLE_ROW_COUNT, 0), origin_rows.max() + 1)
-    logits = classifier.compute_logits(network, examples, rows)
-    is_quiet = np.zeros_like(examples.is_onset)
-    is_quiet[examples.labelled_rows] = ~examples.is_onset[examples.labelled_rows]
-    minimum_logit = _MINIMUM_LOGIT if classifier.onset_rate else _MINIMUM_LOGIT_WITHOUT_ONSETS
-    flags = _replay_flags(
-        logits, is_quiet[rows], start - int(rows[0]), examples, false_alarms_per_day, minimum_logit
-    )
-    indices = origin_rows - rows[0]
-    return Surges(apply_sigmoid(logits[indices]), flags[indices], classifier.onset_rate)
+    flagger = SurgeFlagger(classifier, false_alarms_per_day, first_row)
+    return flagger.flag_rows(network, examples, origin_rows)
 
 
-def _replay_flags(
-    logits: Floats,
-    is_quiet: Mask,
-    start: int,
-    examples: Examples,
-    daily_budget: float,
-    minimum_logit: float,
-) -> Mask:
-    """Return the flags of consecutive rows. Those before the index `start` are not set."""
-    horizon, row_budget = examples.series.horizon_steps, daily_budget / examples.series.rows_per_day
-    gain = FEEDBACK_GAIN / (daily_budget + 0.5)  # One alarm says little about a small budget.
-    decay = 0.5 ** (1 / (EXCESS_HALF_LIFE_DAYS * examples.series.rows_per_day))
-    tail_shares = _estimate_tail_shares(logits, is_quiet, start, examples.series)
-    tail_shares[logits[start:] < minimum_logit] = np.inf
-    flags, log_factor = np.zeros(len(logits), np.bool_), 0.0
-    for index, tail_share in enumerate(tail_shares.tolist(), start):
-        is_counted = index >= horizon and is_quiet[index - horizon]  # A gap earns no budget.
-        excess = bool(flags[index - horizon]) - row_budget if is_counted else 0.0
-        log_factor = min(max(decay * log_factor - gain * excess, -_FEEDBACK_LIMIT), _FEEDBACK_LIMIT)
-        flags[index] = tail_share < row_budget * math.exp(log_factor)
-    return flags
-
-
-def _estimate_tail_shares(logits: Floats, is_quiet: Mask, start: int, series: Series) -> Floats:
+def _estimate_tail_shares(
+    logits: Floats, is_quiet: Mask, start: int, interval: int, series: Series
+) -> Floats:
     """Return the share of the known quiet rows that exceed each logit from the index `start`."""
     shares = np.full(len(logits), np.inf, np.float32)
-    # Until the next sort, every row of a new level is flagged. Short histories often meet one.
-    interval = min(start // _SORTS_PER_HISTORY + 1, _SORT_INTERVAL_ROW_COUNT)
     for index in range(start, len(logits), interval):
         known_count = max(index - series.horizon_steps + 1, 0)
         known = slice(max(known_count - EXAMPLE_ROW_COUNT, 0), known_count)
