@@ -1,5 +1,6 @@
 import math
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -8,6 +9,7 @@ from sparsefed.access_point.width.decision import (
     Width,
     WidthDecision,
     WidthPolicy,
+    compute_probability_threshold,
     estimate_congestion_probability,
 )
 
@@ -37,13 +39,17 @@ def test_link_stays_wide_without_a_hold_time_until_a_low_load():
     assert record_load(decision, 201, 10) is NARROW
 
 
-@pytest.mark.parametrize(("probability", "expected"), [(0.05, NARROW), (0.2, WIDE)])
-def test_forecast_widens_until_the_end_of_its_row(probability, expected):
+def test_forecast_widens_until_the_end_of_its_row():
     decision = create_decision(0)
     record_load(decision, 1, 10)
-    decision.record_forecast(1, probability, INTERVAL, 2)
-    assert record_load(decision, 600, 10) is expected
-    assert record_load(decision, 601, 10) is NARROW
+    decision.record_expected_congestion(1, INTERVAL, 2)
+    assert [record_load(decision, 600, 10), record_load(decision, 601, 10)] == [WIDE, NARROW]
+
+
+@pytest.mark.parametrize(("congested_count", "expected"), [(0, 0.05), (10, 0.25), (40, 0.5)])
+def test_threshold_is_above_the_share_of_congested_rows(congested_count, expected):
+    loads = np.repeat([150, 50, np.nan], [congested_count, 100 - congested_count, 30])
+    assert compute_probability_threshold(loads, 100) == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(("widening", "expected"), [("reactive", WIDE), ("off", NARROW)])
@@ -51,7 +57,7 @@ def test_widening_disables_the_forecast_or_both_reasons(widening, expected):
     decision = create_decision()
     decision.widening = widening
     record_load(decision, 1, 10)
-    decision.record_forecast(1, 1, INTERVAL, 2)
+    decision.record_expected_congestion(1, INTERVAL, 2)
     assert [record_load(decision, 2, 10), record_load(decision, 3, 95)] == [NARROW, expected]
 
 
@@ -77,15 +83,16 @@ def test_rows_that_arrive_late_together_do_not_shorten_the_hold_time():
     assert decision.get_width(1_500) is WIDE
 
 
-@given(st.lists(st.tuples(st.floats(0, 120), st.floats(0, 0.15)), max_size=30))
+@given(st.lists(st.tuples(st.floats(0, 120), st.booleans()), max_size=30))
 def test_backlog_has_the_widths_of_live_rows(rows):
     def list_widths(seconds_per_row):
         decision, widths = create_decision(), []
-        for index, (load, probability) in enumerate(rows):
+        for index, (load, has_warning) in enumerate(rows):
             uptime = 1 + seconds_per_row * index
             decision.record_new_row(uptime, INTERVAL)
             decision.record_load(uptime, load, INTERVAL)
-            decision.record_forecast(uptime, probability, INTERVAL, 3)
+            if has_warning:
+                decision.record_expected_congestion(uptime, INTERVAL, 3)
             widths.append(decision.get_width(uptime))
         return widths
 

@@ -10,6 +10,7 @@ from sparsefed.access_point.width.decision import (
     Width,
     WidthDecision,
     WidthPolicy,
+    compute_probability_threshold,
     estimate_congestion_probability,
 )
 from sparsefed.access_point.width.hook import HookRunner
@@ -57,6 +58,8 @@ class WidthControl:
             )
             for each in forecasts
         }
+        target = feed.get_whole_target()
+        threshold = compute_probability_threshold(target, capacity) if forecasts else 1.0
         widths = {}
         rows = telemetry.find_nearest_rows(feed.due_times) if len(feed.due_times) else ()
         for time, row in zip(feed.due_times, rows, strict=True):
@@ -66,8 +69,8 @@ class WidthControl:
                 self._last_origin = origin
                 self._decision.record_new_row(uptime, interval)
             self._decision.record_load(uptime, load, interval)
-            probability = probabilities.get(origin, 0.0)
-            self._decision.record_forecast(uptime, probability, interval, horizon_steps)
+            if probabilities.get(origin, 0.0) > threshold:
+                self._decision.record_expected_congestion(uptime, interval, horizon_steps)
             widths[origin] = self._decision.get_width(uptime)
         if not feed.has_backlog:  # The newest sample follows every finished row.
             self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)

@@ -14,14 +14,18 @@ import math
 from dataclasses import dataclass
 from enum import StrEnum, auto
 
+import numpy as np
+from numpy.typing import NDArray
+
 from sparsefed.forecasting.upper_forecast import UPPER_QUANTILE
 from sparsefed.protocol.widening import DEFAULT_WIDENING
 
 # A saturated link never shows more than its capacity, so the threshold must be below it.
 OVERLOAD_SHARE = 0.8
-WIDENING_PROBABILITY = 1 - UPPER_QUANTILE
 DEFAULT_HOLD_ROW_COUNT = 3
 
+_BASE_RATE_FACTOR = 2.5
+_THRESHOLD_RANGE = (0.05, 0.5)
 _TIMEOUT_ROW_COUNT = 3
 _MINIMUM_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 5.0
@@ -82,15 +86,11 @@ class WidthDecision:
         self._row_time = time if self._row_time is None else self._row_time + interval_seconds
         self._clock_offset += max(self._row_time - time, 0)
 
-    def record_forecast(
-        self,
-        uptime: float,
-        congestion_probability: float,
-        interval_seconds: float,
-        horizon_steps: int,
+    def record_expected_congestion(
+        self, uptime: float, interval_seconds: float, horizon_steps: int
     ) -> None:
-        """Record the forecast for the row `horizon_steps` after the one that has just finished."""
-        if self.widening == "forecast" and congestion_probability > WIDENING_PROBABILITY:
+        """Record a warning for the row `horizon_steps` after the one that has just finished."""
+        if self.widening == "forecast":
             seconds = max(
                 self._get_hold_seconds(interval_seconds), horizon_steps * interval_seconds
             )
@@ -103,6 +103,16 @@ class WidthDecision:
     def _get_hold_seconds(self, interval_seconds: float) -> float:
         seconds = self._policy.minimum_hold_seconds
         return DEFAULT_HOLD_ROW_COUNT * interval_seconds if seconds is None else seconds
+
+
+def compute_probability_threshold(loads: NDArray[np.floating], capacity: float) -> float:
+    """Return the congestion probability above which to widen, given the stored `loads`.
+
+    A forecast without any skill gives the share of congested rows. With a fixed threshold below
+    that share, it would keep a busy link wide forever.
+    """
+    base_rate = int((loads > capacity).sum()) / max(int((~np.isnan(loads)).sum()), 1)
+    return float(np.clip(_BASE_RATE_FACTOR * base_rate, *_THRESHOLD_RANGE))
 
 
 def estimate_congestion_probability(
