@@ -16,7 +16,7 @@ from sparsefed.cluster.etcd.versions import get_local_version, read_cluster_vers
 from sparsefed.cluster.node.membership import REMOVE_NODE_PATH, RemovalStatus
 from sparsefed.cluster.node.peers import create_peer_session
 from sparsefed.cluster.node.runtime import Node
-from sparsefed.cluster.services import member_service
+from sparsefed.cluster.services import empty_starts
 from tests.cluster.test_etcd_recovery import list_members
 from tests.storage.test_etcd_integrity import Member, pause_process
 from tests.support.etcd import (
@@ -184,15 +184,15 @@ async def test_learner_that_answers_but_applies_nothing_is_removed(
     learner = cluster.config.get_node("node2")
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while await etcd_members.fetch_applied_index(client, learner) < status.commit_index:
-            await asyncio.sleep(member_service.POLL_SECONDS)
+            await asyncio.sleep(empty_starts.POLL_SECONDS)
     # Freezing a file system needs root, so a constant index stands in for a hung disk.
     monkeypatch.setattr(etcd_members, "fetch_applied_index", AsyncMock(return_value=1))
-    monkeypatch.setattr(member_service, "STALLED_LEARNER_TIMEOUT_SECONDS", 1)
+    monkeypatch.setattr(empty_starts, "STALLED_LEARNER_TIMEOUT_SECONDS", 1)
 
     async with create_peer_session(cluster.config, node.name) as session:
         exchange = ReportExchange(node, session)
-        service = member_service.MemberService(node, client, session, exchange, None)
-        await retry_until_available(lambda: service._wait_for_other_learner(exchange.membership))
+        starts = empty_starts.EmptyStarts(node, client, session, exchange)
+        await retry_until_available(lambda: starts._wait_for_other_learner(exchange.membership))
 
     assert learner_id not in {member.member_id for member in await list_members(client)}
     delay_path.unlink()
