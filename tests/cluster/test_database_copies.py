@@ -44,7 +44,6 @@ from tests.support.etcd import (
 )
 from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import (
-    set_operation_limit,
     skip_record_checks,
     skip_record_checks_and_compactions,
 )
@@ -278,15 +277,6 @@ async def test_flip_that_deletes_another_existing_key_is_found_in_the_file(tmp_p
 
     with pytest.raises(CorruptDatabaseError):
         check_database_file(node.data_directory / "etcd")
-
-
-async def test_members_of_release_0_3_0_accept_the_largest_transaction(tmp_path, monkeypatch):
-    inject_patch(monkeypatch, tmp_path, set_operation_limit, MAXIMUM_OPERATION_COUNT)
-    with create_local_cluster(tmp_path) as cluster:
-        async with connect_etcd(cluster) as client:
-            await delete_in_largest_transaction(cluster, client)
-
-            assert await read_value(client, KEY) is None
 
 
 @asynccontextmanager

@@ -62,14 +62,6 @@ async def test_refusal_ends_as_soon_as_the_copy_is_verified(state):
     await tracker.check_witness_count(create_headers())
 
 
-async def test_members_of_an_earlier_release_are_witnesses_but_not_independent():
-    tracker = CopyTracker(AsyncMock(return_value=Verification.UNTRACKED))
-
-    await tracker.check_witness_count(create_headers())
-
-    assert not await tracker.are_independent(create_headers())
-
-
 async def test_two_witnesses_do_not_wait_for_a_silent_node():
     async def query_node(address):
         return await asyncio.Future() if address == "silent" else Verification.VERIFIED

@@ -28,12 +28,7 @@ class Verification(Enum):
 
     VERIFIED = auto()
     UNVERIFIED = auto()
-    UNTRACKED = auto()
-    """The node runs a release before 0.3.1, in which every file is a witness."""
 
-
-# These suffice unless a voter contradicts them, so that an upgrade costs no fault tolerance.
-WITNESS_STATES = frozenset({Verification.VERIFIED, Verification.UNTRACKED})
 
 # Asks the node of the member at an address. Returns None without an answer.
 VerificationQuery = Callable[[str], Awaitable[Verification | None]]
@@ -50,7 +45,7 @@ class _Query(NamedTuple):
     def applies_to(
         self, header: Any, raft_term: int, retry_seconds: float = _UNVERIFIED_RETRY_SECONDS
     ) -> bool:
-        is_unverified = self.task.done() and self.task.result() not in WITNESS_STATES
+        is_unverified = self.task.done() and self.task.result() is not Verification.VERIFIED
         seconds = retry_seconds if is_unverified else _VALID_SECONDS
         return bool(
             header.member_id == self.header.member_id
@@ -85,7 +80,7 @@ class CopyTracker:
         return (await asyncio.gather(*checks)).count(Verification.VERIFIED) > 1
 
     async def check_witness_count(self, headers: Headers) -> None:
-        """Raise UnverifiedCopyError unless two of the members are in one of `WITNESS_STATES`.
+        """Raise UnverifiedCopyError unless two of the members have a verified file.
 
         No cached answer causes the error, because its node may have become ready since.
         """
@@ -96,7 +91,7 @@ class CopyTracker:
         ]
         try:
             for state in asyncio.as_completed(tasks):
-                witness_count += await state in WITNESS_STATES
+                witness_count += await state is Verification.VERIFIED
                 if witness_count > 1:
                     return
         finally:

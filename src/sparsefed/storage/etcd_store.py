@@ -73,13 +73,7 @@ class EtcdBackend:
     ) -> int | None:
         check_transaction(comparisons, puts, delete_ranges)
         if delete_ranges:
-            record = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges)}
-            try:
-                return await self._write(comparisons, {**record, **puts}, delete_ranges)
-            except MetadataUnavailableError as error:
-                # The limit of a member before 0.3.1 excludes the record. It has proposed nothing.
-                if "too many operations" not in str(error):
-                    raise
+            puts = {DELETED_RANGES_KEY.decode(): encode_deleted_ranges(delete_ranges), **puts}
         return await self._write(comparisons, puts, delete_ranges)
 
     async def _write(

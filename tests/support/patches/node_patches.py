@@ -98,10 +98,6 @@ def set_maximum_check_age(seconds):
     runtime.MAXIMUM_CHECK_AGE_SECONDS = seconds
 
 
-def set_operation_limit(operation_count):
-    FIXED_OPTIONS["max-txn-ops"] = operation_count
-
-
 def delay_member_handshakes(seconds):
     """Slow down each new connection to a member service, as a long or busy link does."""
     serve_connections = http_server.serve_connections

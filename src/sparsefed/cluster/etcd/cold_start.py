@@ -30,7 +30,6 @@ def is_new_cluster(logs: Logs) -> bool:
 
 
 def plan_cold_start(logs: Logs) -> StartPlan:
-    # Nodes of 0.3.0 compute only the first plan, so the second must never replace one that exists.
     plan = _plan_from_highest_log(logs)
     return plan if plan.starter_names else _plan_from_highest_log(_drop_fourth_voter(logs))
 

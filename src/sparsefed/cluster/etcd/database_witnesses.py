@@ -1,7 +1,7 @@
 """What the voters' nodes tell each other about their database files, to settle a difference."""
 
 import asyncio
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NoReturn
 
@@ -20,7 +20,7 @@ from sparsefed.cluster.node.runtime import Node, VoterSource
 from sparsefed.coordinator.state.records import MEMBERSHIP_KEY
 from sparsefed.operations.json_bodies import create_json_response
 from sparsefed.storage.etcd_client import EtcdClient
-from sparsefed.storage.etcd_copies import WITNESS_STATES, UnverifiedCopyError, Verification
+from sparsefed.storage.etcd_copies import UnverifiedCopyError, Verification
 from sparsefed.storage.etcd_store import EtcdStore
 from sparsefed.storage.etcd_verification import CorruptMemberError
 
@@ -38,7 +38,7 @@ async def is_witness_missing(client: EtcdClient) -> bool:
 
 
 class DatabaseWitnesses:
-    """Implements `Witnesses`. A node that does not answer, as before 0.3.1, proves nothing."""
+    """Implements `Witnesses`. A node that does not answer proves nothing."""
 
     def __init__(
         self, node: Node, session: aiohttp.ClientSession, list_voters: VoterSource
@@ -90,11 +90,11 @@ class DatabaseWitnesses:
             web.get(_CHECK_PATH, self._handle_check),
         ]
 
-    async def list_verified_addresses(self) -> Collection[str]:
-        return await self._list_addresses({Verification.VERIFIED})
-
-    async def list_witness_addresses(self) -> set[str]:
-        return await self._list_addresses(WITNESS_STATES)
+    async def list_verified_addresses(self) -> set[str]:
+        voters = self._get_voters_by_address()
+        answers = await asyncio.gather(*map(self._fetch_state, voters.values()))
+        states = zip(voters, answers, strict=True)
+        return {address for address, state in states if state is Verification.VERIFIED}
 
     async def check_database(self, address: str) -> bool:
         if (node := self._get_voters_by_address().get(address)) is None:
@@ -111,11 +111,6 @@ class DatabaseWitnesses:
         if problem:
             self.check_request.set()
         return problem is None
-
-    async def _list_addresses(self, states: Collection[Verification]) -> set[str]:
-        voters = self._get_voters_by_address()
-        answers = await asyncio.gather(*map(self._fetch_state, voters.values()))
-        return {address for address, state in zip(voters, answers, strict=True) if state in states}
 
     async def _fetch_state(self, node: NodeConfig) -> Verification | None:
         if node.name == self._node.name:  # A timeout must not make the own file look like a copy.

@@ -186,7 +186,7 @@ class MemberMonitor:
         }
         if (
             not urls
-            or len(addresses & await self._witnesses.list_witness_addresses()) > 1
+            or len(addresses & await self._witnesses.list_verified_addresses()) > 1
             or urls <= await self._list_lost_urls()
         ):
             self._witnesses.mark_own_database(inode)

@@ -24,7 +24,6 @@ class Report(msgspec.Struct, kw_only=True):
     """The nodes whose stop records this node holds."""
     transfer_token: str | None = None
     wall_time: float = 0.0
-    """0 from a release before 0.3.0, which reports no `history` either."""
     history: History | None = None
     """That of `log`, or None if it has never had a leader."""
     running_history: History | None = None

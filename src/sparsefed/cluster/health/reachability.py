@@ -46,6 +46,5 @@ async def _reaches_blob_quorum(node: Node, stores: Stores) -> bool:
 
 
 async def _check_blob_port(node: Node, stores: Stores, member: NodeConfig) -> None:
-    """Request the status, because a node of 0.2.0 answers no health probe."""
     if await fetch_status(node, stores, member, _TIMEOUT_SECONDS) is None:
         raise BlobUnavailableError("no status")

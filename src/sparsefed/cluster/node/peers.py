@@ -2,7 +2,6 @@
 
 import asyncio
 from functools import cache, partial
-from http import HTTPStatus
 from typing import TypeVar
 
 import aiohttp
@@ -47,15 +46,14 @@ async def call_peer(
     response_type: type[Response],
     body: object = None,
     timeout_seconds: float = TIMEOUT_SECONDS,
-    not_found_result: Response | None = None,
 ) -> Response | None:
     """Send a GET, or a PUT of `body`. Return None if the node does not answer in time.
 
     A late GET continues, because its cancellation would close the connection, and the next call
-    would be as slow. Its response is discarded. Status 404 gives `not_found_result`.
+    would be as slow. Its response is discarded.
     """
     url = get_origin(node, service) + path
-    send_request = partial(_send_request, session, node, url, response_type, body, not_found_result)
+    send_request = partial(_send_request, session, node, url, response_type, body)
     if body is not None or timeout_seconds >= CONNECTION_TIMEOUT_SECONDS:
         return await send_request(timeout_seconds)
     request = asyncio.create_task(send_request(CONNECTION_TIMEOUT_SECONDS))
@@ -72,7 +70,6 @@ async def _send_request(
     url: str,
     response_type: type[Response],
     body: object,
-    not_found_result: Response | None,
     timeout_seconds: float,
 ) -> Response | None:
     try:
@@ -87,8 +84,6 @@ async def _send_request(
     except aiohttp.ClientConnectorCertificateError as error:
         _log_certificate_error(node.name, str(error.certificate_error))
         return None
-    except aiohttp.ClientResponseError as error:
-        return not_found_result if error.status == HTTPStatus.NOT_FOUND else None
     except (aiohttp.ClientError, OSError):
         return None
 
@@ -97,13 +92,13 @@ async def fetch_verification(
     session: aiohttp.ClientSession, voter: NodeConfig, timeout_seconds: float = TIMEOUT_SECONDS
 ) -> Verification | None:
     """Return whether the etcd database of `voter` is verified, or None without an answer."""
-    service, untracked = PeerService.COLD_START, Verification.UNTRACKED
-    answer: bool | Verification | None = await call_peer(
-        session, voter, service, VERIFIED_PATH, bool, None, timeout_seconds, untracked
+    service = PeerService.COLD_START
+    is_verified = await call_peer(
+        session, voter, service, VERIFIED_PATH, bool, None, timeout_seconds
     )
-    if isinstance(answer, bool):
-        return Verification.VERIFIED if answer else Verification.UNVERIFIED
-    return answer
+    if is_verified is None:
+        return None
+    return Verification.VERIFIED if is_verified else Verification.UNVERIFIED
 
 
 @cache

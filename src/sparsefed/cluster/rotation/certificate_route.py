@@ -82,7 +82,7 @@ class NodeCertificates:
         self, request: web.Request, requested: RotationProgress
     ) -> RotationProgress:
         def merge_request(stored: RotationProgress) -> RotationProgress:
-            # A restored cluster has no record, and the commands of 0.2.0 do not update it.
+            # A restored cluster has no record.
             known = max(stored, self._progress, key=lambda item: item.position)
             return merge_progress(known, requested)
 

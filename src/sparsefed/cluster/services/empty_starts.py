@@ -95,11 +95,8 @@ class EmptyStarts:
         if any(report.disk_error for report in reports):  # Such a disk may have a log.
             return None
         check_cluster_version(min(parse_version(report.etcd_version) for report in reports))
-        # A voter of a release before 0.3.0 uses this token.
-        token, start_time = self._node.cluster_config.cluster_id, 0.0
-        if all(wall_times := [report.wall_time for report in reports]):
-            token = "".join(sorted(self._exchange.report.seen_report_ids))
-            start_time = statistics.median(wall_times)
+        token = "".join(sorted(self._exchange.report.seen_report_ids))
+        start_time = statistics.median(report.wall_time for report in reports)
         await self._replace_data(start_time, has_source=False)
         return EtcdStart(urls, token)
 
@@ -169,9 +166,9 @@ class EmptyStarts:
     async def _fetch_start_time(self, source: NodeConfig) -> float:
         """Return that of the history in which `source` votes."""
         report = await self._exchange.fetch_report(source, HOLDER_TIMEOUT_SECONDS)
-        if report is None or (report.wall_time and report.running_history is None):
+        if report is None or report.running_history is None:
             raise MetadataUnavailableError(f"{source.name} has not reported its history")
-        return report.running_history.start_time if report.running_history else 0.0
+        return report.running_history.start_time
 
     async def _prepare_empty_start(
         self, peer_urls: Mapping[int, str], start_time: float

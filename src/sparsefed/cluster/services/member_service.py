@@ -13,11 +13,7 @@ import aiohttp
 import structlog
 
 from sparsefed.cluster.etcd import members as etcd_members
-from sparsefed.cluster.etcd.cold_start import (
-    Logs,
-    is_new_cluster,
-    plan_cold_start,
-)
+from sparsefed.cluster.etcd.cold_start import Logs, is_new_cluster, plan_cold_start
 from sparsefed.cluster.etcd.data_directory import (
     adopt_unmarked_database,
     check_free_space,
