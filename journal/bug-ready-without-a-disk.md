@@ -17,3 +17,7 @@ Allocating the `-shm` file beforehand failed: SQLite truncates it, and the SIGBU
 
 **Tests.** `tests/cluster/test_readiness.py`. The read-only disk and the full disk at the start are injected errors there, because
 real ones need root.
+
+**Voters.** An idle voter with a full disk stayed ready too, because etcd reuses its pages after a compaction. `cluster wait` then
+let a rolling restart end the write quorum. Voters now run the same probe, without its sync: etcd exits if a sync fails, and a
+disk with 20 IOPS has none to spare. A single node's probe became an unnamed file, with one sync.

@@ -11,7 +11,7 @@ Models that tested 0.3.0 listed these as suspected but not reproduced.
 | An invalid factory key blocks the secret | [Fixed earlier](bug-invalid-factory-key.md) |
 | Damaged or unreadable state files go unreported | Fixed: [shells](bug-damaged-shell-log.md), [damaged files](bug-unlogged-damaged-files.md), [unreadable counts](bug-unreadable-surge-counts.md) |
 | An older `manifest.json` retires the residual | Reproduced with a real agent, and [fixed](bug-wrong-model-files-retire-residual.md) |
-| A first boot ignores the announced addresses | `FirstBoot` now reads them. Not run again |
+| A first boot ignores the announced addresses | `FirstBoot` now reads them. In one run, a unit without `credential.json` enrolled through the announced address while that of its image was down |
 | `evaluate` ignores rotated files; a shard's `forecasts.csv` is wrong or stale | [Fixed earlier](bug-wrong-report-figures.md) |
 | A reboot in the repeated hour gives early origins | [Fixed earlier](bug-repeated-hour-after-reboot.md) |
 | `simulate` leaves its cluster directory | [Fixed](bug-sighup-leaves-cluster.md) for SIGHUP. It stays after SIGKILL |

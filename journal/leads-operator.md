@@ -15,7 +15,7 @@ Models that tested 0.3.0 and the later fixes left these leads. All runs used rea
 | A restore with five voters, a non-voter and separate directories | No bug in one run |
 | A node exits wrongly after a restore | Not reproduced: two restores of six nodes and three of one, around a replacement, with restarts and kills. On empty disks, a node does exit if `cluster.toml` has a preset that does not fit its model, and names the remedy |
 | A restore across midnight | No bug in one run with an agent: 1,337 bytes charged before, and 600 on the next day |
-| The 65 MB model, partial sums, and own programs with `replace-model` | Not run, except for the exports below |
+| The 65 MB model, partial sums, and own programs with `replace-model` | No bug. An own program moved to 16 million parameters and back, and its mass and exports reconciled. With partial sums, the sums before and after a replacement matched the payloads, also with the leader or its peer killed |
 | `enroll` retries without a bound | [Fixed](bug-enrollment-retries-without-bound.md) |
 | Concurrent exports have no bound on memory | [Fixed](bug-concurrent-exports.md) |
 | 100 viewers overload the operator port | Reproduced with 40,000 devices on 3 cores, which also ran the clients: 10 of 385 answers were 503, and the leader changed. No wrong answer; not fixed |
@@ -32,4 +32,4 @@ Models that tested 0.3.0 and the later fixes left these leads. All runs used rea
 | A restore fails below about 2 Mbit/s | [Fixed](bug-restore-fails-on-slow-link.md) |
 | `init --from` refuses an old budget | [Fixed](bug-move-refuses-old-budget.md). A budget that the planner cannot plan still needs an edit of `cluster.toml` |
 | `backup` of 0.2.0 shows a traceback on an upgraded cluster | Reproduced, and equally with a node of the released 0.3.0. It exits with 1 and writes no file. The released command cannot decode the optimizer `kronecker` in the control record, which a backup must hold unchanged. The upgrade procedure replaces the commands before the next backup |
-| `status` names no unfinished `remove-node` | True by reading, and not changed. No document promises it, and the interrupted command does not exit with 0 |
+| `status` names no unfinished `remove-node` | Reproduced and fixed: `node_leaving` in the health table |

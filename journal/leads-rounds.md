@@ -21,8 +21,8 @@ Suspected wrong answers that testing models had not tried, and what a run or a r
 | `/v1/staged-updates` omits unreadable updates | [Fixed earlier](bug-staged-list-omits-updates.md) |
 | A delayed `release` or `quarantine` | [Fixed earlier](bug-late-operator-request.md) |
 | A catch-up activates rejected weights | [Fixed earlier](bug-download-of-rolled-back-version.md); its tests pass |
-| A removed learner never rejoins, with `add-node` or a snapshot | By reading, [the fix](bug-removed-learner-never-rejoins.md) does not depend on who removes the learner. Not run |
-| `_replace_data` crashes on a full disk | By reading, it now checks the space and catches `OSError`. Not run |
+| A removed learner never rejoins, with `add-node` or a snapshot | Refuted: it rejoined in one run of each, as [the fix](bug-removed-learner-never-rejoins.md) predicts |
+| `_replace_data` crashes on a full disk | Refuted on a tmpfs with 0, 30 and 100 MB free. The voter kept its log, named the space that it needs, and rejoined once it had that |
 | The dashboard's nine false statements | Fixed earlier: [causes](bug-false-status-causes.md), [shares](bug-hidden-budget-overrun.md), [tokens](bug-cached-revoked-token.md). Their tests pass |
 | The login, certificate import, midnight and model alerts were never seen in a browser | Tests in Chromium cover each, and pass. They show only an operator's quarantine, not an automatic one |
 | A site accepts the time zone `Factory` | Reproduced: its hours were those of UTC. It is refused now, and a stored one keeps working (`test_placeholder_time_zone_is_refused_but_a_stored_one_still_works`) |

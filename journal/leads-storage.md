@@ -18,14 +18,14 @@ Models that tested or read 0.3.0 listed these suspicions without showing them. "
 | `remove-node` waits for stopped non-voters | Reproduced and [fixed](bug-removal-waits-for-non-voters.md) |
 | A stale membership writes too few replicas | Reproduced and [fixed](bug-stale-membership-too-few-replicas.md) |
 | `remove-node` during a slow join or a rejoin; a sole etcd voter stays alone | [Earlier](bug-etcd-voters-differ-from-membership.md), and its tests pass |
-| One wrong clock of three after a reboot | [Earlier](bug-wrong-clocks-renew-budget.md). Not run with real agents |
-| A pending replacement overrides other options | [Earlier](bug-pending-replacement-settings.md) for settings. The other variants were not run |
-| A power loss during a promotion with five voters; saturated links at real size | Not run |
+| One wrong clock of three after a reboot | [Earlier](bug-wrong-clocks-renew-budget.md). With a real agent and either of two clocks a day ahead, the day stayed and training continued |
+| A pending replacement overrides other options | [Earlier](bug-pending-replacement-settings.md) for the budget. A pause, the quorum, round, cohort and device address, and a site's budget, pause and hours all survived a pending replacement and a pending undo |
+| A power loss during a promotion with five voters; saturated links at real size | No loss in eight runs: one to four voters had the fifth's promotion without its commit, and the fifth had no or one further entry. Saturated links at real size were not run; they can only delay |
 | A node lacks a site's time zone | [Earlier](bug-stored-settings-end-the-leader.md) |
 | A site's name is read as etcd's counter | [Earlier](bug-site-name-read-as-etcd-counter.md) |
 | A command of root changes a file's owner | Earlier: `keeps_owner` |
-| Upstream etcd 3.4 refuses arm64; c-ares waits for a silent DNS server; Safari refuses the certificate | Not run |
-| `listen_host = "::"` accepts only IPv6, except in etcd | True by reading. Unchanged, because it would open IPv4 ports on existing nodes |
+| Upstream etcd 3.4 refuses arm64; c-ares waits for a silent DNS server; Safari refuses the certificate | Not run: each could only refuse or delay a start |
+| `listen_host = "::"` accepts only IPv6, except in etcd | Fixed. It accepts both, and is the default for a host name, because names with only IPv6 addresses formed no cluster |
 | A site's minimum budget depends on the pace, or never lets a device catch up | [Earlier](bug-site-budget-below-minimum.md) |
 | Removed devices set the row interval | [Earlier](bug-removed-devices-set-interval.md) |
 | An old scan passes for a fresh one | Reproduced in process and [fixed](bug-stale-polled-scan.md) |
@@ -36,11 +36,11 @@ Models that tested or read 0.3.0 listed these suspicions without showing them. "
 | An older firmware image retires the residual | Earlier: `accept_offer` keeps the state of the same model |
 | `status --device` shows the version before the download | [Earlier](bug-false-status-causes.md) |
 | A device of a small site returns hours after midnight | Not run. By reading, the gap is the interval that its budget pays for, and no promise ties it to midnight |
-| A partial download leads to a version that a rollback undid | [Earlier](bug-download-of-rolled-back-version.md). Not run with outer shells |
-| A third replica misses blobs under saturation | Not run. By reading, a replica that is 2 s behind is skipped on purpose and repaired, and the quorum does not need it |
+| A partial download leads to a version that a rollback undid | [Earlier](bug-download-of-rolled-back-version.md). With a cut in each of three shells, no part led to an undone version (12 cases) |
+| A third replica misses blobs under saturation | No loss. A replica whose storage process was paused for 15 s lacked three segments, and had them 0.2 s after it resumed. The audit passed after another node's disk was wiped |
 | The leader's memory grows by 0.3 kB a version | Not run again. It [leveled off](gateway-memory.md) over 20,480 versions |
 | An edited preset keeps the old lattice | [Earlier](bug-preset-with-another-lattice.md) |
-| The first upgraded node of 0.1.0 or 0.2.0 records its model digest unchecked | Not run. By reading, `register_model` has no stored digest to compare, and a node with other files then exits |
+| The first upgraded node of 0.1.0 or 0.2.0 records its model digest unchecked | Reproduced for 0.1.0: a single node with an edited `manifest.json` became ready. [No stored value can check it](epochs.md), and devices with the true files refuse that digest. A node of 0.2.0 exits and names the files |
 | A damaged source and its copy both stop after 10 s, and cold starts then loop | Reproduced with a flip in the membership, and [fixed](bug-damaged-membership-blocks-repair.md) |
 | A compaction revision flips on a running leader | Reproduced and [fixed](bug-copied-compaction-revision.md) |
 | A tie is not logged on etcd 3.5 if the common revision is compacted | Reproduced on 3.4 too, and [fixed](bug-unlogged-revision-tie.md) |

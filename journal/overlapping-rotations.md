@@ -19,3 +19,22 @@ during a rotation got a certificate that no other accepted.
 The rejected options were reasoned about, not built.
 
 A slow node is unready but votes, so a rotation no longer waits for it.
+
+## A rotation that continued with old keys
+
+`rotate certificates` continued whatever was staged. A copy of a node's directory from after `--prepare` therefore had the
+gateway key that the rotation made current, and a new unit sent its factory key to it. The report named only `--prepare`, but
+a test that copies all key files after each kind of earlier command found the same after every interruption. The token's
+rotation already replaced an interrupted one, and the secret's never stages a value.
+
+| Earlier command | Now |
+|---|---|
+| `--prepare` | It creates only the operator authority, in the operator's directory, and restarts no node |
+| Interrupted in the first step | Its keys are deleted |
+| Interrupted later, when devices may trust the new authority | It is finished, and another rotation follows |
+| Prepared, and interrupted later | The same, but the second keeps the operator authority, and says so. Clients that prepared for one authority would refuse a second, and a health check would then mark every node down |
+
+The first plan was to create only the device authority late. But the staged peer authority and node keys are in the operator's
+directory too, and nodes never needed the prepared operator authority.
+
+**Cost.** A repeat after the first step restarts each node up to five times, instead of up to two.

@@ -9,6 +9,7 @@ from sparsefed.cluster.config.cluster_config import load_config, save_config
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.local_cluster.local_node import LocalNode
 from tests.support.etcd import create_local_cluster, read_exit_error
+from tests.support.separate_nodes import create_config, run_separate_nodes
 
 
 def publish_version(cluster):
@@ -74,8 +75,10 @@ def test_edited_peer_port_is_refused(tmp_path, name, has_data):
 
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_replaced_secret_is_refused(tmp_path, node_count):
-    with create_local_cluster(tmp_path, node_count) as cluster:
-        node, path = cluster.nodes["node0"], cluster.config.secret_path
+    # Running nodes would repair the cluster.secret of a shared directory.
+    with run_separate_nodes(create_config(tmp_path, node_count=node_count)) as separate_nodes:
+        cluster = separate_nodes.cluster
+        node, path = cluster.nodes["node0"], tmp_path / "node0" / "cluster.secret"
         secret = path.read_text()
         node.drain()
 
