@@ -21,6 +21,7 @@ from sparsefed.cluster.etcd import (
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from sparsefed.cluster.health.comparison import SampleWindow
 from sparsefed.cluster.node import runtime
+from sparsefed.cluster.services.empty_starts import EmptyStarts
 from sparsefed.coordinator.gateway import selection
 from sparsefed.coordinator.gateway.admission import Admission
 from sparsefed.network import http_server, tls_stream
@@ -199,8 +200,16 @@ def omit_first_model_weights():
 
 
 def report_no_history(node_name):
-    """Make this node report as release 0.2.0 does, so that a new cluster reuses one token."""
+    """Form clusters as release 0.2.0 did: with one token, no start time, and this node's report."""
     publish_log = report_exchange.ReportExchange.publish_log
+    prepare_new_cluster, replace_data = EmptyStarts.prepare_new_cluster, EmptyStarts._replace_data
+
+    async def prepare_with_one_token(self):
+        start = await prepare_new_cluster(self)
+        return start and start._replace(token=self._node.cluster_config.cluster_id)
+
+    EmptyStarts.prepare_new_cluster = prepare_with_one_token
+    EmptyStarts._replace_data = lambda self, _time, has_source: replace_data(self, 0.0, has_source)
 
     def publish_without_history(self, log, *_history):
         publish_log(self, log)
