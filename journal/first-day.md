@@ -108,6 +108,22 @@ Sign flips end at 8.2, and 0.2.0 at 7.4.
 It has no fast pace, and so no larger updates. After a day, 60 devices gain -0.6, 4.5, 1.9 and -0.3 with seeds 101 to 104
 through `simulate`, against 0.5, 3.1, 0.1 and 0.5 with 0.2.0. Seed 101 had -1.2 before these changes.
 
+That skip also hit a pilot whose files were only empty for its first minutes: version 1 came from the first device with
+rows, while the others' last check-ins still said that they had none. So the fast pace now waits for most devices' data, during
+a tenth of its versions. After that it is deferred, or skipped. Gains through `simulate` with `history_days = 0`, the default
+model, frozen fits and seeds 101 / 102 / 103:
+
+| Option | 100 kB, 60 devices, 1 day | The same, 2 days | 10 MB, 30 devices, 1 day |
+|---|---|---|---|
+| Skip at version 1, as before | -1.3 / 4.9 / 2.4 | 7.8 / 5.8 / 10.2 | -2.2 / 1.5 / -2.3 |
+| Wait, then defer until most devices have data | -1.4 / 2.9 / 0.1 | | **-2.2 / 2.2 / -1.8** |
+| Wait, then defer for a day | | 6.7 / 4.8 / 9.4 | |
+| Wait, then skip | | **6.5 / 5.2 / 10.0** | |
+
+I expected a day of rows to make a late fast pace pay on 100 kB. It lost a point. So only a budget that pays for the full
+length defers it. The wait costs a small budget 0.7 points here, where no history ever arrives. It stays, because a fleet whose
+history arrives minutes late would otherwise lose the whole fast pace.
+
 ## What the first official runs corrected
 
 **Small budgets.** A quarter of 40 kB left two contacts for 23 hours. Faulty devices stayed undetected, and devices that were too

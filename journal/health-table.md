@@ -65,13 +65,37 @@ showed 3 of 36 devices as over budget, after at most 12 kB on that day (seed 22)
 - The state `behind` made the released commands refuse the whole summary. Dropping it would count such devices as
   active again, so only its count moved to a field that those commands ignore.
 
-## The headlines in 0.3.0
+## Causes and advice need evidence
+
+In a browser, 0.3.1 still made false statements. Each came from a rule that guessed.
+
+| False statement | Cause | Rule now |
+|---|---|---|
+| A device that a lowered budget had stopped "is off", and its site has an outage | The record had only the budget of the last check-in, but the device had learned the new one with its verdict | The contact also stores the verdict's budget. A meter has stopped a device only if the budget that it was last told cannot pay for a check-in |
+| "Nearly spent budget" beside 0% and 220% | One activity for 90% of today's, yesterday's or a raised budget | Separate activities. The limit is computed from the last transfer and the meter's slack: 90% of 10 MB leaves room for hundreds of check-ins |
+| One spent budget stalls training, while 7 of 12 agents are off | Silent devices were left out whenever the others could reach the quorum | The largest group is the cause. Only devices that were never seen, or whose site would not train anyway, are left out |
+| Advice to roll back from one report a tier | The comparison with persistence had its own threshold, and no warm-up | One function for all advice and for red figures: at least 5 reports, and a majority of two standard deviations |
+| "The next version is late" in half of the page loads of 3 devices | Their turns share one round in four | It is late once the schedule has selected a quorum since the last version |
+| A fleet that only lacks rows is critical | `can_train = false` had one meaning | A device that has never trained, and reports no fault, is collecting rows |
+
+| Option | Result |
+|---|---|
+| Compare a silent device's use with the budget now in force | Not built: lowering a budget would explain away a site's real outage |
+| Write the verdict's budget into the ledger | Not built: the next check-in's decisions compare with that field |
+| A fault bit for zero updates | Not built: earlier agents would not set it |
+| Zero updates from the devices' receipts alone | Not built: after all agents stop, one faulty device would speak for the fleet. Receipts name the devices |
+| **Zero updates from the sum digests of the last 8 versions** | Chosen. It stores nothing new |
+| Let an agent that starts busy check in at once | Not built: a busy device makes no contact for two rounds by design. The advice for "never checked in" says so |
+
+A fleet of fewer than 5 devices never gets advice on its model. Its figures say that they are too few to judge.
+
+## The headlines
 
 `status` starts with a headline, and lists each cause with its advice (`health` and `findings` in `--json`). The
 [dashboard](../docs/dashboard.md) and the [alerts](../docs/operations.md#runbook) use the same table, `operations/health/table.py`.
 
 | Training | Causes |
 |---|---|
-| is not healthy | No metadata quorum or leader; fewer devices than the quorum; rounds that fail because of the devices; a stalled merge; a model that is worse than the regressions, or that the fleet cannot train |
-| needs attention | A pause; rounds that wait for paused sites, budgets or the rest of the fleet; no version for 6 hours (30 with training hours) without a known cause; a node that is down, under 5 GB of disk or over 10 s off; over 30% of the devices silent or unable to train, over 2% in quarantine, or none seen; a model worse than persistence; an outdated backup |
-| is healthy | None of those. Training hours, outages of sites and smaller counts of devices are notices |
+| is not healthy | No metadata quorum or leader; fewer devices than the quorum; rounds that fail because of the devices; a stalled merge; zero updates; a model that is worse than the regressions, or that the fleet cannot train |
+| needs attention | A pause; rounds that wait for paused sites, budgets or the rest of the fleet; no version for 6 hours (30 with training hours) without a known cause; a node that is down, under 5 GB of disk or over 10 s off; over 30% of the devices silent or unable to train, over 2% in quarantine, or none seen; a model worse than persistence; a backup that is outdated, 26 hours old, or missing after a day; devices without any rows; a budget that pays for no contact |
+| is healthy | None of those. Training hours, a new model, devices that collect rows, outages of sites and smaller counts of devices are notices |

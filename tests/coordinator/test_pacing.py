@@ -152,6 +152,13 @@ async def test_fleet_without_history_gets_its_whole_fast_pace_later(harness):
     assert paces == [Pace.FAST] * version_count + [Pace.REDUCED] * 2
 
 
+async def test_small_budget_has_no_late_fast_pace(harness):
+    await change_settings(harness.context, lambda s: replace(s, daily_bytes=100_000))
+    while (await run_round_without_data(harness, 1)).pace == Pace.FAST:
+        pass
+    assert (await run_round_without_data(harness, 6)).pace == Pace.NORMAL
+
+
 async def test_fast_pace_waits_for_the_first_devices(harness):
     await harness.advance_time(10 * SAMPLE_INTERVAL_SECONDS)
     _, plan = await run_round(harness, 80, 0)

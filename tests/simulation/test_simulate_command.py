@@ -42,6 +42,7 @@ def test_simulation_trains_within_the_budget_and_can_be_reported_again(tmp_path)
         "simulate", scenario, "--output-directory", directory, "--write-forecasts"
     )
     assert status == 0, errors
+    assert errors.index("Enrolling") < errors.index("Preparing") < errors.index("the fast pace")
     assert "no violations" in output
     assert str(directory / "report.html") in output
     report = json.loads((directory / "report.json").read_text())

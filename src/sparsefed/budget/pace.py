@@ -50,6 +50,11 @@ def choose_fast_seconds(daily_bytes: int, affordable_count: float) -> float:
     return min(max(seconds, _FAST_SECONDS_RANGE[0]), _FAST_SECONDS_RANGE[1])
 
 
+def is_fast_pace_affordable(fast_seconds: float) -> bool:
+    """Return whether the budget pays for a fast pace of the full length."""
+    return fast_seconds >= _FAST_SECONDS_RANGE[1]
+
+
 def limit_daily_contacts(
     settings: Settings, pace: Pace, fast_seconds: float, daily_bytes: int, affordable_count: float
 ) -> float:

@@ -5,7 +5,12 @@ import dataclasses
 import structlog
 from msgspec.structs import replace
 
-from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace, is_pace_automatic
+from sparsefed.budget.pace import (
+    NORMAL_DAILY_CONTACTS,
+    Pace,
+    is_fast_pace_affordable,
+    is_pace_automatic,
+)
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS, Progress, advance_progress
 from sparsefed.coordinator.fleet.activity import WITHOUT_DATA
 from sparsefed.coordinator.fleet.scanner import FleetScanner
@@ -56,7 +61,9 @@ async def _start_fast_pace(fleet: FleetScanner, view: ClusterView, now: float) -
         return replace(progress, sample_time=now)
     if view.head.model_age * plan.round_seconds < _EARLY_VERSION_SHARE * plan.fast_seconds:
         return replace(progress, sample_version=view.head.version)
-    return replace(progress, pace=Pace.NORMAL, sample_time=now, is_fast_pace_deferred=True)
+    # A small budget learns more without a late fast pace: see journal/first-day.md.
+    is_deferred = is_fast_pace_affordable(plan.fast_seconds)
+    return replace(progress, pace=Pace.NORMAL, sample_time=now, is_fast_pace_deferred=is_deferred)
 
 
 def _lacks_data(scan: FleetScan) -> bool:
