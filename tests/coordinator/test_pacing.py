@@ -152,11 +152,13 @@ async def test_fleet_without_history_gets_its_whole_fast_pace_later(harness):
     assert paces == [Pace.FAST] * version_count + [Pace.REDUCED] * 2
 
 
-async def test_small_budget_has_no_late_fast_pace(harness):
-    await change_settings(harness.context, lambda s: replace(s, daily_bytes=100_000))
-    while (await run_round_without_data(harness, 1)).pace == Pace.FAST:
-        pass
-    assert (await run_round_without_data(harness, 6)).pace == Pace.NORMAL
+async def test_small_budget_has_no_late_fast_pace(tmp_path):
+    manifest, settings = create_manifest(ForecasterConfig(15_000)), Settings(daily_bytes=100_000)
+    harness = await CoordinatorHarness.create(tmp_path, (512,) * 6, settings, manifest)
+    paces = [(await run_round_without_data(harness, 1)).pace for _ in range(10)]
+    paces.append((await run_round_without_data(harness, 6)).pace)
+    await harness.context.metadata.close()
+    assert (paces[0], *paces[-2:]) == (Pace.FAST, Pace.NORMAL, Pace.NORMAL)
 
 
 async def test_fast_pace_waits_for_the_first_devices(harness):
