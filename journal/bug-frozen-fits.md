@@ -44,5 +44,7 @@ run passed before its training started. The default therefore stays.
 **Rejected.** A limit of 6,000 rows made a small simulation of the tests take 201 s. Refitting every 12 rows would cost a
 twelfth, but still equal no agent. The fits cannot be updated incrementally: each row changes the scaling and the folds.
 
+**Later.** [Incremental refits](incremental-refits.md) replaced the replay and the frozen fits.
+
 **Test.** `tests/simulation/test_agent_replay.py`. It replaces a test that compared with a newly started agent, whose
 guard is newer than that of a running one.

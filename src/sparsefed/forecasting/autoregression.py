@@ -14,7 +14,7 @@ CHANGE_LIMIT = 6.0
 """In a robust fit, the largest change that counts fully, in local volatilities."""
 _SELECTIVITY = 50.0
 """A penalty's weight falls by a factor of e for each 1/50 of additional squared error."""
-_LARGE_VARIANCE = 1e30  # That of a row without an outcome, which then has no effect.
+_CHUNK_ROW_COUNT = 64  # The time of a chunk grows with the cube of this.
 
 
 class RegressionFit(NamedTuple):
@@ -22,7 +22,7 @@ class RegressionFit(NamedTuple):
     fold_changes: Floats
     """Each row's predicted change, from a fit without the row's fold. The network trains on those.
     In-sample ones would teach it to trust them too much."""
-    gram: NDArray[np.float64]
+    gram: Floats
     """Of the weighted regressors, followed by the output."""
     penalty_shares: NDArray[np.floating]
 
@@ -79,7 +79,9 @@ class Regression:
         shares = np.exp(_SELECTIVITY * (1 - losses / losses.min()))
         shares /= shares.sum()
         coefficients = shares @ solve_ridge(earlier_gram)
-        return RegressionFit(coefficients, shares @ forecasts, earlier_gram, shares)
+        return RegressionFit(
+            coefficients, shares @ forecasts, earlier_gram.astype(np.float32), shares
+        )
 
     def predict_sequentially(
         self, signals: Signals, regressors: Floats, fit: RegressionFit, weights: Floats
@@ -87,26 +89,23 @@ class Regression:
         """Return the changes from the newest rows, each from a fit to all outcomes up to its row.
 
         `fit` has the rows before those of `regressors`. `weights` is 0 for a row without outcome.
-        A ridge regression is a Gaussian process, so the Cholesky factor of the new rows'
-        covariance holds the effect of each outcome on each later forecast.
         """
         horizon, row_count = signals.horizon_steps, len(weights)
         indices = np.flatnonzero(weights)
         rows = indices + len(signals.target) - row_count
-        variances, outputs = np.full(row_count, _LARGE_VARIANCE), np.zeros(row_count)
-        scales, outputs[indices] = self._create_examples(signals, rows, weights[indices])
-        variances[indices] = 1 / np.square(scales, dtype=np.float64)
-        inputs, changes = regressors.astype(np.float64), np.zeros(row_count)
-        covariance = np.full((row_count + 1,) * 2, _LARGE_VARIANCE**3)
-        for penalty, share in zip(self.penalties, fit.penalty_shares, strict=True):
-            matrix = fit.gram[:-1, :-1] + penalty * np.eye(len(inputs))
-            products = inputs.T @ np.linalg.solve(matrix, np.c_[inputs, fit.gram[:-1, -1]])
-            covariance[:-1, :-1] = products[:, :-1] + np.diag(variances)
-            covariance[-1, :-1] = covariance[:-1, -1] = outputs - products[:, -1]
-            factor = np.linalg.cholesky(covariance)  # Its last row has the whitened errors.
-            effects = np.tril(factor[:-1, :-1], -horizon) @ factor[-1, :-1]
-            changes += share * (products[:, -1] + effects)
-        return changes.astype(np.float32)
+        scales, outputs = np.zeros((2, row_count))
+        scales[indices], outputs[indices] = self._create_examples(signals, rows, weights[indices])
+        gram, changes = fit.gram.astype(np.float64), fit.coefficients @ regressors
+        for start in range(0, row_count - horizon, _CHUNK_ROW_COUNT):
+            chunk = slice(start, min(start + _CHUNK_ROW_COUNT, row_count - horizon))
+            origins = slice(chunk.start + horizon, chunk.stop + horizon)
+            design = np.vstack([regressors[:, chunk], outputs[chunk]]) * scales[chunk]
+            changes[origins] = fit.penalty_shares @ [
+                _predict_chunk(gram, penalty, design, regressors[:, origins])
+                for penalty in self.penalties
+            ]
+            gram += design @ design.T
+        return changes
 
     def _create_examples(
         self, signals: Signals, rows: Rows, weights: Floats
@@ -126,3 +125,20 @@ class Regression:
         limit = signals.variability.largest_change
         forecasts = signals.target + np.clip(changes, -limit, limit)
         return np.maximum(forecasts, signals.floors, out=forecasts)
+
+
+def _predict_chunk(
+    gram: NDArray[np.float64], penalty: float, design: NDArray[np.float64], queries: Floats
+) -> NDArray[np.float64]:
+    """Return the output for each `queries[:, i]` of a fit to `gram` and `design[:, : i + 1]`.
+
+    A ridge regression is a Gaussian process. The Cholesky factor of the new rows' covariance makes
+    their errors independent, so that each adds its own term to the later forecasts.
+    """
+    inputs, identity = design[:-1], np.eye(design.shape[1])
+    matrix = gram[:-1, :-1] + penalty * np.eye(len(inputs))
+    solutions = np.linalg.solve(matrix, np.c_[inputs, gram[:-1, -1]])
+    gains, coefficients = solutions[:, :-1].T, solutions[:, -1]
+    factor = np.linalg.cholesky(gains @ inputs + identity)
+    terms = np.linalg.solve(factor, np.c_[gains @ queries, design[-1] - coefficients @ inputs])
+    return np.asarray(coefficients @ queries + terms[:, -1] @ np.triu(terms[:, :-1]))
