@@ -28,8 +28,8 @@ class Hook:
     def poll_until_exit(self, width):
         """Poll, and if that starts a call, poll again once it has exited."""
         self.runner.poll(width)
-        if process := self.runner._process:
-            os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        if process_id := self.runner._process_id:
+            os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOWAIT)
             self.runner.poll(width)
 
 

@@ -32,11 +32,11 @@ chan_util_avg_period=20
 STATION_CONFIGURATION = 'network={\nssid="office"\nkey_mgmt=NONE\nscan_freq=5180\n}\n'
 SETUP_SCRIPT = """
 iw reg set US
-hostapd -B -f /run/hostapd.log /run/hostapd.conf
+hostapd -B -t -f /run/hostapd.log /run/hostapd.conf
 ip address add 192.0.2.1/24 dev wlan0
 ip netns add station
 iw phy phy1 set netns name station
-ip netns exec station wpa_supplicant -B -i wlan1 -c /run/station.conf
+ip netns exec station wpa_supplicant -B -t -f /run/station.log -i wlan1 -c /run/station.conf
 ip -n station address add 192.0.2.2/24 dev wlan1
 """
 STATION_ADDRESS = "192.0.2.2"
@@ -96,8 +96,8 @@ def main() -> None:
             agent.kill()
     wait_until("the channel has the default width", lambda: has_width(20))
     run_shell(f"busybox ping -c1 -W5 {STATION_ADDRESS}")
-    if "AP-STA-DISCONNECTED" in Path("/run/hostapd.log").read_text():
-        sys.exit("Failed: the station was disconnected")
+    if "AP-STA-DISCONNECTED" in (log := Path("/run/hostapd.log").read_text()):
+        sys.exit(f"{log}{Path('/run/station.log').read_text()}Failed: the station was disconnected")
     print("All checks passed.")
 
 

@@ -9,7 +9,7 @@ The call is repeated after each of `_RETRY_DELAYS_SECONDS`, and then only for an
 import logging
 import os
 import signal
-import subprocess
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -19,7 +19,9 @@ DEFAULT_TIMEOUT_SECONDS = 10.0
 
 _RETRY_DELAYS_SECONDS = (1.0, 4.0, 16.0)
 _FINAL_WAIT_SECONDS = 1.0
-_STANDARD_ERROR = 2
+_WAIT_STEP_SECONDS = 0.02
+# Standard input can be the samples, and standard output has only forecasts.
+_FILE_ACTIONS = ((os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0), (os.POSIX_SPAWN_DUP2, 2, 1))
 
 _logger = logging.getLogger(__name__)
 
@@ -38,68 +40,80 @@ class HookRunner:
             get_uptime,
             timeout_seconds,
         )
-        self._process: subprocess.Popen[bytes] | None = None
+        # A parent that ignores SIGCHLD passes that on, and the kernel would discard exit statuses.
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        self._process_id: int | None = None
         self._width: Width | None = None  # Of the last call.
         self._failure_count = 0
         self._deadline = 0.0  # The timeout of the running call, or the time of the next retry.
 
     def poll(self, width: Width) -> None:
         """Move the link toward `width`."""
-        if self._process is not None:
-            if self._process.poll() is None and self._get_uptime() < self._deadline:
+        if self._process_id is not None:
+            if not _wait_for_exit(self._process_id, 0) and self._get_uptime() < self._deadline:
                 return
-            self._finish_call(self._process, 0)
+            self._finish_call(self._process_id, 0)
         has_retry = self.error is not None and self._failure_count <= len(_RETRY_DELAYS_SECONDS)
         if width != self._width or (has_retry and self._get_uptime() >= self._deadline):
             self._start_call(width)
 
     def close(self, width: Width) -> None:
         """Set `width` before the agent exits, with one attempt."""
-        if self._process is not None:
+        if self._process_id is not None:
             seconds = self._timeout_seconds if width == self._width else _FINAL_WAIT_SECONDS
-            self._finish_call(self._process, min(seconds, self._deadline - self._get_uptime()))
+            self._finish_call(self._process_id, min(seconds, self._deadline - self._get_uptime()))
         if width != self._width or self.error is not None:
             self._start_call(width)
-        if self._process is not None:
-            self._finish_call(self._process, self._timeout_seconds)
+        if self._process_id is not None:
+            self._finish_call(self._process_id, self._timeout_seconds)
 
     def _start_call(self, width: Width) -> None:
         if width != self._width:
             self._width, self._failure_count = width, 0
         self._deadline = self._get_uptime() + self._timeout_seconds
         try:
-            # Standard input can be the samples, and standard output has only forecasts.
-            self._process = subprocess.Popen(
+            # Importing `subprocess` would take 0.2 MB of the smallest tier.
+            self._process_id = os.posix_spawnp(
+                self._program,
                 [self._program, width],
-                stdin=subprocess.DEVNULL,
-                stdout=_STANDARD_ERROR,
-                process_group=0,
+                os.environ,
+                file_actions=_FILE_ACTIONS,
+                setpgroup=0,
+                setsigdef=(signal.SIGPIPE, signal.SIGXFSZ),  # Python ignores these.
             )
         except OSError as error:
             self._record_failure(f"cannot be started: {error.strerror}")
 
-    def _finish_call(self, process: subprocess.Popen[bytes], wait_seconds: float) -> None:
-        try:
-            status = process.wait(max(wait_seconds, 0))
-        except subprocess.TimeoutExpired:
+    def _finish_call(self, process_id: int, wait_seconds: float) -> None:
+        self._process_id = None
+        if not _wait_for_exit(process_id, wait_seconds):
             with suppress(OSError):
-                os.killpg(process.pid, signal.SIGKILL)
-            with suppress(subprocess.TimeoutExpired):  # A process can be stuck in a driver.
-                process.wait(_FINAL_WAIT_SECONDS)
+                os.killpg(process_id, signal.SIGKILL)
+            if _wait_for_exit(process_id, _FINAL_WAIT_SECONDS):  # It can be stuck in a driver.
+                os.waitpid(process_id, 0)
             self._record_failure(
                 f"did not exit in time ({self._timeout_seconds:g} s), and was killed"
             )
+        elif status := os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]):
+            self._record_failure(
+                f"exited with status {status}" if status > 0 else f"got signal {-status}"
+            )
         else:
-            if status == 0:
-                self.error = None
-                _logger.info("width %s", self._width)
-            else:
-                cause = f"exited with status {status}" if status > 0 else f"got signal {-status}"
-                self._record_failure(cause)
-        self._process = None
+            self.error = None
+            _logger.info("width %s", self._width)
 
     def _record_failure(self, cause: str) -> None:
         self.error = f"{self._program} {self._width} {cause}"
         delay_index = min(self._failure_count, len(_RETRY_DELAYS_SECONDS) - 1)
         self._deadline = self._get_uptime() + _RETRY_DELAYS_SECONDS[delay_index]
         self._failure_count += 1
+
+
+def _wait_for_exit(process_id: int, timeout_seconds: float) -> bool:
+    """Return whether the child has exited. It is not reaped, so its group ID stays reserved."""
+    deadline = time.monotonic() + timeout_seconds
+    while os.waitid(os.P_PID, process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+        if time.monotonic() >= deadline:
+            return False
+        time.sleep(_WAIT_STEP_SECONDS)
+    return True
