@@ -13,9 +13,8 @@ import signal
 import sys
 import time
 from http.client import HTTPConnection, HTTPResponse
+from importlib.metadata import entry_points
 from unittest import mock
-
-from sparsefed.cli.main import main
 
 _STALL_SECONDS = 3.0
 
@@ -36,6 +35,7 @@ def _run_commands(disturbance: str, point_index: int, commands: list[list[str]])
         pass_point(vars(connection)["_method"] != "GET")
         return get_response(connection)
 
+    main = entry_points(group="console_scripts")["sparsefed"].load()
     sys.addaudithook(lambda event, _: pass_point(event == "os.rename"))
     with mock.patch.object(HTTPConnection, "getresponse", get_disturbed_response):
         return any(map(main, commands))

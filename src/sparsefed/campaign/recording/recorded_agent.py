@@ -2,6 +2,7 @@
 
 import json
 import os
+import runpy
 import sys
 import time
 import zlib
@@ -9,7 +10,6 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from sparsefed.cli.main import main
 from sparsefed.device import observer, schedule
 from sparsefed.device.agent import Agent
 
@@ -29,7 +29,7 @@ def _write_vector(name: str, vector: Any) -> None:
     _get_path(name).write_bytes(zlib.compress(vector.astype("<i4").tobytes(), 1))
 
 
-def _remember_agent(agent: Agent) -> None:
+def _load_and_record_agent(agent: Agent) -> None:
     _RecordingObserver.agent = agent
     _load_state(agent)
 
@@ -90,9 +90,9 @@ class _RecordingObserver(observer.LoggingObserver):
 if __name__ == "__main__":
     with (
         mock.patch.object(observer, "LoggingObserver", _RecordingObserver),
-        mock.patch.object(Agent, "load_state", _remember_agent),
+        mock.patch.object(Agent, "load_state", _load_and_record_agent),
         # An agent would otherwise sleep through the next fault, and starve beside the nodes.
         mock.patch.object(schedule, "_MAXIMUM_BACKOFF_SECONDS", 1.0),
         mock.patch.object(os, "setpriority"),
     ):
-        sys.exit(main())
+        runpy.run_module("sparsefed", run_name="__main__")
