@@ -7,12 +7,12 @@ Models that tested or read 0.3.0 listed these suspicions without showing them. "
 | A node with a full or read-only disk stays ready, or dies of SIGBUS | [Earlier](bug-ready-without-a-disk.md) |
 | A voter with little space rejoins every second, or blames the quorum | [Earlier](bug-full-disk-taken-for-corruption.md) |
 | `_read_records` evicts its own records | [Earlier](bug-resumed-download-needs-deleted-moves.md) |
-| A paused gateway holds a cache lock | [Earlier](bug-cache-stops-downloads.md). Not run with several nodes |
+| A paused gateway holds a cache lock | [Earlier](bug-cache-stops-downloads.md). Not run with several nodes, which share no cache |
 | A paused learner blocks another rejoin | [Earlier](bug-removed-learner-never-rejoins.md) |
 | A partial log, or full disks, empty the only complete copy | [Earlier](bug-metadata-deleted-before-its-replacement.md). The three original scripts pass |
 | `metadata.revision` is ahead after a kill and a power loss | [Earlier](bug-recovered-commit-not-synced.md) |
 | A missing `history.json` misorders histories | [Earlier](bug-missing-history-file.md) |
-| A damaged leader and two copies among five voters | [Earlier](bug-copy-outvotes-intact-database.md), and its test passes. Not run on etcd 3.5 or 3.6 here |
+| A damaged leader and two copies among five voters | [Earlier](bug-copy-outvotes-intact-database.md), and its test passes on etcd 3.4.23 and 3.5.16. Not run on 3.6 |
 | Two voters have equal revisions but different keys at a cold start | Refuted: `test_tie_is_decided_while_the_third_voter_rejoins` passes |
 | Voters do not form a cluster under load | Reproduced and [fixed](bug-slow-connections-block-a-start.md) |
 | `remove-node` waits for stopped non-voters | Reproduced and [fixed](bug-removal-waits-for-non-voters.md) |
