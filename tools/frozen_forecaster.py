@@ -41,14 +41,14 @@ class FrozenForecaster(Forecaster):
             return Guard()
         block = self._create_fitted_block()
         inputs = block.gather_guard_inputs([block.first_row], model is not None)
-        candidates = inputs.candidates.compute_candidates(self.create_network(model))
-        return inputs.fit_guards(candidates)[0]
+        network = self.create_network(model)
+        return inputs.fit_guards(inputs.candidates.compute_candidates(network), network)[0]
 
     def predict_target(
         self, model: ModelSlice | None, guard: Guard, telemetry: Telemetry, rows: Rows
     ) -> tuple[np.ndarray, Source]:
         """Return the forecasts with the long-term shares of `guard`, and the last one's source."""
-        block, guard = self._create_frozen_block(telemetry), Guard(guard.shares)
+        block, guard = self._create_frozen_block(telemetry), replace(guard, short_term=None)
         if not block.has_fit or len(rows) == 0:
             return block.predict_persistence(rows), "persistence"
         inputs = block.gather_forecast_inputs(rows)

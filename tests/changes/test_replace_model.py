@@ -206,7 +206,7 @@ def test_released_cluster_gets_the_newest_forecaster_and_its_recipe(tmp_path):
     config = load_config(tmp_path / "cluster")
     released = ForecasterConfig.from_manifest(config.load_manifest())
     expected = create_manifest(ForecasterConfig(released.parameter_count))
-    assert (released.forecaster_format, expected.attributes["forecaster_format"]) == (1, 3)
+    assert (released.forecaster_format, expected.attributes["forecaster_format"]) == (1, 4)
     with (
         run_separate_nodes(config) as cluster,
         cluster.cluster.create_operator_client() as client,

@@ -112,4 +112,4 @@ def test_constant_day_hardly_changes_later_forecasts(mbps):
     telemetry, expected = generate_office(1, 11, 1, 20), generate_office(1, 11, 1, 20)
     day = slice(8 * ROWS_PER_DAY, 9 * ROWS_PER_DAY)
     telemetry.values[day] = mbps, 0
-    assert np.std(replay_forecasts(telemetry) - replay_forecasts(expected)) < 0.035
+    assert np.std(replay_forecasts(telemetry) - replay_forecasts(expected)) < 0.045

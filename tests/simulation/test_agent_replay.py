@@ -155,7 +155,7 @@ def test_evaluate_scores_the_forecasts_of_an_agent(tmp_path, telemetry, capsys):
 def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
     """The device is offline, so it has no version."""
     (path := tmp_path / "scenario.toml").write_text(
-        "days = 0.01\ntelemetry.directory = 'telemetry'\n"
+        "days = 0.01\ntelemetry.directory = 'telemetry'\nfleet.clock_skew_seconds = 0\n"
         "[[fleet.events]]\nkind = 'outage'\nat_day = 0\nduration_days = 1\n"
     )
     options = "--output-directory", str(tmp_path / "output"), "--write-forecasts"

@@ -21,6 +21,7 @@ from sparsefed.compression.update import compress_update
 from sparsefed.coordinator.state.scheduler import Schedule
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.quantiles.training import compute_correction_gradients
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, train_slice
@@ -98,7 +99,7 @@ class Federation:
         """Return the quality of the devices of `tiers`, as if spread over the test series."""
         networks = (
             self.create_network(tier, version) if version else None
-            for tier, version in self._list_held_versions(tiers)
+            for tier, version in self.list_held_versions(tiers)
         )
         pairs = zip(self.dataset.test_sets, networks, strict=True)
         return self.dataset.summarize([test.compute_forecasts(n, is_guarded) for test, n in pairs])
@@ -116,7 +117,7 @@ class Federation:
         """Return the surge network that the device of each test series holds."""
         return [
             SurgeNetwork.from_tensors(self._compute_tensors(tier, version)) if version else None
-            for tier, version in self._list_held_versions(TIERS)
+            for tier, version in self.list_held_versions(TIERS)
         ]
 
     def _set_pace(self, next_pace: pace.Pace, time: float) -> None:
@@ -126,7 +127,7 @@ class Federation:
     def _compute_weights(self, version: int) -> np.ndarray:
         return compute_weights(self.manifest, self.lattices[version])
 
-    def _list_held_versions(self, tiers) -> list[tuple[int, int]]:
+    def list_held_versions(self, tiers) -> list[tuple[int, int]]:
         """Return the tier and version of each test series."""
         held = [(tier, version) for tier in tiers for version in self.held_versions[tier]]
         test_count = len(self.dataset.test_sets)
@@ -197,10 +198,12 @@ class Federation:
         weights = published.copy()
         tensors = unflatten_slice(self.manifest, weights, shell_count)
         network = Network(tensors, shell_count, self.multipliers)
-        steps = draw_steps(training_sets[index], step_count, self.plan.input_noise, seed)
+        data, input_noise = training_sets[index], self.plan.input_noise
+        correction_gradients = compute_correction_gradients(network, data, input_noise, seed)
+        steps = draw_steps(data, step_count, input_noise, seed)
         surge = SurgeNetwork.from_tensors(tensors)
         surge_step = surge and (surge, surge.compute_gradients(self.examples[index], seed))
-        train_slice(network, steps, surge_step, rate, lambda: True)
+        train_slice(network, steps, surge_step, rate, lambda: True, correction_gradients)
         return weights - published
 
     def _measure_download(self, tier: int, held_version: int) -> float:

@@ -31,6 +31,7 @@ from sparsefed.forecasting import (
     autoregression,
     candidates,
     features,
+    forecast_inputs,
     forecaster,
     guard,
     inputs,
@@ -39,6 +40,8 @@ from sparsefed.forecasting import (
     signals,
     training,
 )
+from sparsefed.forecasting.quantiles import correction
+from sparsefed.forecasting.quantiles import training as correction_training
 from sparsefed.forecasting.surge import classifier, examples, flag, shared_network
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.simulation.scenario import setup
@@ -80,6 +83,9 @@ MODULES = (
     network,
     series,
     training,
+    correction,
+    correction_training,
+    forecast_inputs,
     classifier,
     examples,
     flag,
@@ -118,14 +124,18 @@ def create_settings(trial: dict) -> Settings:
     return Settings(**chosen, recipe=msgspec.convert(recipe, Recipe))
 
 
-def run_trial(trial: dict) -> dict:
-    start_time = time.process_time()
+def set_constants(trial: dict) -> None:
     for name in filter(str.isupper, trial):
         modules = [module for module in MODULES if hasattr(module, name)]
         if not modules:
             raise ValueError(f"{name} is not a constant of the forecaster")
         for module in modules:
             setattr(module, name, trial[name])
+
+
+def run_trial(trial: dict) -> dict:
+    start_time = time.process_time()
+    set_constants(trial)
     options, settings = argparse.Namespace(**DEFAULTS | trial), create_settings(trial)
     series_count = min(options.series_count, options.device_count)
     arguments = options.source, options.data_seed or options.seed, series_count

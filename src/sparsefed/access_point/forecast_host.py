@@ -1,6 +1,5 @@
 """The host of `sparsefed device`: rows in, JSON Lines out, and a busy file."""
 
-import dataclasses
 import json
 import math
 import os
@@ -178,7 +177,7 @@ class ForecastHost(Host):
         forecasts = []
         with self._record_errors(DeviceFault.OUTPUT, "compute a forecast"):
             forecasts = self.stream.poll(self.source.due_times)
-        records = [dataclasses.asdict(forecast) for forecast in forecasts]
+        records = [forecast.to_record() for forecast in forecasts]
         if (control := self._width_control) is not None:
             with self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())

@@ -1,7 +1,8 @@
 """The forecasts that the firmware acts on. They need no network, budget or trained model."""
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
+from typing import Any
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 
 _SIGNIFICANT_DIGIT_COUNT = 6
+QUANTILE_LEVELS = (0.1, 0.5, 0.9, 0.99)
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,19 @@ class Forecast:
     """Whether the weights include the local steps of a training that is in progress."""
     regression_forecast: float
     """The baseline of the gain."""
+    quantiles: dict[str, float]
+    """By each of `QUANTILE_LEVELS`."""
+    next_quantiles: dict[str, float]
+    """The same for the row after the origin."""
+    congestion_probability: float | None = None
+    """That the target exceeds the stream's capacity. None without one."""
+
+    def to_record(self) -> dict[str, Any]:
+        """Return the fields of the output line."""
+        record = asdict(self)
+        if self.congestion_probability is None:
+            del record["congestion_probability"]
+        return record
 
 
 class ForecastStream:
@@ -47,7 +62,9 @@ class ForecastStream:
         forecaster: Forecaster,
         get_telemetry: Callable[[], Telemetry],
         false_alarms_per_day: float = DEFAULT_FALSE_ALARMS_PER_DAY,
+        capacity: float | None = None,
     ) -> None:
+        self._capacity = capacity
         self.fleet_threshold: float | None = None
         self._config = config
         self._model = model
@@ -101,6 +118,7 @@ class ForecastStream:
         self, outputs: Outputs, origin_times: Values, horizon_seconds: float
     ) -> Iterator[Forecast]:
         flags = outputs.surges.select_flags(self.fleet_threshold)
+        quantiles, probabilities = self._evaluate_distribution(outputs)
         for index, time in enumerate(origin_times[: len(flags)]):
             yield Forecast(
                 timestamp=format_timestamp(time + horizon_seconds),
@@ -114,7 +132,28 @@ class ForecastStream:
                 source=outputs.sources[index],
                 training=self._model.training_slice is not None,
                 regression_forecast=_round_significant(outputs.regression_forecasts[index]),
+                quantiles=_label_quantiles(quantiles[0, :, index]),
+                next_quantiles=_label_quantiles(quantiles[1, :, index]),
+                congestion_probability=probabilities[index],
             )
+
+    def _evaluate_distribution(self, outputs: Outputs) -> tuple[Values, list[float | None]]:
+        """Without a distribution, all of the probability is at the forecast."""
+        distribution, forecasts = outputs.distribution, outputs.forecasts
+        quantiles = np.broadcast_to(forecasts, (2, len(QUANTILE_LEVELS), len(forecasts)))
+        if distribution:
+            quantiles = distribution.compute_quantiles(np.array(QUANTILE_LEVELS))
+        if (capacity := self._capacity) is None:
+            return quantiles, [None] * len(forecasts)
+        values = (
+            distribution.compute_exceedances(capacity) if distribution else forecasts > capacity
+        )
+        return quantiles, [_round_significant(float(value)) for value in values]
+
+
+def _label_quantiles(values: Values) -> dict[str, float]:
+    pairs = zip(QUANTILE_LEVELS, values, strict=True)
+    return {str(level): _round_significant(value) for level, value in pairs}
 
 
 def _round_significant(value: float) -> float:

@@ -26,6 +26,7 @@ from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Values
@@ -65,6 +66,8 @@ class Outputs:
     regression_forecasts: Values
     sources: list[Source]
     surges: Surges
+    distribution: Distribution | None
+    """None after an error."""
 
 
 class GuardedPredictor:
@@ -132,21 +135,24 @@ class GuardedPredictor:
     def _predict_outputs(self, block: Block, guard_row: int, rows: Rows) -> Outputs:
         forecasts = regression_forecasts = block.predict_persistence(rows)
         sources: list[Source] = ["persistence"] * len(rows)
+        inputs = terms = distribution = None
         try:
             if block.has_fit:
                 inputs = block.gather_forecast_inputs(rows)
                 regression_forecasts = block.predict_regression(rows)
                 guard, network = self._calibrate(block, guard_row), self._get_network()
-                if np.isfinite(values := inputs.compute_forecasts(network, [guard])).all():
+                values, terms = inputs.compute_outputs(network, [guard])
+                if np.isfinite(values).all():
                     forecasts, sources = values, inputs.list_sources(guard, network is not None)
                 del network  # The surges need the memory of the weights.
+            distribution = block.predict_distribution(rows, inputs).correct(terms)
         except Exception as error:
             self._log_error("persistence", error)
         surges, factor = self._predict_surges(block, rows), self._upper_factor
         if factor is None or not block.has_fit:
             factor = block.fit_persistence_factor()
         uppers = block.predict_uppers(factor, rows, forecasts)
-        return Outputs(forecasts, uppers, regression_forecasts, sources, surges)
+        return Outputs(forecasts, uppers, regression_forecasts, sources, surges, distribution)
 
     def _calibrate(self, block: Block, guard_row: int) -> Guard:
         """Start the fits that are due, finish those of a small slice, and return the guard."""
@@ -158,10 +164,7 @@ class GuardedPredictor:
             if self._upper_key != key:
                 self._upper_key, rows = key, block.list_calibration_rows()
                 self._upper_steps = self._generate_upper_steps(
-                    block.upper_forecaster,
-                    rows,
-                    block.gather_forecast_inputs(rows) if len(rows) else None,
-                    block.gather_guard_inputs([block.first_row], has_model),
+                    block.upper_forecaster, rows, block.gather_calibration_inputs(rows, has_model)
                 )
             if self._guard_key != (guard_key := (key, block.compute_key(guard_row))):
                 self._guard_key = guard_key
@@ -173,8 +176,10 @@ class GuardedPredictor:
             self._cancel_calibration()
         if self._guard is None:
             inputs = block.gather_guard_inputs([guard_row], has_model, _FIRST_GUARD_ROW_COUNT)
-            candidates = inputs.candidates.compute_candidates(self._get_network())
-            [self._guard] = inputs.fit_guards(candidates)
+            network = self._get_network()
+            [self._guard] = inputs.fit_guards(
+                inputs.candidates.compute_candidates(network), network
+            )
         return self._guard
 
     def _cancel_calibration(self) -> None:
@@ -189,11 +194,11 @@ class GuardedPredictor:
         self,
         forecaster: UpperForecaster,
         rows: Rows,
-        inputs: ForecastInputs | None,
-        guard_inputs: GuardInputs,
+        calibration_inputs: tuple[ForecastInputs, GuardInputs] | None,
     ) -> Iterator[bool]:
         forecasts = np.empty(len(rows))
-        if inputs:
+        if calibration_inputs:
+            inputs, guard_inputs = calibration_inputs
             guard = yield from self._fit_guard(guard_inputs)
             for part in list_batches(len(rows)):
                 part_inputs = inputs.select_rows(part)
@@ -211,7 +216,8 @@ class GuardedPredictor:
             )
             yield True
         candidate_count = min(map(len, parts))  # The width can change between steps.
-        return inputs.fit_guards(np.hstack([part[:candidate_count] for part in parts]))[0]
+        candidates = np.hstack([part[:candidate_count] for part in parts])
+        return inputs.fit_guards(candidates, self._get_network())[0]
 
     def _predict_surges(self, block: Block, rows: Rows) -> Surges:
         try:

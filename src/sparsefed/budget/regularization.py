@@ -19,7 +19,7 @@ _LEARNING_RATE_EXPONENT = -0.67
 _MINIMUM_LEARNING_RATE = 0.2  # With 0.5, 100 real access points gained 0.3 points less.
 # At the default rate, examples/pytorch learned less in a day than with release 0.2.0.
 _OWN_MODEL_SERVER_RATE = 1.5
-_TUNED_FORECASTER_FORMATS = (2, 3)
+_TUNED_FORECASTER_FORMATS = (2, 3, 4)
 _FORECASTER_NORM_BOUND = 0.6  # Far above the limit that these formats put on their change.
 _LARGE_FLEET_SIZE = 500
 _SMALL_PARAMETER_COUNT = 2_000_000  # Twice its steps are a quarter of the work at full size.

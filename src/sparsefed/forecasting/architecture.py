@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from sparsefed.errors import InputError
 from sparsefed.forecasting.designs import DEFAULT_FORMAT, DESIGNS, Design
+from sparsefed.forecasting.quantiles.correction import create_correction_tensors
 from sparsefed.forecasting.series import create_blank_series
 from sparsefed.forecasting.surge.examples import create_examples
 from sparsefed.forecasting.surge.shared_network import create_surge_tensors
@@ -128,12 +129,12 @@ def create_manifest(
     factor = FINE_LATTICE_FACTOR if has_fine_lattice else 1
     series = create_blank_series(config.design, len(config.columns))
     channel_count, context_count = len(series.channels), len(series.context)
-    surge_tensors = []
+    branches = []
     if config.design.has_surge_network:
-        surge_tensors = create_surge_tensors(
-            create_examples(series), config.parameter_count, factor
-        )
-    remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in surge_tensors)
+        branches += create_surge_tensors(create_examples(series), config.parameter_count, factor)
+    if config.design.has_quantile_branch:
+        branches += create_correction_tensors(len(config.columns), config.parameter_count, factor)
+    remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in branches)
     layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
     tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config)
     attributes = asdict(config) | {
@@ -147,7 +148,7 @@ def create_manifest(
         if (value := attributes.pop(name))
     }
     return Manifest(
-        tensors=(*tensors, *surge_tensors),
+        tensors=(*tensors, *branches),
         widths=WIDTHS,
         seed=seed,
         index_limit=31 if factor == 1 else 127 * factor,

@@ -29,6 +29,7 @@ from sparsefed.forecasting.candidates import (
     GUARD_ROW_COUNT,
     CandidateInputs,
     GuardInputs,
+    gather_branch_inputs,
     gather_guard_inputs,
     measure_local_errors,
 )
@@ -36,6 +37,9 @@ from sparsefed.forecasting.features import Floats, Rows, compute_target_scale, f
 from sparsefed.forecasting.fitted_history import select_inputs
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import GUARD_INTERVAL_ROW_COUNT, ErrorStatistics
+from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.distribution import Distribution
+from sparsefed.forecasting.quantiles.statistics import TargetScales
 from sparsefed.forecasting.refit_rows import (
     compute_period,
     get_epoch_index,
@@ -144,21 +148,41 @@ class Block:
         return np.asarray(np.maximum(origin_rows - ages, self.first_row))
 
     def gather_guard_inputs(
-        self, guard_rows: Sequence[int], has_model: bool, sample_count: int = GUARD_ROW_COUNT
+        self,
+        guard_rows: Sequence[int],
+        has_model: bool,
+        sample_count: int = GUARD_ROW_COUNT,
+        has_branch: bool = True,
     ) -> GuardInputs:
         rows = self._labelled_rows
         counts = (rows + self._config.horizon_steps).searchsorted(guard_rows, "right").tolist()
         errors, series = self._get_error_statistics(), self._get_series(self._scale)
-        return gather_guard_inputs(series, rows, counts, errors, has_model, sample_count)
+        has_branch &= self._config.design.has_quantile_branch
+        return gather_guard_inputs(
+            series, rows, counts, errors, has_model, sample_count, has_branch
+        )
 
-    def gather_forecast_inputs(self, rows: Rows) -> ForecastInputs:
+    def gather_calibration_inputs(
+        self, rows: Rows, has_model: bool
+    ) -> tuple[ForecastInputs, GuardInputs] | None:
+        """Return what the upper forecast's factor needs of `list_calibration_rows`, if any.
+
+        The quantile branch hardly changes the factor, and its inputs would take 1 MB.
+        """
+        if len(rows) == 0:
+            return None
+        inputs = self.gather_forecast_inputs(rows, has_branch=False)
+        return inputs, self.gather_guard_inputs([self.first_row], has_model, has_branch=False)
+
+    def gather_forecast_inputs(self, rows: Rows, has_branch: bool = True) -> ForecastInputs:
         if self.fits.mixture is None:
             confidence = self._get_error_statistics().confidence
             self.fits.mixture = fit_scale_mixture(self._config, self._fitted_target, confidence)
-        candidates = [
-            CandidateInputs.from_series(self._get_series(scale), rows)
-            for scale in self.fits.mixture.scales
-        ]
+        candidates, branches = [], []
+        for scale in self.fits.mixture.scales:
+            candidates.append(CandidateInputs.from_series(self._get_series(scale), rows))
+            if has_branch and self._config.design.has_quantile_branch:
+                branches.append(gather_branch_inputs(self._get_series(scale), rows))
         series = self._get_series(self._scale)
         # Each limit clips, so together they clip to what they make of the two infinities.
         lowest, highest = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
@@ -166,11 +190,23 @@ class Block:
         return ForecastInputs(
             self.fits.mixture,
             candidates,
+            branches,
             series.scaling,
             series.latest_values[rows],
             compute_change_shares(series, rows),
             self._limit_to_recorded_range(bounds),
         )
+
+    def predict_distribution(self, rows: Rows, inputs: ForecastInputs | None) -> Distribution:
+        """Return the pretrained distribution, which needs no fit. `inputs` only save time."""
+        if inputs and inputs.branches:
+            branch = inputs.branches[-1]
+        else:
+            scales = TargetScales(self._scale, compute_target_scale(self._fitted_target))
+            horizon_steps = self._config.horizon_steps
+            branch = BranchInputs.from_telemetry(self.telemetry, rows, horizon_steps, scales)
+        bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
+        return branch.create_distribution(self._limit_to_recorded_range(bounds).astype(np.float64))
 
     def predict_persistence(self, rows: Rows) -> Values:
         return fill_forward(self._target)[rows]

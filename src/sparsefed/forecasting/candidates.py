@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,16 +10,21 @@ from numpy.typing import NDArray
 from sparsefed.forecasting.features import Floats, Rows, Scaling
 from sparsefed.forecasting.guard import (
     LOCAL_CANDIDATE_COUNT,
+    SHORT_TERM_RANGE_ROW_COUNT,
     ErrorStatistics,
     Guard,
+    fit_branch_trusts,
     fit_cold_start_guard,
     fit_guards,
 )
 from sparsefed.forecasting.network import Batch, Network
+from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.statistics import TargetScales
 from sparsefed.forecasting.series import Series, select_holdout
 from sparsefed.forecasting.training import BATCH_SIZE, gather_batch
 
 GUARD_ROW_COUNT = 384
+BRANCH_SAMPLE_COUNT = 256
 OUTPUT_LIMIT = 20.0
 """In scales. A diverged model must not give the firmware an arbitrary value."""
 
@@ -74,6 +80,20 @@ class CandidateInputs:
         widths = np.where(outputs > -OUTPUT_LIMIT, np.maximum(widths, floors), widths)
         return np.vstack([self.local_candidates, widths])
 
+    def compute_branch_means(self, branch: BranchInputs, network: Network | None) -> Floats:
+        """Return the standardized forecasts of `branch`, which has the same rows."""
+        logs = branch.compute_means(network.correction if network else None)
+        means = (logs - self.scaling.means[0]) / self.scaling.deviations[0]
+        return np.asarray(np.maximum(means, self.network_terms[-1]), np.float32)
+
+
+class BranchSamples(NamedTuple):
+    """The samples on which guards judge the quantile branch."""
+
+    inputs: BranchInputs
+    indices: Rows
+    ages: NDArray[np.float32]
+
 
 @dataclass(frozen=True)
 class GuardInputs:
@@ -85,10 +105,25 @@ class GuardInputs:
     """`[guard, sample]`, in rows. It is infinite for a sample that a guard omits."""
     history: ErrorStatistics
     cold_start_holdouts: NDArray[np.bool_] | None
+    branch: BranchSamples | None
 
-    def fit_guards(self, candidates: Floats) -> list[Guard]:
-        """`candidates` is the result of `compute_candidates` for all samples."""
-        errors, holdouts = candidates - self.targets, self.cold_start_holdouts
+    def fit_guards(self, candidates: Floats, network: Network | None = None) -> list[Guard]:
+        """`candidates` is the result of `compute_candidates(network)` for all samples."""
+        errors = candidates - self.targets
+        guards = [
+            guard.limit_short_term(self.targets[ages < SHORT_TERM_RANGE_ROW_COUNT])
+            for guard, ages in zip(self._fit_shares(errors), self.ages, strict=True)
+        ]
+        if self.branch is None or self.history.mean_square == 0:
+            return guards
+        inputs, indices, ages = self.branch
+        samples = self.candidates.select_rows(indices)
+        means = [samples.compute_branch_means(inputs, each) for each in (None, network)]
+        branch_errors = np.array(means) - self.targets[indices]
+        return fit_branch_trusts(guards, errors[:, indices], branch_errors, ages.astype(np.float64))
+
+    def _fit_shares(self, errors: Floats) -> list[Guard]:
+        holdouts = self.cold_start_holdouts
         if holdouts is None or len(errors) == LOCAL_CANDIDATE_COUNT:
             return fit_guards(errors, self.ages.astype(np.float64), self.history)
         return [
@@ -104,6 +139,7 @@ def gather_guard_inputs(
     history: ErrorStatistics,
     has_model: bool,
     sample_count: int = GUARD_ROW_COUNT,
+    has_branch: bool = False,
 ) -> GuardInputs:
     """Return the inputs of guards that know the outcomes of the first `known_counts` of `rows`.
 
@@ -122,13 +158,30 @@ def gather_guard_inputs(
             ]
         ages[index, samples] = rows[count - 1] - rows[samples]
     is_used = np.isfinite(ages).any(axis=0)
+    rows, ages, branch = rows[is_used], ages.compress(is_used, axis=1), None
+    if has_branch:
+        later_counts = np.cumsum(np.isfinite(ages[:, ::-1]), axis=1)[:, ::-1]
+        branch_ages = np.where(later_counts <= BRANCH_SAMPLE_COUNT, ages, np.float32(np.inf))
+        indices = np.flatnonzero(np.isfinite(branch_ages).any(axis=0))
+        inputs = gather_branch_inputs(series, rows[indices])
+        branch = BranchSamples(inputs, indices, branch_ages[:, indices])
     return GuardInputs(
-        CandidateInputs.from_series(series, rows[is_used], has_model),
-        series.latest_values[rows[is_used] + series.horizon_steps],
-        ages.compress(is_used, axis=1),
+        CandidateInputs.from_series(series, rows, has_model),
+        series.latest_values[rows + series.horizon_steps],
+        ages,
         history,
         holdouts[:, is_used] if is_cold else None,
+        branch,
     )
+
+
+def get_target_scales(series: Series) -> TargetScales:
+    return TargetScales(float(series.scaling.units[0, 0]), series.scaling.default_target_scale)
+
+
+def gather_branch_inputs(series: Series, rows: Rows) -> BranchInputs:
+    scales = get_target_scales(series)
+    return BranchInputs.from_telemetry(series.telemetry, rows, series.horizon_steps, scales)
 
 
 def measure_local_errors(series: Series, rows: Rows) -> ErrorStatistics:

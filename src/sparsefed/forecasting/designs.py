@@ -35,13 +35,15 @@ class Design:
     has_cold_start: bool = False
     """Whether the network also learns to forecast from a few hours of rows, for new devices."""
     has_scale_mixture: bool = False
+    has_quantile_branch: bool = False
+    """Without it, the branch is not trained, and gives only the distribution."""
     target_scale: float | None = 1.0
     """Errors are measured on `log1p(target / target_scale)`. None: each device fits its own."""
 
 
 REFERENCE_FORMAT = 1
 """Its regression is the reference of every reported gain."""
-DEFAULT_FORMAT = 3
+DEFAULT_FORMAT = 4
 
 DESIGNS = {
     1: Design(
@@ -76,3 +78,4 @@ DESIGNS[3] = replace(
     has_scale_mixture=True,
     has_surge_anomalies=True,
 )
+DESIGNS[4] = replace(DESIGNS[3], has_quantile_branch=True)

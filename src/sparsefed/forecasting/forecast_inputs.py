@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import cycle, zip_longest
 
 import numpy as np
 
@@ -15,6 +16,8 @@ from sparsefed.forecasting.guard import (
     mix_candidates,
 )
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.correction import MAXIMUM_BRANCH_SHARE
 from sparsefed.forecasting.scale_mixture import ScaleMixture
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.training import BATCH_SIZE
@@ -27,6 +30,8 @@ class ForecastInputs:
     mixture: ScaleMixture
     candidates: list[CandidateInputs]
     """For each scale of `mixture`."""
+    branches: list[BranchInputs]
+    """The same, or none if the format does not mix the quantile branch in."""
     scaling: Scaling
     latest_values: Floats
     change_shares: Floats
@@ -37,6 +42,7 @@ class ForecastInputs:
         return replace(
             self,
             candidates=[inputs.select_rows(indices) for inputs in self.candidates],
+            branches=[inputs.select_rows(indices) for inputs in self.branches],
             latest_values=self.latest_values[indices],
             change_shares=self.change_shares[indices],
             bounds=self.bounds[:, indices],
@@ -46,20 +52,36 @@ class ForecastInputs:
         self, network: Network | None, guards: Sequence[Guard], batch_size: int = BATCH_SIZE
     ) -> Values:
         """Return the forecasts in the target's unit. `guards` has one for each row, or for all."""
-        parts = [
-            inputs.scaling.restore_target(
-                mix_candidates(guards, inputs.compute_candidates(network, batch_size))
-            )
-            for inputs in self.candidates
-        ]
+        return self.compute_outputs(network, guards, batch_size)[0]
+
+    def compute_outputs(
+        self, network: Network | None, guards: Sequence[Guard], batch_size: int = BATCH_SIZE
+    ) -> tuple[Values, Floats | None]:
+        """Return the forecasts, and the terms that correct the last branch's distribution."""
+        correction, terms, parts = network.correction if network else None, None, []
+        branch_share = correction.branch_share if correction else MAXIMUM_BRANCH_SHARE
+        guards = self._select_guards(guards)
+        trusts = np.array([guard.branch_trust for guard in guards], np.float32)
+        for inputs, branch in zip_longest(self.candidates, self.branches):
+            mixed = mix_candidates(guards, inputs.compute_candidates(network, batch_size))
+            if branch and correction and inputs is self.candidates[-1]:
+                loads = inputs.scaling.restore_target(mixed)
+                terms = branch.compute_mixed_terms(correction, loads)
+                terms *= np.array([guard.correction_trust for guard in guards], np.float32)
+            if branch:
+                means = inputs.compute_branch_means(branch, network)
+                mixed += branch_share * trusts * (means - mixed)
+            parts.append(inputs.scaling.restore_target(mixed))
         forecasts = self.mixture.mix_forecasts(np.array(parts))
         changes = self.scaling.standardize_target(forecasts) - self.latest_values
         forecasts = self.scaling.restore_target(self.latest_values + self.change_shares * changes)
-        return np.asarray(forecasts.clip(*self.bounds))
+        return np.asarray(forecasts.clip(*self.bounds)), terms
 
     def list_sources(self, guard: Guard, has_model: bool) -> list[Source]:
-        guard, candidate_count = guard.short_term or guard, LOCAL_CANDIDATE_COUNT + has_model
         return [
-            guard.get_source(candidate_count if share > SOURCE_SHARE else 1)
-            for share in self.change_shares
+            each.get_source(LOCAL_CANDIDATE_COUNT + has_model if share > SOURCE_SHARE else 1)
+            for each, share in zip(self._select_guards([guard]), self.change_shares, strict=True)
         ]
+
+    def _select_guards(self, guards: Sequence[Guard]) -> list[Guard]:
+        return list(map(Guard.select_guard, cycle(guards), self.latest_values.tolist()))

@@ -11,6 +11,7 @@ from sparsefed.forecasting.candidates import CandidateInputs
 from sparsefed.forecasting.features import HISTORY_ROW_COUNT, Floats
 from sparsefed.forecasting.fitted_history import FittedHistory
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.quantiles.training import compute_correction_gradients
 from sparsefed.forecasting.series import MINIMUM_TRAINING_ROW_COUNT, list_fitted_rows
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.forecasting.training import draw_steps, train_slice
@@ -70,6 +71,7 @@ class Forecaster:
             return False
         network = self._create_network(weights, shell_count)
         rate = learning_rate * self._config.design.rate_factor
+        correction_gradients = compute_correction_gradients(network, data, self._input_noise, seed)
         steps, series = draw_steps(data, step_count, self._input_noise, seed), data.series
         del data
         surge_step = None
@@ -77,7 +79,7 @@ class Forecaster:
             gradients = surge.compute_gradients(self.history.create_training_examples(series), seed)
             surge_step = surge, gradients
         del series  # A forecast between two steps needs its memory.
-        train_slice(network, steps, surge_step, rate, should_continue)
+        train_slice(network, steps, surge_step, rate, should_continue, correction_gradients)
         return True
 
     def measure_error_ratio(self, weights: Floats, shell_count: int) -> float | None:

@@ -1,11 +1,13 @@
 """Mixes a device's candidate forecasts by their errors on rows that they were not fitted on.
 
 The candidates are persistence, the regression, and each width of the shared model, in that order.
+The quantile branch is then mixed into the result, with at most the share that the fleet learned.
 """
 
 import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -22,6 +24,8 @@ GUARD_INTERVAL_ROW_COUNT = 12
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
 SHORT_TERM_EVIDENCE_MARGIN = 3.0
+SHORT_TERM_RANGE_MARGIN = 0.5
+SHORT_TERM_RANGE_ROW_COUNT = 24
 PRIOR_MODEL_SHARES = (0.5, 0.85)
 """For a history whose error is in a few bursts, and for one whose error is in many rows."""
 PRIOR_ROW_COUNT = 30.0
@@ -37,6 +41,10 @@ NOISE_FLOOR = 3.0
 COLD_START_MODEL_SHARE = 0.75
 COLD_START_TOLERANCE = 18.0
 """The model's excess squared error that chance explains, in mean rows of the regression."""
+BRANCH_EVIDENCE_MARGIN = 1.0
+"""The standard errors by which the mix with the branch may lose without a lower share."""
+BRANCH_TOLERANCE = 1.3
+"""The same for the branch's squared error, relative to that of the other candidates' mix."""
 SOURCE_SHARE = 0.05
 """A forecast is not attributed to candidates that together have a smaller share."""
 _SHORT_TERM_ROW_COUNT = 50 * SHORT_HALF_LIFE_ROW_COUNT  # An older weight is a rounding error.
@@ -51,11 +59,36 @@ class Guard:
     """Of each candidate. They are not negative, and their sum is 1."""
     short_term: "Guard | None" = None
     """The guard for the next few rows, if the last hours differ from the days before them."""
+    branch_trust: float = 0.0
+    """The factor, from 0 to 1, on the fleet's share of the quantile branch."""
+    correction_trust: float = 0.0
+    """The same on the fleet's correction of the pretrained distribution."""
+    valid_range: tuple[float, float] = (-np.inf, np.inf)
+    """Of a short-term guard: the standardized loads that its evidence says something about."""
+
+    def select_guard(self, latest_value: float) -> "Guard":
+        """Return the guard that applies at an origin with the standardized `latest_value`."""
+        guard = self.short_term or self
+        return guard if guard.valid_range[0] <= latest_value <= guard.valid_range[1] else self
+
+    def limit_short_term(self, recent_targets: Floats) -> "Guard":
+        """Return a guard whose short-term shares end once the load leaves its recent range.
+
+        Idle hours favor persistence, which is the worst forecast from the burst that ends them.
+        """
+        if self.short_term is None:
+            return self
+        lowest, highest = float(recent_targets.min()), float(recent_targets.max())
+        margin = SHORT_TERM_RANGE_MARGIN * (highest - lowest) + 1e-4
+        short_term = replace(self.short_term, valid_range=(lowest - margin, highest + margin))
+        return replace(self, short_term=short_term)
 
     def get_source(self, candidate_count: int) -> Source:
         """Return the most advanced of `candidate_count` candidates with a relevant share."""
         sources: tuple[Source, ...] = ("persistence", "regression", "model")
         last_index = int(np.searchsorted(np.cumsum(self.shares), 1 - SOURCE_SHARE))
+        if self.branch_trust > SOURCE_SHARE:
+            last_index = LOCAL_CANDIDATE_COUNT
         return sources[min(last_index, candidate_count - 1, LOCAL_CANDIDATE_COUNT)]
 
 
@@ -80,7 +113,7 @@ def mix_candidates(guards: Sequence[Guard], candidates: Floats) -> Floats:
 
     The last candidate replaces any that is missing.
     """
-    rows = [(guard.short_term or guard).shares for guard in guards]
+    rows = [guard.shares for guard in guards]
     count = max(map(len, rows))
     shares = np.array([row + (0.0,) * (count - len(row)) for row in rows], np.float32).T
     forecasts: Floats = (shares * candidates.take(range(count), axis=0, mode="clip")).sum(axis=0)
@@ -104,7 +137,10 @@ def fit_guards(errors: Floats, ages: _Matrix, history: ErrorStatistics) -> list[
     is_recent = ages.min(axis=0) < _SHORT_TERM_ROW_COUNT
     short_term_weights = np.exp2(-ages[:, is_recent] / SHORT_HALF_LIFE_ROW_COUNT)
     short_term_shares, short_term_evidences = _fit_shares(
-        values[:, is_recent], short_term_weights, model_share, noise_floor=0.0
+        values[:, is_recent],
+        short_term_weights,
+        model_share,
+        noise_floor=0.0,
     )
     has_changed = short_term_evidences > evidences + SHORT_TERM_EVIDENCE_MARGIN
     return [
@@ -113,6 +149,33 @@ def fit_guards(errors: Floats, ages: _Matrix, history: ErrorStatistics) -> list[
             shares.tolist(), short_term_shares.tolist(), has_changed, strict=True
         )
     ]
+
+
+def fit_branch_trusts(
+    guards: Sequence[Guard], errors: Floats, branch_errors: Floats, ages: _Matrix
+) -> list[Guard]:
+    """Return `guards` with their trusts. `branch_errors` are without and with the correction."""
+    values = np.clip([*errors, *branch_errors], -_ERROR_LIMIT, _ERROR_LIMIT, dtype=np.float64)
+
+    def fit_trusts(guard: Guard, guard_ages: _Matrix, half_life: float) -> Guard:
+        weights, short_term = np.exp2(-guard_ages / half_life), guard.short_term
+        own_errors = np.array(guard.shares) @ values[: len(guard.shares)]
+        return replace(
+            guard,
+            short_term=short_term and fit_trusts(short_term, guard_ages, SHORT_HALF_LIFE_ROW_COUNT),
+            branch_trust=_compute_trust(weights, values[-1], own_errors),
+            correction_trust=_compute_trust(weights, values[-1], values[-2]),
+        )
+
+    return [fit_trusts(*pair, HALF_LIFE_ROW_COUNT) for pair in zip(guards, ages, strict=True)]
+
+
+def _compute_trust(weights: _Matrix, errors: _Matrix, base_errors: _Matrix) -> float:
+    """Return 1, or less if a forecast with `errors` would harm the one with `base_errors`."""
+    evidence = float(_measure_evidence(weights, (errors + base_errors) / 2, base_errors, 0.0))
+    trust = np.exp(-MODEL_EVIDENCE_RATE * max(evidence - BRANCH_EVIDENCE_MARGIN, 0))
+    ratio = (weights @ np.square(errors) + 1e-30) / (weights @ np.square(base_errors) + 1e-30)
+    return float(trust / max(float(ratio) / BRANCH_TOLERANCE, 1) ** 2)
 
 
 def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guard:
@@ -134,19 +197,21 @@ def fit_cold_start_guard(errors: Floats, is_held_out: NDArray[np.bool_]) -> Guar
     return Guard(tuple(shares.tolist()))
 
 
+def _measure_evidence(
+    weights: _Matrix, errors: _Matrix, other_errors: _Matrix, floor: float
+) -> _Matrix:
+    """Return by how many standard errors `errors` exceed `other_errors`, or 0."""
+    excesses = np.square(errors) - np.square(other_errors)
+    variances = np.einsum("...i,...i", np.square(weights), np.square(excesses) + floor**2)
+    totals = np.einsum("...i,...i", weights, excesses)
+    return np.asarray(np.maximum(totals / (np.sqrt(variances) + 1e-30), 0))
+
+
 def _fit_shares(
     values: _Matrix, weights: _Matrix, model_share: float, noise_floor: float
 ) -> tuple[_Matrix, _Matrix]:
     """Return the shares for each row of `weights`, and the evidence against their prior."""
-    squared_weights, count = np.square(weights), len(values)
-
-    def measure_evidence(errors: _Matrix, other_errors: _Matrix, floor: float) -> _Matrix:
-        """Return by how many standard errors `errors` exceed `other_errors`, or 0."""
-        excesses = np.square(errors) - np.square(other_errors)
-        variances = np.einsum("...i,...i", squared_weights, np.square(excesses) + floor**2)
-        totals = np.einsum("...i,...i", weights, excesses)
-        return np.asarray(np.maximum(totals / (np.sqrt(variances) + 1e-30), 0))
-
+    count, measure_evidence = len(values), partial(_measure_evidence, weights)
     products = (values[:, None] * values).reshape(count * count, -1)
     grams = (weights @ products.T).reshape(-1, count, count)
     grams /= (grams[:, 1, 1] + 1e-9 * grams.trace(axis1=1, axis2=2) + 1e-30)[:, None, None]

@@ -23,6 +23,7 @@ from sparsefed.forecasting.architecture import (
     get_kernel_name,
 )
 from sparsefed.forecasting.features import Floats, Rows
+from sparsefed.forecasting.quantiles.correction import Correction
 from sparsefed.process.threads import process_parts
 
 GRADIENT_CHUNK_SIZE = 1 << 17
@@ -71,6 +72,7 @@ class Network:
     def __init__(
         self, tensors: Mapping[str, Floats], shell_count: int, multipliers: Multipliers
     ) -> None:
+        self.correction = Correction.from_tensors(tensors)
         self._shell_count = shell_count
         self._layers = [
             _create_blocks(tensors, layer, shell_count, multipliers)

@@ -88,8 +88,9 @@ def train_slice(
     surge_step: tuple[SurgeNetwork, Floats] | None,
     learning_rate: float,
     should_continue: Callable[[], bool],
+    correction_gradients: list[Floats] | None = None,
 ) -> None:
-    """Take `steps` and the surge network's step, and scale their change for an update.
+    """Take `steps` and one step of each branch, and scale their change for an update.
 
     Only shell 0's small tensors are scaled. They have most of the change, and the smallest tier
     has no room for a copy of the others.
@@ -103,20 +104,28 @@ def train_slice(
     originals = [tensor.copy() for tensor in tensors]
     step_count = apply_steps(network, steps, learning_rate, should_continue)
     surge_network.apply_step(surge_gradients, learning_rate * step_count)
+    correction_norm = 0.0
+    if network.correction and correction_gradients:
+        rate = learning_rate * step_count
+        correction_norm = network.correction.apply_step(correction_gradients, rate)
     for tensor, original in zip(tensors, originals, strict=True):
         tensor -= original
-    scale_change(network, surge_network)
+    scale_change(network, surge_network, correction_norm)
     for tensor, original in zip(tensors, originals, strict=True):
         tensor += original
 
 
-def scale_change(network: Network, surge_network: SurgeNetwork) -> None:
-    """Scale the small tensors of two networks that hold a change instead of weights."""
+def scale_change(network: Network, surge_network: SurgeNetwork, other_norm: float = 0.0) -> None:
+    """Scale the small tensors of two networks that hold a change instead of weights.
+
+    `other_norm` is the part of `CHANGE_NORM_LIMIT` that other tensors have used.
+    """
     first_tensors, later_tensors = network.list_small_tensors()
     for change in later_tensors:
         change *= LATER_LAYER_GAIN
     changes = [*later_tensors, *first_tensors, surge_network.kernel]
-    factor = CHANGE_NORM_LIMIT / max(math.hypot(*map(np.linalg.norm, changes)), CHANGE_NORM_LIMIT)
+    limit = math.sqrt(CHANGE_NORM_LIMIT**2 - other_norm**2)
+    factor = limit / max(math.hypot(*map(np.linalg.norm, changes)), limit)
     for change in changes:
         change *= factor
 

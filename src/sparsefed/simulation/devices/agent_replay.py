@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, generate_blocks
 from sparsefed.forecasting.candidates import GuardInputs
-from sparsefed.forecasting.features import Rows
+from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import Guard
 from sparsefed.forecasting.network import Network
@@ -28,7 +28,7 @@ Outputs = NDArray[np.void]
 
 
 @dataclass(frozen=True)
-class _BlockInputs:
+class BlockInputs:
     """All that the forecasts from some rows of a block need, but the weights."""
 
     forecast_inputs: ForecastInputs
@@ -36,15 +36,18 @@ class _BlockInputs:
     guard_indices: Rows
 
     @classmethod
-    def from_block(cls, block: Block, rows: Rows, has_model: bool) -> "_BlockInputs":
+    def from_block(cls, block: Block, rows: Rows, has_model: bool) -> "BlockInputs":
         guard_rows, indices = np.unique(block.find_guard_rows(rows), return_inverse=True)
         guard_inputs = block.gather_guard_inputs(guard_rows.tolist(), has_model)
         return cls(block.gather_forecast_inputs(rows), guard_inputs, indices)
 
     def compute_forecasts(self, network: Network | None) -> Values:
+        return self.compute_outputs(network)[0]
+
+    def compute_outputs(self, network: Network | None) -> tuple[Values, Floats | None]:
         guards = _fit_guards(self.guard_inputs, network)
         row_guards = [guards[index] for index in self.guard_indices.tolist()]
-        return self.forecast_inputs.compute_forecasts(network, row_guards, _BATCH_SIZE)
+        return self.forecast_inputs.compute_outputs(network, row_guards, _BATCH_SIZE)
 
 
 class AgentReplay:
@@ -56,12 +59,12 @@ class AgentReplay:
         self._config, self._section, self._views = config, section, views
         self._fits: dict[object, BlockFits] = {}
         self._cached_rows = np.empty(0, np.intp)
-        self._cached_inputs: list[_BlockInputs] = []
+        self._cached_inputs: list[BlockInputs] = []
 
     def predict_forecasts(self, network: Network | None, origin_rows: Rows) -> Values:
         """Return only the forecasts. A call for the same rows with other weights is much faster."""
         if network is None or not np.array_equal(origin_rows, self._cached_rows):
-            cache: list[_BlockInputs] = []
+            cache: list[BlockInputs] = []
         else:
             cache = self._cached_inputs
         parts = [inputs.compute_forecasts(network) for inputs in cache]
@@ -71,7 +74,7 @@ class AgentReplay:
             if not block.has_fit:
                 parts.append(block.predict_persistence(rows))
                 continue
-            inputs = _BlockInputs.from_block(block, rows, network is not None)
+            inputs = BlockInputs.from_block(block, rows, network is not None)
             parts.append(inputs.compute_forecasts(network))
             if is_caching:
                 cache.append(inputs)
@@ -86,7 +89,7 @@ class AgentReplay:
         for block, rows in self._generate_blocks(origin_rows):
             outputs = self._predict_surges(block, surge_network, rows)
             if block.has_fit:
-                inputs = _BlockInputs.from_block(block, rows, network is not None)
+                inputs = BlockInputs.from_block(block, rows, network is not None)
                 forecasts = inputs.compute_forecasts(network)
                 factor = _fit_upper_factor(block, network)
             else:
@@ -94,6 +97,20 @@ class AgentReplay:
             outputs["forecast"] = forecasts
             outputs["upper_forecast"] = block.predict_uppers(factor, rows, forecasts)
             parts.append(outputs)
+        return np.concatenate(parts)
+
+    def predict_congestion(
+        self, network: Network | None, origin_rows: Rows, capacity: float
+    ) -> Floats:
+        """Return the probability that the target exceeds `capacity` at the horizon."""
+        parts = [np.empty(0, np.float32)]
+        for block, rows in self._generate_blocks(origin_rows):
+            forecast_inputs = terms = None
+            if block.has_fit and network and network.correction:
+                inputs = BlockInputs.from_block(block, rows, has_model=True)
+                forecast_inputs, terms = inputs.forecast_inputs, inputs.compute_outputs(network)[1]
+            distribution = block.predict_distribution(rows, forecast_inputs).correct(terms)
+            parts.append(distribution.compute_exceedances(capacity))
         return np.concatenate(parts)
 
     def predict_past_surges(
@@ -136,13 +153,12 @@ def store_surges(outputs: Outputs, indices: slice | Rows, surges: Surges) -> Non
 
 
 def _fit_guards(inputs: GuardInputs, network: Network | None) -> list[Guard]:
-    return inputs.fit_guards(inputs.candidates.compute_candidates(network, _BATCH_SIZE))
+    return inputs.fit_guards(inputs.candidates.compute_candidates(network, _BATCH_SIZE), network)
 
 
 def _fit_upper_factor(block: Block, network: Network | None) -> float:
     rows = block.list_calibration_rows()
-    if len(rows) == 0:
+    if (inputs := block.gather_calibration_inputs(rows, network is not None)) is None:
         return block.fit_persistence_factor()
-    guards = _fit_guards(block.gather_guard_inputs([block.first_row], network is not None), network)
-    forecasts = block.gather_forecast_inputs(rows).compute_forecasts(network, guards, _BATCH_SIZE)
+    forecasts = inputs[0].compute_forecasts(network, _fit_guards(inputs[1], network), _BATCH_SIZE)
     return block.upper_forecaster.fit_factor(rows, forecasts)

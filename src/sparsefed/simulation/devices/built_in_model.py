@@ -1,7 +1,7 @@
 """The built-in forecaster on one device's recorded telemetry."""
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
@@ -95,4 +95,7 @@ class BuiltInModel:
             return apply_log_scale(predict_outputs()["upper_forecast"][rows])
 
         uses_fleet_threshold = self._has_coordinator and model is not None
-        return DevicePredictor(predict, predict_surges, uses_fleet_threshold, 0.0, predict_uppers)
+        predict_congestion = partial(self._replay.predict_congestion, network)
+        return DevicePredictor(
+            predict, predict_surges, uses_fleet_threshold, 0.0, predict_uppers, predict_congestion
+        )

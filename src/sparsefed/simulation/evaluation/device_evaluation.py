@@ -53,6 +53,8 @@ class DevicePredictor:
     """The mean time until the device learns of a new or withdrawn threshold."""
     predict_uppers: Predictor | None = None
     """None: the upper forecast is calibrated on the results of `predict`."""
+    predict_congestion: Callable[[Rows, float], Forecasts] | None = None
+    """The probability of exceeding a capacity. None: the forecast ranks the rows."""
 
 
 def sample_rows(rows: Rows, maximum_count: int, seed: int = 0) -> Rows:
@@ -182,9 +184,11 @@ class DeviceEvaluation:
         )
 
     def score_congestion(self, predictor: DevicePredictor) -> bytes:
-        """Return what the fleet ranks each test row by: its forecast, in capacities."""
+        """Return what the fleet ranks each test row by."""
         if self._capacity is None:
             return b""
+        if predict := predictor.predict_congestion:
+            return predict(self._all_origin_rows, self._capacity).astype("<f4").tobytes()
         forecasts = self.predict_rows(predictor.predict, self._all_origin_rows)
         return congestion.encode_loads(invert_log_scale(forecasts), self._capacity)
 

@@ -1,0 +1,190 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.stats import norm
+
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.forecasting.blocks import Block
+from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.quantiles import correction as correction_module
+from sparsefed.forecasting.quantiles.branch import BranchInputs
+from sparsefed.forecasting.quantiles.correction import Samples, compute_level_logits
+from sparsefed.forecasting.quantiles.outputs import LEVELS, PINBALL_WEIGHTS, compute_labels
+from sparsefed.forecasting.quantiles.statistics import TargetScales, compute_statistics
+from sparsefed.model.weights import compute_weights
+from sparsefed.simulation.devices.agent_replay import BlockInputs
+from sparsefed.simulation.scenario.traffic import generate_telemetry
+from sparsefed.telemetry.measurements import Telemetry
+from tools.pretraining.examples import draw_device_examples
+from tools.pretraining.prior import draw_telemetry
+
+CONFIG = ForecasterConfig(15_000, target_scale=1.0)
+MANIFEST = create_manifest(CONFIG)
+SCALES = TargetScales(loss=1.0, own=0.5)
+PROBABILITIES = np.array([0.1, 0.5, 0.9, 0.99])
+
+
+def create_version_0():
+    return compute_weights(MANIFEST, np.zeros(MANIFEST.shell_bounds[1], np.int8))
+
+
+def generate_log_normal(row_count, interval_seconds=300.0):
+    """Return a series whose logarithm is AR(1), with a decay of 0.8 and shocks of 0.3."""
+    logs = 0.3 * np.random.default_rng(0).standard_normal(row_count)
+    for row in range(1, row_count):
+        logs[row] += 0.8 * logs[row - 1]
+    return Telemetry(0.0, interval_seconds, ("load",), np.exp(logs, dtype="f4")[:, None])
+
+
+def create_distribution(telemetry, rows, horizon_steps):
+    branch = BranchInputs.from_telemetry(telemetry, rows, horizon_steps, SCALES)
+    return branch.create_distribution(np.array([[0.0], [np.inf]]))
+
+
+def predict_outputs(telemetry, weights, row_count):
+    """Return the forecasts and the distribution from the rows after `row_count`."""
+    rows = np.arange(row_count, telemetry.row_count - CONFIG.horizon_steps)
+    block = Block(CONFIG, telemetry, row_count, telemetry.values[:, 0], keeps_series=True)
+    network = Forecaster(MANIFEST, lambda: telemetry).create_network((weights, 1))
+    inputs = BlockInputs.from_block(block, rows, has_model=True)
+    forecasts, terms = inputs.compute_outputs(network)
+    return forecasts, block.predict_distribution(rows, inputs.forecast_inputs).correct(terms)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_statistics_of_a_row_depend_on_no_later_row(seed):
+    generator = np.random.default_rng(seed)
+    telemetry, horizon_steps = draw_telemetry(generator, 2_500), [1, 3, 300][seed % 3]
+    inputs = compute_statistics(telemetry, np.arange(2_500), horizon_steps, SCALES).inputs
+    assert np.isfinite(inputs).all()
+    for row in (0, 1, 20, 144, 288, 1_100, 2_499):
+        known = replace(telemetry, values=telemetry.values[: row + 1])
+        single = compute_statistics(known, np.array([row]), horizon_steps, SCALES).inputs
+        np.testing.assert_allclose(single[:, 0], inputs[:, row], atol=2e-3)
+
+
+def test_statistics_do_not_depend_on_the_units():
+    telemetry, rows = generate_telemetry(1, 1, 1, day_count=3), np.arange(20, 800)
+    scaled = replace(telemetry, values=telemetry.values * np.float32([1e9, 1e-6]))
+    np.testing.assert_allclose(
+        compute_statistics(scaled, rows, 3, TargetScales(1e9, 0.5e9)).inputs,
+        compute_statistics(telemetry, rows, 3, SCALES).inputs,
+        atol=2e-3,
+    )
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("interval_seconds", [1, 420, 7 * 86_400])
+@pytest.mark.parametrize("value", [0, np.nan, -90, 3e38, 1e-38])
+def test_distribution_is_finite_and_ordered_for_extreme_columns(interval_seconds, value):
+    values = np.full((200, 6), value, np.float32)
+    values[150:, 0] = [1, 0, value, 5, 2] * 10
+    telemetry = Telemetry(0.0, interval_seconds, tuple("abcdef"), values)
+    distribution = create_distribution(telemetry, np.arange(200), 2)
+    quantiles = distribution.compute_quantiles(PROBABILITIES)
+    assert np.isfinite(quantiles).all()
+    assert (np.diff(quantiles, axis=1) >= 0).all()
+    assert (distribution.compute_exceedances(1) >= distribution.compute_exceedances(4)).all()
+
+
+@pytest.mark.parametrize(("interval_seconds", "horizon_steps"), [(60, 12), (300, 3), (3600, 1)])
+def test_pretrained_distribution_is_near_the_true_one(interval_seconds, horizon_steps):
+    telemetry, rows = generate_log_normal(3_000, interval_seconds), np.arange(1_000, 3_000)
+    distribution = create_distribution(telemetry, rows, horizon_steps)
+    logs = np.log(telemetry.values[rows, 0])
+
+    def compute_true_levels(loads, lead):
+        return norm.cdf(np.log(loads), 0.8**lead * logs, 0.5 * np.sqrt(1 - 0.64**lead))
+
+    pairs = zip(distribution.compute_quantiles(PROBABILITIES), (horizon_steps, 1), strict=True)
+    for quantiles, lead in pairs:
+        levels = compute_true_levels(quantiles, lead)
+        assert levels.mean(axis=1) == pytest.approx(PROBABILITIES, abs=0.04)
+    errors = distribution.compute_exceedances(1.9) - 1 + compute_true_levels(1.9, horizon_steps)
+    assert np.abs(errors).mean() < 0.06
+
+
+def test_exceedance_of_a_quantile_is_the_rest_of_its_level():
+    terms = np.float32([[0], [0.5], [-0.3], [0.2], [0], [0], [0]])
+    distribution = create_distribution(generate_log_normal(500), np.array([499]), 3).correct(terms)
+    levels = np.array([0.01, 0.3, 0.9, 0.999])
+    quantiles = distribution.compute_quantiles(levels)[0, :, 0]
+    exceedances = [distribution.compute_exceedances(quantile)[0] for quantile in quantiles]
+    assert exceedances == pytest.approx(1 - levels, rel=1e-3)
+
+
+def test_gradients_equal_finite_differences():
+    telemetry, rows = generate_telemetry(1, 1, 1, day_count=3), np.arange(400, 500)
+    branch = BranchInputs.from_telemetry(telemetry, rows, 3, SCALES)
+    outputs, weights = branch.pretrained_outputs, np.ones((2, len(rows)), np.float32)
+    labels = compute_labels(branch.statistics, telemetry.values[:, 0], rows, 3).clip(-5, 5)
+    samples = Samples(branch.statistics.inputs, outputs, labels, weights)
+    network = Forecaster(MANIFEST, lambda: telemetry).create_network((create_version_0(), 1))
+    correction, other_means = network.correction, labels[0] / 2
+    correction.mix[0] = 0.2
+    is_below = labels[1:, None] < outputs[1:].reshape(2, len(LEVELS), -1)
+
+    def compute_loss(is_mixed):
+        terms = correction.compute_terms(samples.inputs)
+        if is_mixed:
+            terms = correction.add_leads(terms, other_means - outputs[0] - terms[0])
+        logits = compute_level_logits(terms).astype(float)
+        losses = PINBALL_WEIGHTS @ (np.logaddexp(0, logits) - is_below * logits)
+        losses = (correction_module.QUANTILE_WEIGHTS * losses).sum(0) / correction_module.LOGIT_GAIN
+        return (np.square(outputs[0] + terms[0] - labels[0]) / 2 + losses).mean()
+
+    gradients = correction.compute_gradients(samples, samples, other_means)
+    for tensor, gradient in zip(vars(correction).values(), gradients, strict=True):
+        step, losses = 1e-3 * gradient / np.linalg.norm(gradient), []
+        for factor in (1, -2, 1):
+            tensor += factor * step
+            losses.append(compute_loss(tensor is correction.mix))
+        assert (losses[0] - losses[1]) / 2e-3 == pytest.approx(np.linalg.norm(gradient), rel=0.05)
+
+
+def test_training_learns_a_precursor_that_the_prior_lacks():
+    # The second column falls three rows before each burst.
+    generator = np.random.default_rng(0)
+    is_burst = generator.random(2_300) < 0.08
+    loads = generator.lognormal(0, 0.1, 2_300) + 8 * is_burst
+    values = np.column_stack([loads, 9 - 8 * np.roll(is_burst, -3)]).astype(np.float32)
+    telemetry, weights = Telemetry(0.0, 300.0, CONFIG.columns, values), create_version_0()
+    history = replace(telemetry, values=values[:2_000])
+
+    def measure_brier_score():
+        probabilities = predict_outputs(telemetry, weights, 2_000)[1].compute_exceedances(4)
+        return np.square(probabilities - is_burst[2_003:]).mean()
+
+    initial_score, forecaster = measure_brier_score(), Forecaster(MANIFEST, lambda: history)
+    for seed in range(40):
+        forecaster.train(weights, 1, 12, 1.0, seed, lambda: True)
+    assert measure_brier_score() < initial_score / 2
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("value", [3.0, -1e30, np.nan])
+def test_diverged_correction_is_not_used(value):
+    telemetry, weights = generate_telemetry(1, 1, 1, day_count=8), create_version_0()
+    telemetry = replace(telemetry, values=np.nan_to_num(telemetry.values))
+    row_count = telemetry.row_count - 200
+    outcomes = np.log1p(telemetry.values[row_count + 3 :, 0])
+    healthy_forecasts, healthy = predict_outputs(telemetry, weights, row_count)
+    correction = Forecaster(MANIFEST, lambda: telemetry).create_network((weights, 1)).correction
+    correction.kernel[:] = correction.head[:] = value
+    forecasts, distribution = predict_outputs(telemetry, weights, row_count)
+    errors = np.linalg.norm(np.log1p([forecasts, healthy_forecasts]) - outcomes, axis=1)
+    assert errors[0] < 1.1 * errors[1]
+    capacity = np.quantile(telemetry.values[:, 0], 0.9)
+    differences = distribution.compute_exceedances(capacity) - healthy.compute_exceedances(capacity)
+    assert np.abs(differences).mean() < 0.03
+
+
+def test_pretraining_examples_have_the_inputs_of_the_shipped_network():
+    generator = np.random.default_rng(0)
+    examples = np.vstack(
+        [e for _ in range(20) if (e := draw_device_examples(generator)) is not None]
+    )
+    inputs = compute_statistics(generate_log_normal(9), np.array([8]), 1, SCALES).inputs
+    assert examples.shape[1] == len(inputs) + 5
+    assert np.isfinite(np.delete(examples, -3, axis=1)).all()  # Only the next row can be missing.

@@ -1,0 +1,1 @@
+"""Rebuilds the pretrained weights of the quantile branch from a synthetic prior."""
