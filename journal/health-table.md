@@ -75,6 +75,7 @@ In a browser, 0.3.1 still made false statements. Each came from a rule that gues
 | "Nearly spent budget" beside 0% and 220% | One activity for 90% of today's, yesterday's or a raised budget | Separate activities. The limit is computed from the last transfer and the meter's slack: 90% of 10 MB leaves room for hundreds of check-ins |
 | One spent budget stalls training, while 7 of 12 agents are off | Silent devices were left out whenever the others could reach the quorum | The largest group is the cause. Only devices that were never seen, or whose site would not train anyway, are left out |
 | Advice to roll back from one report a tier | The comparison with persistence had its own threshold, and no warm-up | One function for all advice and for red figures: at least 5 reports, and a majority of two standard deviations |
+| Advice to roll back a new pilot at version 11 | 14 of 20 reports had tied with the regression, which ended the warm-up. Then 15 were 5 to 10% worse | Only a gain ends a forecaster's warm-up |
 | "The next version is late" in half of the page loads of 3 devices | Their turns share one round in four | It is late once the schedule has selected a quorum since the last version |
 | A fleet that only lacks rows is critical | `can_train = false` had one meaning | A device that has never trained, and reports no fault, is collecting rows |
 

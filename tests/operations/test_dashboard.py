@@ -109,7 +109,7 @@ def test_old_reports_and_over_budget_busy_and_quarantined_devices_are_marked(
     run_rounds(cluster, devices, 2)
     run_rounds(cluster, devices, 1, error_percent=80)
     run_rounds(cluster, devices, 2)
-    while (reply := devices[0].check_in()).charged_bytes < 4_200:
+    while (reply := devices[0].check_in()).charged_bytes < 12_000:
         assert reply.parts
         devices[0].version = 0
     daily_bytes = round(reply.charged_bytes / 1.2)

@@ -115,6 +115,15 @@ def test_untrained_model_is_not_advised_to_roll_back(forecaster_cluster):
     assert cluster.read_output("status").startswith("Training is healthy\nNOTICE: The model is new")
 
 
+def test_tie_with_the_regression_does_not_end_the_warm_up(forecaster_cluster):
+    cluster = forecaster_cluster
+    devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])
+    cluster.start_next_round()
+    for regression_percent in (100, 105):
+        run_rounds(cluster, devices, 3, error_percent=80, regression_percent=regression_percent)
+        assert cluster.read_status()["health"] == "Training is healthy"
+
+
 def test_model_that_is_bad_from_its_start_raises_the_alert(forecaster_cluster):
     cluster = forecaster_cluster
     devices = cluster.enroll([(f"ap{index}", "Oslo", 128) for index in range(6)])

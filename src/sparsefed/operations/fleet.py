@@ -99,6 +99,7 @@ class FleetMonitor:
                 report.version,
                 report.regression_percent > 100,
                 may_be_untrained=is_forecaster and report.percent <= 100,
+                is_tied=report.regression_percent == 100,
             )
             for report in scan.active_reports[:: len(scan.active_reports) // _SAMPLE_SIZE + 1]
             if report.regression_percent is not None

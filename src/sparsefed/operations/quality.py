@@ -54,6 +54,7 @@ class Comparison(NamedTuple):
     is_worse: bool
     may_be_untrained: bool = False
     """An untrained forecaster mixes persistence and the regression, so is not worse than both."""
+    is_tied: bool = False
 
 
 def is_clear_majority(count: int, report_count: int) -> bool:
@@ -95,7 +96,8 @@ def assess_model(
         or health.good_untrained_version == untrained_version
     )
     alert_count = worse_count
-    if is_new and not was_good:
+    is_warming_up = is_new and not was_good
+    if is_warming_up:
         alert_count -= sum(item.is_worse and item.may_be_untrained for item in recent)
     if is_clear_majority(alert_count, len(recent)):
         return replace(health, is_worse=True)
@@ -105,7 +107,12 @@ def assess_model(
         return health
     # The newer of these versions may already be bad, and after a rollback the older ones are.
     older = recent[: len(recent) // 2]
-    good_versions = [comparison.version for comparison in older if not comparison.is_worse]
+    # An untrained forecaster often ties, so only a gain ends the warm-up.
+    good_versions = [
+        item.version
+        for item in older
+        if not (item.is_worse or (is_warming_up and item.is_tied and item.may_be_untrained))
+    ]
     if len(good_versions) >= _GOOD_COMPARISON_SHARE * len(older):
         good_version = statistics.median_low(good_versions)
         health = replace(health, last_good_version=max(good_version, health.last_good_version))
