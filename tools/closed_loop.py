@@ -112,12 +112,12 @@ def send_traffic(links: list[Link], arguments: argparse.Namespace) -> tuple[int,
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=420)
-    parser.add_argument("--warm-up-seconds", type=float, default=240)
+    parser.add_argument("--warm-up-seconds", type=float, default=160)
     parser.add_argument("--period-seconds", type=float, default=24)
     parser.add_argument("--random", action="store_true", help="exponential pauses between bursts")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    policies = [("off", 1), ("reactive", 3), ("reactive", 8), ("reactive", 14), ("forecast", 1)]
+    policies = [("off", 1), ("reactive", 1), ("reactive", 4), ("reactive", 7), ("forecast", 1)]
     links = [Link(index, *policy) for index, policy in enumerate(policies)]
     enter_loopback_namespace()
     with ExitStack() as stack:

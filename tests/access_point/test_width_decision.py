@@ -10,7 +10,6 @@ from sparsefed.access_point.width.decision import (
     WidthDecision,
     WidthPolicy,
     compute_probability_threshold,
-    estimate_congestion_probability,
 )
 
 INTERVAL = 300
@@ -97,13 +96,3 @@ def test_backlog_has_the_widths_of_live_rows(rows):
         return widths
 
     assert list_widths(0) == list_widths(INTERVAL)
-
-
-@pytest.mark.parametrize("unit", [1e-6, 1, 1e9])
-def test_probability_has_the_quantiles_of_the_two_forecasts(unit):
-    def estimate(*values):
-        return estimate_congestion_probability(*(unit * value for value in values))
-
-    assert [estimate(50, 80, 50), estimate(50, 80, 80)] == pytest.approx([0.5, 0.1])
-    assert [estimate(50, 50, 49), estimate(50, 50, 51), estimate(-5, 0, 1)] == [1, 0, 0]
-    assert estimate(1, 1.000001, 1e6) < 1e-9

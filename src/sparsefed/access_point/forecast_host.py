@@ -68,7 +68,12 @@ class ForecastHost(Host):
             agent.manifest, source.get_telemetry, source.get_whole_target, row_limit
         )
         self.stream = ForecastStream(
-            config, agent.model, self.forecaster, source.get_telemetry, false_alarms_per_day
+            config,
+            agent.model,
+            self.forecaster,
+            source.get_telemetry,
+            false_alarms_per_day,
+            width_control.policy.capacity if width_control else None,
         )
         self._model = agent.model
         self._model.keep_lattice_deflated()  # Takes 1.4 MB off the smallest tier's peak.
@@ -181,8 +186,9 @@ class ForecastHost(Host):
         if (control := self._width_control) is not None:
             with self._record_errors(DeviceFault.HOOK, "set the width"):
                 control.set_widening(self._widening_file.get_widening())
-                fields = control.record_rows(self.source, forecasts, self._horizon_steps)
-                records = [each | dict(extra) for each, extra in zip(records, fields, strict=True)]
+                widths = control.record_rows(self.source, forecasts, self._horizon_steps)
+                for record, width in zip(records, widths, strict=True):
+                    record["width"] = width
                 if error := control.poll_hook(self.source.has_backlog):
                     self._fault_log.record_fault(DeviceFault.HOOK, error, error)
         with self._record_errors(DeviceFault.OUTPUT, "write a forecast"):

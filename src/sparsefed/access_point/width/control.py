@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Sequence
-from typing import TypedDict
 
 from sparsefed.access_point.forecast_stream import Forecast
 from sparsefed.access_point.row_feed import RowFeed
@@ -11,22 +10,13 @@ from sparsefed.access_point.width.decision import (
     WidthDecision,
     WidthPolicy,
     compute_probability_threshold,
-    estimate_congestion_probability,
 )
 from sparsefed.access_point.width.hook import HookRunner
 from sparsefed.protocol.faults import DeviceFault
 from sparsefed.protocol.widening import Widening
 from sparsefed.telemetry.measurements import format_timestamp
 
-_PROBABILITY_DIGIT_COUNT = 6
 _MAXIMUM_BACKLOG_SECONDS = 5.0
-
-
-class WidthFields(TypedDict):
-    """What `--capacity` adds to an output line."""
-
-    congestion_probability: float
-    width: Width
 
 
 class WidthControl:
@@ -35,7 +25,7 @@ class WidthControl:
     def __init__(
         self, policy: WidthPolicy, hook: HookRunner | None, get_uptime: Callable[[], float]
     ) -> None:
-        self._policy, self._hook, self._get_uptime = policy, hook, get_uptime
+        self.policy, self._hook, self._get_uptime = policy, hook, get_uptime
         self._decision = WidthDecision(policy, get_uptime())
         self._last_origin = ""
         self._current_uptime: float | None = None  # Of the last poll without a backlog.
@@ -45,19 +35,14 @@ class WidthControl:
 
     def record_rows(
         self, feed: RowFeed, forecasts: Sequence[Forecast], horizon_steps: int
-    ) -> list[WidthFields]:
-        """Record the due rows of `feed` and its present load. Return the fields of each forecast.
+    ) -> list[Width]:
+        """Record the due rows of `feed` and its present load. Return the width for each forecast.
 
         A due row without a forecast still counts with its load.
         """
         uptime, telemetry = self._get_uptime(), feed.get_telemetry()
-        interval, capacity = feed.row_source.interval_seconds, self._policy.capacity
-        probabilities = {
-            each.origin_timestamp: estimate_congestion_probability(
-                each.forecast, each.upper_forecast, capacity
-            )
-            for each in forecasts
-        }
+        interval, capacity = feed.row_source.interval_seconds, self.policy.capacity
+        probabilities = {x.origin_timestamp: x.congestion_probability or 0.0 for x in forecasts}
         target = feed.get_whole_target()
         threshold = compute_probability_threshold(target, capacity) if forecasts else 1.0
         widths = {}
@@ -76,14 +61,8 @@ class WidthControl:
             self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)
         if widths and _has_old_rows(feed):
             self._decision.expire_load(uptime)
-        width = self._decision.get_width(uptime) or self._policy.default_width
-        return [
-            WidthFields(
-                congestion_probability=round(probabilities[origin], _PROBABILITY_DIGIT_COUNT),
-                width=widths.get(origin) or width,
-            )
-            for origin in (each.origin_timestamp for each in forecasts)
-        ]
+        width = self._decision.get_width(uptime) or self.policy.default_width
+        return [widths.get(each.origin_timestamp) or width for each in forecasts]
 
     def poll_hook(self, has_backlog: bool) -> str | None:
         """Move the link toward the decided width. Return the hook's error, if it has one."""
@@ -103,7 +82,7 @@ class WidthControl:
         # An agent that has never started, such as a second one, must not change the link.
         if self._hook is None or self._current_uptime is None:
             return None
-        self._hook.close(self._policy.default_width)
+        self._hook.close(self.policy.default_width)
         return self._hook.error
 
 

@@ -17,7 +17,6 @@ from enum import StrEnum, auto
 import numpy as np
 from numpy.typing import NDArray
 
-from sparsefed.forecasting.upper_forecast import UPPER_QUANTILE
 from sparsefed.protocol.widening import DEFAULT_WIDENING
 
 # A saturated link never shows more than its capacity, so the threshold must be below it.
@@ -29,8 +28,6 @@ _THRESHOLD_RANGE = (0.05, 0.5)
 _TIMEOUT_ROW_COUNT = 3
 _MINIMUM_TIMEOUT_SECONDS = 10.0
 _START_TIMEOUT_SECONDS = 5.0
-_IDLE_SHARE = 0.01  # Of the capacity. Differences between lower loads hardly matter.
-_MAXIMUM_EXPONENT = 30.0
 
 
 class Width(StrEnum):
@@ -113,21 +110,3 @@ def compute_probability_threshold(loads: NDArray[np.floating], capacity: float) 
     """
     base_rate = int((loads > capacity).sum()) / max(int((~np.isnan(loads)).sum()), 1)
     return float(np.clip(_BASE_RATE_FACTOR * base_rate, *_THRESHOLD_RANGE))
-
-
-def estimate_congestion_probability(
-    forecast: float, upper_forecast: float, capacity: float
-) -> float:
-    """Return the probability that the target exceeds `capacity`.
-
-    The target's logarithm is taken to be logistic, with the median `forecast` and the
-    `UPPER_QUANTILE` `upper_forecast`.
-    """
-    median, upper, limit = (
-        math.log(max(value / capacity, 0) + _IDLE_SHARE)
-        for value in (forecast, upper_forecast, capacity)
-    )
-    if upper <= median:
-        return float(median > limit)
-    exponent = (limit - median) / (upper - median) * math.log(UPPER_QUANTILE / (1 - UPPER_QUANTILE))
-    return 1 / (1 + math.exp(min(exponent, _MAXIMUM_EXPONENT)))
