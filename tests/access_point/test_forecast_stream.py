@@ -13,6 +13,7 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.blocks import Block
 from sparsefed.forecasting.cleaning.cleaner import clean_telemetry
 from sparsefed.forecasting.forecaster import Forecaster
+from sparsefed.forecasting.quantiles import pretrained
 from sparsefed.model.digest import compute_model_digest
 from sparsefed.model.weights import compute_shell_checksum, compute_weights
 from sparsefed.protocol.messages import Identity, Part
@@ -242,3 +243,27 @@ def test_failed_surge_prediction_gives_no_level_counts_and_is_logged(monkeypatch
     monkeypatch.setattr(Block, "predict_surges", lambda *_: int("second"))
     count_level_alarms(feed)
     assert len(caplog.records) == 2
+
+
+@pytest.mark.parametrize("row_count", [1, 2_000])
+def test_line_has_ordered_quantiles_and_a_probability_only_with_a_capacity(row_count):
+    feed = Feed()
+    [line] = feed.poll(row_count)
+    assert "congestion_probability" not in line.to_record()
+    for quantiles in (line.quantiles, line.next_quantiles):
+        assert [*quantiles] == ["0.1", "0.5", "0.9", "0.99"]
+        assert [*quantiles.values()] == sorted(quantiles.values())
+    forecaster, capacity = Forecaster(MANIFEST, feed.read), line.quantiles["0.9"]
+    [line] = ForecastStream(CONFIG, feed.model, forecaster, feed.read, capacity=capacity).poll()
+    assert line.to_record()["congestion_probability"] == pytest.approx(0.1, abs=0.01)
+
+
+def test_error_in_the_quantile_branch_gives_a_certain_persistence(monkeypatch):
+    feed = Feed()
+    feed.poll(2_000)
+    load = float(feed.telemetry.values[1_999, 0])
+    monkeypatch.setattr(pretrained, "WEIGHTS_PATH", pretrained.WEIGHTS_PATH.with_name("missing"))
+    forecaster = Forecaster(MANIFEST, feed.read)
+    [line] = ForecastStream(CONFIG, feed.model, forecaster, feed.read, capacity=load / 2).poll()
+    assert (line.source, line.congestion_probability) == ("persistence", 1)
+    assert [line.forecast, *line.quantiles.values()] == pytest.approx([load] * 5, rel=1e-5)

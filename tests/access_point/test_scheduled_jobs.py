@@ -50,7 +50,7 @@ def test_job_is_forecast_at_its_size(days, office_mbps):
     assert_job_is_forecast(predict_start(create_telemetry(days, office_mbps=office_mbps), 21))
 
 
-@pytest.mark.parametrize("forecaster_format", [1, 2, 3])
+@pytest.mark.parametrize("forecaster_format", [1, 2, 3, 4])
 @pytest.mark.parametrize("mbps", [5, 400])
 def test_long_job_is_forecast_from_its_start_to_its_end(mbps, forecaster_format):
     telemetry = create_telemetry([0, 7, 14, 21], 24, mbps)

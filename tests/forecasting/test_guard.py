@@ -1,7 +1,13 @@
 import numpy as np
 import pytest
 
-from sparsefed.forecasting.guard import ErrorStatistics, fit_guards, mix_candidates
+from sparsefed.forecasting.guard import (
+    ErrorStatistics,
+    Guard,
+    fit_branch_trusts,
+    fit_guards,
+    mix_candidates,
+)
 
 AGES = 9 * np.arange(384)[::-1]
 
@@ -47,6 +53,20 @@ def test_guard_has_short_term_shares_only_after_the_errors_change():
     errors[:, -130:] = [[0.01], [0.7]]
     guard = fit_guard(errors, ages)
     assert guard.shares[0] < 0.2 < 0.6 < guard.short_term.shares[0]
+
+
+def test_short_term_shares_end_when_the_load_leaves_the_range_of_their_evidence():
+    guard = Guard((0, 1), Guard((1, 0))).limit_short_term(np.float32([-1, -0.8]))
+    shares = [guard.select_guard(value).shares for value in (-1.05, -0.75, 2, -3)]
+    assert shares == [(1, 0), (1, 0), (0, 1), (0, 1)]
+
+
+def test_branch_loses_its_share_but_not_its_correction_against_a_far_better_model():
+    errors, branch_errors = np.split(create_errors(1.2, 1, 0.1, 1, 0.9), [3])
+    [guard] = fit_branch_trusts([Guard((0, 0, 1))], errors, branch_errors, AGES[None])
+    assert (guard.branch_trust, guard.correction_trust) == pytest.approx((0, 1), abs=1e-3)
+    [guard] = fit_branch_trusts([Guard((0, 1, 0))], errors, branch_errors, AGES[None])
+    assert guard.branch_trust == 1
 
 
 def test_guards_of_one_call_equal_separate_fits():

@@ -1,9 +1,11 @@
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from scipy.stats import norm
 
+from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.blocks import Block
 from sparsefed.forecasting.forecaster import Forecaster
@@ -14,6 +16,8 @@ from sparsefed.forecasting.quantiles.outputs import LEVELS, PINBALL_WEIGHTS, com
 from sparsefed.forecasting.quantiles.statistics import TargetScales, compute_statistics
 from sparsefed.model.weights import compute_weights
 from sparsefed.simulation.devices.agent_replay import BlockInputs
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry
 from tools.pretraining.examples import draw_device_examples
@@ -188,3 +192,22 @@ def test_pretraining_examples_have_the_inputs_of_the_shipped_network():
     inputs = compute_statistics(generate_log_normal(9), np.array([8]), 1, SCALES).inputs
     assert examples.shape[1] == len(inputs) + 5
     assert np.isfinite(np.delete(examples, -3, axis=1)).all()  # Only the next row can be missing.
+
+
+@pytest.mark.parametrize("target_scale", [None, 1.0])
+def test_simulated_probability_equals_that_of_an_agent(target_scale):
+    config, weights = replace(CONFIG, target_scale=target_scale), create_version_0()
+    manifest, rows = create_manifest(config), np.arange(800, 830)
+    telemetry = generate_telemetry(1, 1, 1, day_count=3).select_columns(config.columns)
+    telemetry = replace(telemetry, values=np.nan_to_num(telemetry.values))
+    histories = [replace(telemetry, values=telemetry.values[: row + 1]) for row in rows]
+    forecaster = Forecaster(manifest, lambda: histories[0])
+    forecaster.create_network((weights, 1)).correction.mix[:] = 0.2
+    model = Mock(version=1, shell_count=1, training_slice=None, get_weights=lambda: weights)
+    stream = ForecastStream(config, model, forecaster, lambda: histories[0], capacity=2.0)
+    expected = []
+    while histories:
+        expected += [line.congestion_probability for line in stream.poll()]
+        del histories[0]
+    predictor = BuiltInModel(Scenario(), manifest, telemetry, 800).create_predictor((weights, 1))
+    assert predictor.predict_congestion(rows, 2.0) == pytest.approx(expected, rel=1e-3)

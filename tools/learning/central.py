@@ -4,6 +4,7 @@ import numpy as np
 
 from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.network import Batch, Network, gather_windows
+from sparsefed.forecasting.quantiles.correction import MAXIMUM_BRANCH_SHARE, Correction
 from sparsefed.forecasting.training import augment_batch, compute_corrections
 from sparsefed.model.layout import unflatten_slice
 from sparsefed.model.weights import compute_weights
@@ -43,4 +44,7 @@ def train_centrally(
         second_moment += 0.01 * (np.square(gradient) + 1e-20 - second_moment)
         rate = PEAK_RATE * min((step + 1) / 200, 1 - step / step_count)
         weights -= rate * first_moment / (np.sqrt(second_moment) + 1e-7)
+    tensors = unflatten_slice(manifest, weights, shell_count)
+    if correction := Correction.from_tensors(tensors):
+        correction.mix[0] = MAXIMUM_BRANCH_SHARE  # An untrained branch would lower the target.
     return weights

@@ -1,6 +1,7 @@
 """A federation for tuning: only shell 0 trains, with compiled kernels and cached inputs.
 
-Every tier sends as many values of shell 0 as an update of that shell alone has.
+Every tier sends as many values of shell 0 as an update of that shell alone has. The quantile
+branch is not trained.
 """
 
 import math

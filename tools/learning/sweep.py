@@ -4,6 +4,7 @@
 
 A trial is a list of `name=value`, and comma-separated values form a grid. A name is a key of
 `DEFAULTS`, a field of `Recipe` or `Settings`, or an upper-case constant of one of `MODULES`.
+It scores the convolutional network with frozen fits. `prequential` scores the whole forecaster.
 """
 
 import argparse

@@ -24,8 +24,8 @@ GUARD_INTERVAL_ROW_COUNT = 12
 HALF_LIFE_ROW_COUNT = 2_000
 SHORT_HALF_LIFE_ROW_COUNT = 24
 SHORT_TERM_EVIDENCE_MARGIN = 3.0
-SHORT_TERM_RANGE_MARGIN = 0.5
-SHORT_TERM_RANGE_ROW_COUNT = 24
+SHORT_TERM_RANGE_ROW_COUNT, SHORT_TERM_RANGE_MARGIN = 24, 0.5
+"""Short-term shares hold in the range of this many rows, widened by this share at each end."""
 PRIOR_MODEL_SHARES = (0.5, 0.85)
 """For a history whose error is in a few bursts, and for one whose error is in many rows."""
 PRIOR_ROW_COUNT = 30.0
