@@ -11,6 +11,7 @@ import safetensors.numpy
 
 from sparsefed import unflatten_slice
 from sparsefed.access_point.forecast_host import ForecastHost
+from sparsefed.access_point.forecast_stream import ForecastStream
 from sparsefed.cli.main import main
 from sparsefed.device.agent import Agent
 from sparsefed.device.state.storage import MemoryStorage
@@ -25,6 +26,7 @@ from tests.simulation.test_agent_parity import MANIFEST, MODEL, WEIGHTS
 from tools.cleaning_cost import generate_office
 
 HORIZON_STEPS = 3
+CAPACITY = 15.0
 
 
 def format_lines(telemetry):
@@ -38,12 +40,18 @@ def emit_forecasts(directory, telemetry, first_row_count, weights=WEIGHTS):
     return emit_line_forecasts(directory, format_lines(telemetry), first_row_count, weights)
 
 
-def emit_line_forecasts(directory, lines, first_row_count, weights, manifest=MANIFEST, **options):
+def emit_line_forecasts(
+    directory, lines, first_row_count, weights, manifest=MANIFEST, capacity=CAPACITY, **options
+):
     path, output = directory / "agent.csv", io.StringIO()
     path.write_text("".join(lines[: first_row_count + 1]))
     credential = Credential("device", 0, 128, b"", (), "", 0, 100_000)
     agent = Agent(credential, manifest, MemoryStorage(), initial_weights=weights)
     host = ForecastHost(agent, path, ReadOptions(**options), output)
+    arguments = agent.model, host.forecaster, host.source.get_telemetry
+    host.stream = ForecastStream(
+        ForecasterConfig.from_manifest(manifest), *arguments, capacity=capacity
+    )
     for line in ["", *lines[first_row_count + 1 :]]:
         with path.open("a") as file:
             file.write(line)
@@ -76,8 +84,17 @@ def check_replay(telemetry, training_row_count, rows, lines):
     }
     for name, values in outputs.items():
         np.testing.assert_allclose(values, [line[name] for line in lines], 1e-5, err_msg=name)
+    expected = [line["congestion_probability"] for line in lines]
+    np.testing.assert_allclose(predictor.predict_congestion(rows, CAPACITY), expected, atol=1e-4)
     forecasts = model.create_predictor(MODEL, is_final=False).predict(rows[::5])
     np.testing.assert_allclose(invert_log_scale(forecasts), outputs["forecast"][::5], 1e-5)
+
+
+def test_rows_before_the_first_target_change_no_output(tmp_path):
+    telemetry = generate_office(1, 3, 2, 20)
+    telemetry.values[:400, 0], row_count = np.nan, telemetry.row_count - 20
+    lines = emit_forecasts(tmp_path, telemetry, row_count)
+    check_replay(telemetry, row_count, np.arange(row_count - 1, telemetry.row_count), lines)
 
 
 @pytest.mark.parametrize("day_count", [2, 30])
@@ -161,10 +178,12 @@ def test_simulate_writes_the_forecasts_of_an_agent(tmp_path, telemetry):
     options = "--output-directory", str(tmp_path / "output"), "--write-forecasts"
     assert main(["simulate", str(path), *options]) == 0
     with (tmp_path / "output" / "forecasts.csv").open() as file:
-        forecasts = {row["timestamp"]: float(row["forecast"]) for row in csv.DictReader(file)}
-    lines = emit_forecasts(tmp_path, telemetry, 216, weights=None)[:-HORIZON_STEPS]
-    expected = [line["forecast"] for line in lines]
-    np.testing.assert_allclose([forecasts[line["timestamp"]] for line in lines], expected, 1e-5)
+        records = {row["timestamp"]: row for row in csv.DictReader(file)}
+    capacity = float(np.quantile(telemetry.values[:216, 0], 0.9))
+    lines = emit_line_forecasts(tmp_path, format_lines(telemetry), 216, None, capacity=capacity)
+    for name in ("forecast", "congestion_probability"):
+        values = [float(records[line["timestamp"]][name]) for line in lines[:-HORIZON_STEPS]]
+        np.testing.assert_allclose(values, [line[name] for line in lines[:-HORIZON_STEPS]], 1e-4)
 
 
 def test_every_evaluation_of_generated_telemetry_scores_the_forecasts_of_an_agent(tmp_path):

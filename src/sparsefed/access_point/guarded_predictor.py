@@ -22,7 +22,6 @@ from sparsefed.forecasting.architecture import ForecasterConfig
 from sparsefed.forecasting.blocks import Block, BlockFits, History, generate_blocks
 from sparsefed.forecasting.candidates import GuardInputs, list_batches
 from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.forecaster import Forecaster, ModelSlice
 from sparsefed.forecasting.guard import Guard, Source
 from sparsefed.forecasting.network import Network
@@ -30,7 +29,7 @@ from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.surge.classifier import SurgeClassifier
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Values
-from sparsefed.forecasting.upper_forecast import UpperForecaster
+from sparsefed.forecasting.surge.shared_network import SurgeNetwork
 from sparsefed.samples.row_log import get_history_capacity
 from sparsefed.telemetry.measurements import Telemetry
 
@@ -70,6 +69,14 @@ class Outputs:
     """None after an error."""
 
 
+@dataclass(frozen=True)
+class _SliceSummary:
+    """What a forecast needs of the weights while it holds a series, which has no room for them."""
+
+    weight_count: int = 0
+    surge_network: SurgeNetwork | None = None
+
+
 class GuardedPredictor:
     """Falls back to the regression without readable weights, and to persistence after an error."""
 
@@ -91,6 +98,8 @@ class GuardedPredictor:
         self._guard_key: object = None
         self._upper_key: object = None
         self._classifier_key: object = None
+        self._summary = _SliceSummary()
+        self._summary_key: object = None
         self._was_usable = False
         self._guard_steps: Iterator[bool] = iter(())
         self._upper_steps: Iterator[bool] = iter(())
@@ -123,6 +132,7 @@ class GuardedPredictor:
             self._was_usable = self._model.is_usable
             self._guard = self._upper_factor = self._classifier = None
             self._cancel_calibration()
+        self._update_summary()
         telemetry, forecaster = self._get_telemetry(), self._forecaster
         capacity = get_history_capacity(telemetry.interval_seconds)
         row_limit = min(forecaster.row_limit, capacity)
@@ -135,20 +145,25 @@ class GuardedPredictor:
     def _predict_outputs(self, block: Block, guard_row: int, rows: Rows) -> Outputs:
         forecasts = regression_forecasts = block.predict_persistence(rows)
         sources: list[Source] = ["persistence"] * len(rows)
-        inputs = terms = distribution = None
+        inputs = guard = terms = distribution = None
         try:
             if block.has_fit:
                 inputs = block.gather_forecast_inputs(rows)
                 regression_forecasts = block.predict_regression(rows)
-                guard, network = self._calibrate(block, guard_row), self._get_network()
-                values, terms = inputs.compute_outputs(network, [guard])
-                if np.isfinite(values).all():
-                    forecasts, sources = values, inputs.list_sources(guard, network is not None)
-                del network  # The surges need the memory of the weights.
-            distribution = block.predict_distribution(rows, inputs).correct(terms)
+                guard = self._calibrate(block, guard_row)
         except Exception as error:
             self._log_error("persistence", error)
         surges, factor = self._predict_surges(block, rows), self._upper_factor
+        try:
+            if inputs and guard:
+                network = self._get_network(block)
+                values, terms = inputs.compute_outputs(network, [guard])
+                if np.isfinite(values).all():
+                    forecasts, sources = values, inputs.list_sources(guard, network is not None)
+                del network
+            distribution = block.predict_distribution(rows, inputs).correct(terms)
+        except Exception as error:
+            self._log_error("persistence", error)
         if factor is None or not block.has_fit:
             factor = block.fit_persistence_factor()
         uppers = block.predict_uppers(factor, rows, forecasts)
@@ -156,27 +171,21 @@ class GuardedPredictor:
 
     def _calibrate(self, block: Block, guard_row: int) -> Guard:
         """Start the fits that are due, finish those of a small slice, and return the guard."""
-        model = self._get_model_slice()
-        has_model, is_small = bool(model), not model or len(model[0]) <= IMMEDIATE_WEIGHT_COUNT
-        del model  # A series needs the memory of the weights.
+        has_model, is_small = self._summary.weight_count > 0, self._is_small()
         is_training, key = self._model.training_slice is not None, (*self._get_key(), has_model)
         if not is_training or (is_small and self._guard is None):
             if self._upper_key != key:
-                self._upper_key, rows = key, block.list_calibration_rows()
-                self._upper_steps = self._generate_upper_steps(
-                    block.upper_forecaster, rows, block.gather_calibration_inputs(rows, has_model)
-                )
+                self._upper_key, self._upper_steps = key, self._generate_upper_steps(block)
             if self._guard_key != (guard_key := (key, block.compute_key(guard_row))):
                 self._guard_key = guard_key
-                inputs = block.gather_guard_inputs([guard_row], has_model)
-                self._guard_steps = self._generate_guard_steps(inputs)
+                self._guard_steps = self._generate_guard_steps(block, guard_row)
             while is_small and self.update_calibration():
                 pass
         if is_training:
             self._cancel_calibration()
         if self._guard is None:
             inputs = block.gather_guard_inputs([guard_row], has_model, _FIRST_GUARD_ROW_COUNT)
-            network = self._get_network()
+            network = self._get_network(block)
             [self._guard] = inputs.fit_guards(
                 inputs.candidates.compute_candidates(network), network
             )
@@ -187,46 +196,38 @@ class GuardedPredictor:
         self._guard_steps = self._upper_steps = iter(())
         self._guard_key = self._upper_key = None
 
-    def _generate_guard_steps(self, inputs: GuardInputs) -> Iterator[bool]:
-        self._guard = yield from self._fit_guard(inputs)
+    def _generate_guard_steps(self, block: Block, guard_row: int) -> Iterator[bool]:
+        inputs = block.gather_guard_inputs([guard_row], self._summary.weight_count > 0)
+        self._guard = yield from self._fit_guard(block, inputs)
 
-    def _generate_upper_steps(
-        self,
-        forecaster: UpperForecaster,
-        rows: Rows,
-        calibration_inputs: tuple[ForecastInputs, GuardInputs] | None,
-    ) -> Iterator[bool]:
+    def _generate_upper_steps(self, block: Block) -> Iterator[bool]:
+        rows = block.list_calibration_rows()
         forecasts = np.empty(len(rows))
-        if calibration_inputs:
-            inputs, guard_inputs = calibration_inputs
-            guard = yield from self._fit_guard(guard_inputs)
+        if pair := block.gather_calibration_inputs(rows, self._summary.weight_count > 0):
+            inputs, guard = pair[0], (yield from self._fit_guard(block, pair[1]))
             for part in list_batches(len(rows)):
-                part_inputs = inputs.select_rows(part)
-                forecasts[part] = part_inputs.compute_forecasts(self._get_network(), [guard])
+                predict = inputs.select_rows(part).compute_forecasts
+                forecasts[part] = predict(self._get_network(block), [guard])
                 yield True
-        self._upper_factor = forecaster.fit_factor(rows, forecasts)
+        self._upper_factor = block.upper_forecaster.fit_factor(rows, forecasts)
 
-    def _fit_guard(self, inputs: GuardInputs) -> Generator[bool, None, Guard]:
+    def _fit_guard(self, block: Block, inputs: GuardInputs) -> Generator[bool, None, Guard]:
         if not inputs.candidates.has_model:
             return inputs.fit_guards(inputs.candidates.local_candidates)[0]
         parts = []
         for part in list_batches(inputs.candidates.row_count):
             parts.append(
-                inputs.candidates.select_rows(part).compute_candidates(self._get_network())
+                inputs.candidates.select_rows(part).compute_candidates(self._get_network(block))
             )
             yield True
         candidate_count = min(map(len, parts))  # The width can change between steps.
         candidates = np.hstack([part[:candidate_count] for part in parts])
-        return inputs.fit_guards(candidates, self._get_network())[0]
+        return inputs.fit_guards(candidates, self._get_network(block))[0]
 
     def _predict_surges(self, block: Block, rows: Rows) -> Surges:
         try:
             if block.has_fit:
-                # The copy frees the other weights.
-                network = copy.deepcopy(
-                    self._forecaster.create_surge_network(self._get_model_slice())
-                )
-                trim_heap()
+                network = self._summary.surge_network
                 key, is_training = self._get_key(), self._model.training_slice is not None
                 if self._classifier is None or not (self._classifier_key == key or is_training):
                     self._classifier = block.fit_classifier(network, margin=None)
@@ -240,7 +241,23 @@ class GuardedPredictor:
     def _get_key(self) -> tuple[object, ...]:
         return self._fits.key, self._model.version, self._model.shell_count
 
-    def _get_network(self) -> Network | None:
+    def _is_small(self) -> bool:
+        return self._summary.weight_count <= IMMEDIATE_WEIGHT_COUNT
+
+    def _update_summary(self) -> None:
+        """Read the weights once for each version, and at each forecast during training."""
+        model = self._model
+        is_constant = model.is_usable and model.training_slice is None
+        key = (model.version, model.shell_count) if is_constant else None
+        if key is None or key != self._summary_key or self._summary.weight_count == 0:
+            self._summary, self._summary_key = _SliceSummary(), key
+            if weights := self._get_model_slice():
+                network = copy.deepcopy(self._forecaster.create_surge_network(weights))
+                self._summary = _SliceSummary(len(weights[0]), network)
+
+    def _get_network(self, block: Block) -> Network | None:
+        if not self._is_small():
+            block.release_series()
         return self._forecaster.create_network(self._get_model_slice())
 
     def _get_model_slice(self) -> ModelSlice | None:

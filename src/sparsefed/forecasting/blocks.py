@@ -57,7 +57,7 @@ from sparsefed.forecasting.series import (
 )
 from sparsefed.forecasting.surge.classifier import SurgeClassifier, fit_classifier
 from sparsefed.forecasting.surge.examples import Examples, create_examples
-from sparsefed.forecasting.surge.flag import Surges, flag_surges
+from sparsefed.forecasting.surge.flag import SurgeFlagger, Surges
 from sparsefed.forecasting.surge.onsets import (
     Values,
     compute_default_margin,
@@ -71,6 +71,8 @@ from sparsefed.forecasting.upper_forecast import (
 )
 from sparsefed.telemetry.measurements import Telemetry, list_origin_rows
 from sparsefed.units import SECONDS_PER_DAY
+
+_INPUT_MARGIN_ROW_COUNT = 32  # A flagger reads a few rows before the block.
 
 
 @dataclass(frozen=True)
@@ -92,6 +94,7 @@ class BlockFits:
     regressions: dict[float, Fit] = field(default_factory=dict)
     errors: ErrorStatistics | None = None
     mixture: ScaleMixture | None = None
+    flagger: SurgeFlagger | None = None
 
 
 class Block:
@@ -156,7 +159,8 @@ class Block:
     ) -> GuardInputs:
         rows = self._labelled_rows
         counts = (rows + self._config.horizon_steps).searchsorted(guard_rows, "right").tolist()
-        errors, series = self._get_error_statistics(), self._get_series(self._scale)
+        errors = self._get_error_statistics()
+        series = self._get_series(self._scale, 0 if has_model else None)
         has_branch &= self._config.design.has_quantile_branch
         return gather_guard_inputs(
             series, rows, counts, errors, has_model, sample_count, has_branch
@@ -180,9 +184,13 @@ class Block:
             self.fits.mixture = fit_scale_mixture(self._config, self._fitted_target, confidence)
         candidates, branches = [], []
         for scale in self.fits.mixture.scales:
-            candidates.append(CandidateInputs.from_series(self._get_series(scale), rows))
+            candidates.append(
+                CandidateInputs.from_series(self._get_series(scale, int(rows.min())), rows)
+            )
             if has_branch and self._config.design.has_quantile_branch:
-                branches.append(gather_branch_inputs(self._get_series(scale), rows))
+                branches.append(
+                    gather_branch_inputs(self._get_series(scale, int(rows.min())), rows)
+                )
         series = self._get_series(self._scale)
         # Each limit clips, so together they clip to what they make of the two infinities.
         lowest, highest = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
@@ -237,7 +245,7 @@ class Block:
     def fit_classifier(self, network: SurgeNetwork | None, margin: float | None) -> SurgeClassifier:
         if margin is None:
             margin = compute_default_margin(self._fitted_target)
-        examples = replace(self._get_examples(margin), labelled_rows=self._fitted_rows)
+        examples = replace(self._get_examples(margin, 0), labelled_rows=self._fitted_rows)
         return fit_classifier(network, examples)
 
     def predict_surges(
@@ -248,9 +256,13 @@ class Block:
         false_alarms_per_day: float,
     ) -> Surges:
         """Return the probability of an onset after each of `rows`, which may precede the block."""
-        examples = self._get_examples(classifier.margin)
-        first_row = min(self.first_row, int(rows.min()))
-        surges = flag_surges(classifier, network, examples, rows, false_alarms_per_day, first_row)
+        flagger, first_row = self.fits.flagger, min(self.first_row, int(rows.min()))
+        if not (flagger and flagger.classifier is classifier and flagger.first_row == first_row):
+            flagger = SurgeFlagger(classifier, false_alarms_per_day, first_row)
+        examples = self._get_examples(classifier.margin, flagger.first_input_row)
+        surges = flagger.flag_rows(network, examples, rows)
+        if first_row == self.first_row and not self._keeps_series:
+            self.fits.flagger = flagger
         thresholds = compute_onset_thresholds(self._target, rows, classifier.margin)
         del examples
         if not self._keeps_series:  # The schedule needs their memory.
@@ -269,18 +281,20 @@ class Block:
     def upper_forecaster(self) -> UpperForecaster:
         return UpperForecaster(self._target, self._config.horizon_steps, self.first_row + 1)
 
-    def _get_series(self, scale: float) -> Series:
-        if scale not in self._series:
+    def _get_series(self, scale: float, first_input_row: int | None = None) -> Series:
+        """Return a series with the networks' inputs from `first_input_row` on, if that is given."""
+        first_row = max(self.first_row - _INPUT_MARGIN_ROW_COUNT, 0) * (not self._keeps_series)
+        first_row = first_row if first_input_row is None else min(first_input_row, first_row)
+        if scale not in self._series or self._series[scale].first_input_row > first_row:
             if not self._keeps_series:
                 self.release_series()
-            self._series[scale] = self._create_series(scale)
+            self._series[scale] = self._create_series(scale, first_row)
         return self._series[scale]
 
-    def _create_series(self, scale: float) -> Series:
+    def _create_series(self, scale: float, first_input_row: int) -> Series:
         design, fits = replace(self._config.design, target_scale=scale), self.fits.regressions
-        series, fits[scale] = create_updated_series(
-            design, self.telemetry, self._config.horizon_steps, self.first_row + 1, fits.get(scale)
-        )
+        arguments = self._config.horizon_steps, self.first_row + 1, fits.get(scale), first_input_row
+        series, fits[scale] = create_updated_series(design, self.telemetry, *arguments)
         return series
 
     def _get_error_statistics(self) -> ErrorStatistics:
@@ -289,10 +303,11 @@ class Block:
             self.fits.errors = measure_local_errors(series, self._fitted_rows)
         return self.fits.errors
 
-    def _get_examples(self, margin: float) -> Examples:
+    def _get_examples(self, margin: float, first_input_row: int) -> Examples:
+        series = self._get_series(self._scale, first_input_row)
         if self._examples is None or self._examples.margin != margin:
             self._examples = None
-            examples = create_examples(self._get_series(self._scale), margin)
+            examples = create_examples(series, margin)
             self._examples = replace(examples, labelled_rows=self._labelled_rows)
         return self._examples
 
@@ -312,6 +327,10 @@ def generate_blocks(
     for scheduled_row, origins in _group_rows(scheduled_rows, origin_rows):
         start = max(scheduled_row + 1 + margin - history.row_limit, 0)
         target_start = max(target_offset + scheduled_row + 1 + margin - history.target_row_limit, 0)
+        # An agent's history starts with an observed target.
+        start += int(np.isfinite(telemetry.values[start : scheduled_row + 1, 0]).argmax())
+        target_start += int(np.isfinite(history.whole_target[target_start:]).argmax())
+        target_start = min(target_start, target_offset + start)
         values = telemetry.values[start : origins[-1] + 1]
         first_rows = list_outdating_rows(values, scheduled_row - start, config.horizon_steps)
         for first_row, rows in _group_rows(np.array(first_rows), origins - start):

@@ -36,6 +36,7 @@ MINIMUM_TRAINING_ROW_COUNT = 16
 COLD_START_ROW_COUNT = 288
 """With fewer rows, local statistics mislead the network, so it gets the cold-start inputs."""
 COLD_START_TRAINING_ROW_COUNT = 2016  # Bounds the time and memory of a second series.
+_COLD_START_TRAINING_CELL_COUNT = 4 * COLD_START_TRAINING_ROW_COUNT  # The same, with many columns.
 HALF_LIFE_DAYS = 14.0
 HOLDOUT_BLOCK_ROW_COUNT = 11
 HOLDOUT_PERIOD = 9
@@ -100,7 +101,10 @@ class TrainingSet:
         if not self.design.has_cold_start:
             return None
         series, stop = self.series, int(self.rows[~self.is_held_out][-1]) + 1
-        start = max(stop - COLD_START_TRAINING_ROW_COUNT, 0)
+        row_count = _COLD_START_TRAINING_CELL_COUNT // len(series.telemetry.columns)
+        start = max(
+            stop - min(max(row_count, COLD_START_ROW_COUNT), COLD_START_TRAINING_ROW_COUNT), 0
+        )
         start_time, values = series.telemetry.timestamps[start], series.telemetry.values[start:stop]
         telemetry = replace(series.telemetry, start_time=start_time, values=values)
         signals = create_signals(

@@ -13,6 +13,7 @@ from sparsefed.forecasting.features import Floats, Rows
 from sparsefed.forecasting.forecast_inputs import ForecastInputs
 from sparsefed.forecasting.guard import Guard
 from sparsefed.forecasting.network import Network
+from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.surge.flag import Surges
 from sparsefed.forecasting.surge.onsets import Values
 from sparsefed.forecasting.surge.shared_network import SurgeNetwork
@@ -83,35 +84,24 @@ class AgentReplay:
 
     def predict_outputs(
         self, network: Network | None, surge_network: SurgeNetwork | None, origin_rows: Rows
-    ) -> Outputs:
+    ) -> tuple[Outputs, list[Distribution]]:
+        """Return all outputs. Each distribution covers the next of `origin_rows`."""
         self._cached_inputs = []
-        parts = [np.empty(0, _OUTPUT_TYPE)]
+        parts, distributions = [np.empty(0, _OUTPUT_TYPE)], []
         for block, rows in self._generate_blocks(origin_rows):
             outputs = self._predict_surges(block, surge_network, rows)
+            forecast_inputs = terms = None
             if block.has_fit:
                 inputs = BlockInputs.from_block(block, rows, network is not None)
-                forecasts = inputs.compute_forecasts(network)
-                factor = _fit_upper_factor(block, network)
+                forecasts, terms = inputs.compute_outputs(network)
+                forecast_inputs, factor = inputs.forecast_inputs, _fit_upper_factor(block, network)
             else:
                 forecasts, factor = block.predict_persistence(rows), block.fit_persistence_factor()
             outputs["forecast"] = forecasts
             outputs["upper_forecast"] = block.predict_uppers(factor, rows, forecasts)
             parts.append(outputs)
-        return np.concatenate(parts)
-
-    def predict_congestion(
-        self, network: Network | None, origin_rows: Rows, capacity: float
-    ) -> Floats:
-        """Return the probability that the target exceeds `capacity` at the horizon."""
-        parts = [np.empty(0, np.float32)]
-        for block, rows in self._generate_blocks(origin_rows):
-            forecast_inputs = terms = None
-            if block.has_fit and network and network.correction:
-                inputs = BlockInputs.from_block(block, rows, has_model=True)
-                forecast_inputs, terms = inputs.forecast_inputs, inputs.compute_outputs(network)[1]
-            distribution = block.predict_distribution(rows, forecast_inputs).correct(terms)
-            parts.append(distribution.compute_exceedances(capacity))
-        return np.concatenate(parts)
+            distributions.append(block.predict_distribution(rows, forecast_inputs).correct(terms))
+        return np.concatenate(parts), distributions
 
     def predict_past_surges(
         self, network: SurgeNetwork | None, rows: Rows, row_count: int

@@ -68,23 +68,27 @@ class BuiltInModel:
         network = self._forecaster.create_network(model)
         surge_network = self._forecaster.create_surge_network(model)
 
-        @cache
-        def predict_outputs() -> Outputs:
-            """Return them by origin row."""
-            rows = np.flatnonzero(~np.isnan(self._telemetry.values[:, 0]))
-            rows = rows[rows >= self._first_origin]
-            replayed = self._replay.predict_outputs(network, surge_network, rows)
-            outputs = np.zeros(self._telemetry.row_count, replayed.dtype)
-            outputs[rows] = replayed
-            return outputs
+        origins = np.flatnonzero(~np.isnan(self._telemetry.values[:, 0]))
+        origins = origins[origins >= self._first_origin]
+        replay = cache(partial(self._replay.predict_outputs, network, surge_network, origins))
+
+        def select_outputs(rows: Rows) -> Outputs:
+            """A row before the test period has zeros."""
+            outputs = np.zeros(self._telemetry.row_count, replay()[0].dtype)
+            outputs[origins] = replay()[0]
+            return outputs[rows]
+
+        def predict_congestion(rows: Rows, capacity: float) -> Floats:
+            parts = [distribution.compute_exceedances(capacity) for distribution in replay()[1]]
+            return np.concatenate([np.empty(0, np.float32), *parts])[origins.searchsorted(rows)]
 
         def predict(rows: Rows) -> Floats:
             if is_final:
-                return apply_log_scale(predict_outputs()["forecast"][rows])
+                return apply_log_scale(select_outputs(rows)["forecast"])
             return apply_log_scale(self._replay.predict_forecasts(network, rows))
 
         def predict_surges(rows: Rows) -> Surges:
-            outputs = predict_outputs()[rows]
+            outputs = select_outputs(rows)
             # The days before the test period set the fleet's first threshold.
             if len(past := np.flatnonzero(rows < self._first_origin)):
                 surges = self.predict_past_surges(model, rows[past], self._first_origin + 1)
@@ -92,10 +96,9 @@ class BuiltInModel:
             return get_surges(outputs)
 
         def predict_uppers(rows: Rows) -> Floats:
-            return apply_log_scale(predict_outputs()["upper_forecast"][rows])
+            return apply_log_scale(select_outputs(rows)["upper_forecast"])
 
         uses_fleet_threshold = self._has_coordinator and model is not None
-        predict_congestion = partial(self._replay.predict_congestion, network)
         return DevicePredictor(
             predict, predict_surges, uses_fleet_threshold, 0.0, predict_uppers, predict_congestion
         )

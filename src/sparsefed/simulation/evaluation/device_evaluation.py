@@ -183,12 +183,18 @@ class DeviceEvaluation:
             self._sum_scaled_errors(forecasts),
         )
 
+    def predict_congestion(self, predictor: DevicePredictor) -> Forecasts | None:
+        """Return each test row's probability, or None without a capacity or a distribution."""
+        if self._capacity is None or predictor.predict_congestion is None:
+            return None
+        return predictor.predict_congestion(self._all_origin_rows, self._capacity)
+
     def score_congestion(self, predictor: DevicePredictor) -> bytes:
         """Return what the fleet ranks each test row by."""
         if self._capacity is None:
             return b""
-        if predict := predictor.predict_congestion:
-            return predict(self._all_origin_rows, self._capacity).astype("<f4").tobytes()
+        if (probabilities := self.predict_congestion(predictor)) is not None:
+            return probabilities.astype("<f4").tobytes()
         forecasts = self.predict_rows(predictor.predict, self._all_origin_rows)
         return congestion.encode_loads(invert_log_scale(forecasts), self._capacity)
 

@@ -24,7 +24,14 @@ from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry, format_timestamp, invert_log_scale
 
 FORECAST_DEVICE_COUNT = 256
-FORECAST_COLUMNS = ("device_id", "timestamp", "forecast", "surge_probability", "surge")
+FORECAST_COLUMNS = (
+    "device_id",
+    "timestamp",
+    "forecast",
+    "surge_probability",
+    "surge",
+    "congestion_probability",
+)
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _SURGE_BASELINES = ("persistence", "ridge")
@@ -114,13 +121,16 @@ class QualityRecorder:
             writer = csv.writer(file, lineterminator="\n")
             writer.writerow(FORECAST_COLUMNS)
             for device_id, predictor in models:
-                times, forecasts, surges = self._devices[device_id].predict_test_period(predictor)
+                device = self._devices[device_id]
+                times, forecasts, surges = device.predict_test_period(predictor)
+                congestion = device.predict_congestion(predictor)
                 cell = _escape_cell(device_id)
                 columns = (
                     map(format_timestamp, times.tolist()),
                     (f"{value:.7g}" for value in invert_log_scale(forecasts).tolist()),
                     (f"{value:.6g}" for value in surges.probabilities.tolist()),
                     surges.flags.astype(int).tolist(),
+                    [""] * len(times) if congestion is None else map("{:.6g}".format, congestion),
                 )
                 writer.writerows((cell, *row) for row in zip(*columns, strict=True))
             path.write_bytes(merge_forecasts([file.getvalue()], [self.sums]).encode())
@@ -138,8 +148,11 @@ def merge_forecasts(contents: Sequence[str], shards: Sequence[QualitySums]) -> s
     writer = csv.writer(output := io.StringIO(), lineterminator="\n")
     writer.writerow(FORECAST_COLUMNS)
     rows = csv.reader(io.StringIO("".join(content.partition("\n")[2] for content in contents)))
-    for cell, *values, flag in sorted(rows, key=lambda row: row[0]):
-        writer.writerow([cell, *values, next(flags[cell]) if cell in flags else flag])
+    flag_index = FORECAST_COLUMNS.index("surge")
+    for row in sorted(rows, key=lambda row: row[0]):
+        if row[0] in flags:
+            row[flag_index] = str(next(flags[row[0]]))
+        writer.writerow(row)
     return output.getvalue()
 
 
