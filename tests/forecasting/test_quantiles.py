@@ -211,3 +211,17 @@ def test_simulated_probability_equals_that_of_an_agent(target_scale):
         del histories[0]
     predictor = BuiltInModel(Scenario(), manifest, telemetry, 800).create_predictor((weights, 1))
     assert predictor.predict_congestion(rows, 2.0) == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize("parameter_count", [15_000, 20_000, 162_500, 16_250_000])
+@pytest.mark.parametrize("column_count", [1, 2, 10, 64])
+def test_correction_does_not_enlarge_shell_0(parameter_count, column_count):
+    columns = tuple(f"column_{index}" for index in range(column_count))
+    old, new = (
+        create_manifest(
+            ForecasterConfig(parameter_count, columns[0], columns, 3, forecaster_format)
+        )
+        for forecaster_format in (3, 4)
+    )
+    assert new.shell_bounds[1] <= old.shell_bounds[1]
+    assert 0.97 * parameter_count < new.parameter_count <= parameter_count

@@ -26,6 +26,9 @@ KERNEL_SIZES = (2, 2, 2)
 # Each outer shell's heads are multiplied by this once more.
 OUTER_GAIN = 0.5
 
+CORRECTION_SHARE = 0.3
+"""The most that the quantile branch takes of the network's weights in shell 0."""
+
 FINE_LATTICE_FACTOR = 256
 """A downlink that publishes real values needs a lattice with this many points per default step."""
 
@@ -132,11 +135,18 @@ def create_manifest(
     branches = []
     if config.design.has_surge_network:
         branches += create_surge_tensors(create_examples(series), config.parameter_count, factor)
+    sizing = _Sizing(channel_count, context_count)
+    layer_sizes = sizing.choose_layer_sizes(config.parameter_count - _count_weights(branches))
     if config.design.has_quantile_branch:
-        branches += create_correction_tensors(len(config.columns), config.parameter_count, factor)
-    remaining_count = config.parameter_count - sum(math.prod(t.shape) for t in branches)
-    layer_sizes = _choose_layer_sizes(remaining_count, channel_count, context_count)
-    tensors = _create_tensors(channel_count, context_count, layer_sizes, factor, config)
+        # Shell 0 sets the smallest budget and the speed of learning, so it must not grow.
+        narrow_count = sizing.count_parameters(layer_sizes, shell_count=1)
+        correction = create_correction_tensors(
+            len(config.columns), int(CORRECTION_SHARE * narrow_count), factor
+        )
+        sizing = sizing.limit_narrow_shell(layer_sizes, narrow_count - _count_weights(correction))
+        branches += correction
+        layer_sizes = sizing.choose_layer_sizes(config.parameter_count - _count_weights(branches))
+    tensors = _create_tensors(sizing, layer_sizes, factor, config)
     attributes = asdict(config) | {
         "feature_columns": [*config.feature_columns],
         "multipliers": [*config.multipliers],
@@ -182,47 +192,69 @@ def compute_head_gain(shell: int, output_count: int, multipliers: Multipliers) -
     return multipliers.head * OUTER_GAIN**shell / math.sqrt(output_count)
 
 
-def _list_kernel_shapes(
-    channel_count: int, layer_sizes: Sequence[int]
-) -> list[tuple[int, int, tuple[int, int, int]]]:
-    """Return `(layer, shell, (outputs, inputs, kernel_size))`; a shell reads no wider shell."""
-    shapes = []
-    input_counts = [channel_count] * len(WIDTHS)
-    for layer, (size, kernel_size) in enumerate(zip(layer_sizes, KERNEL_SIZES, strict=True)):
-        bounds = [round(size * width) for width in WIDTHS]
-        for shell, (start, stop) in enumerate(itertools.pairwise([0, *bounds])):
-            shapes.append((layer, shell, (stop - start, input_counts[shell], kernel_size)))
-        input_counts = bounds
-    return shapes
+def _count_weights(tensors: Sequence[TensorSpec]) -> int:
+    return sum(math.prod(tensor.shape) for tensor in tensors)
 
 
-def _choose_layer_sizes(
-    parameter_count: int, channel_count: int, context_count: int
-) -> tuple[int, ...]:
-    def count_parameters(sizes: Sequence[int]) -> int:
-        shapes = _list_kernel_shapes(channel_count, sizes)
-        return context_count * sizes[0] + sum(math.prod(shape) + shape[0] for _, _, shape in shapes)
+@dataclass(frozen=True)
+class _Sizing:
+    channel_count: int
+    context_count: int
+    narrow_size: int = MAXIMUM_PARAMETER_COUNT
+    """The most outputs of a layer in shell 0."""
 
-    uniform_size = bisect.bisect(
-        range(parameter_count),
-        parameter_count,
-        key=lambda size: count_parameters([size] * len(KERNEL_SIZES)),
-    )
-    # Slightly unequal layers come much closer to the requested count than equal ones.
-    nearby = itertools.product(range(uniform_size - 3, uniform_size + 3), repeat=len(KERNEL_SIZES))
-    fitting = (sizes for sizes in nearby if count_parameters(sizes) <= parameter_count)
-    return max(fitting, key=count_parameters)
+    def list_kernel_shapes(
+        self, layer_sizes: Sequence[int]
+    ) -> list[tuple[int, int, tuple[int, int, int]]]:
+        """Return `(layer, shell, (outputs, inputs, kernel_size))`; a shell reads no wider shell."""
+        shapes = []
+        input_counts = [self.channel_count] * len(WIDTHS)
+        for layer, (size, kernel_size) in enumerate(zip(layer_sizes, KERNEL_SIZES, strict=True)):
+            bounds = [round(size * width) for width in WIDTHS]
+            bounds[0] = min(bounds[0], self.narrow_size)
+            for shell, (start, stop) in enumerate(itertools.pairwise([0, *bounds])):
+                shapes.append((layer, shell, (stop - start, input_counts[shell], kernel_size)))
+            input_counts = bounds
+        return shapes
+
+    def count_parameters(self, layer_sizes: Sequence[int], shell_count: int = len(WIDTHS)) -> int:
+        return sum(
+            math.prod(shape) + shape[0] * (1 + self.context_count * (layer == 0))
+            for layer, shell, shape in self.list_kernel_shapes(layer_sizes)
+            if shell < shell_count
+        )
+
+    def choose_layer_sizes(self, parameter_count: int) -> tuple[int, ...]:
+        layer_count = len(KERNEL_SIZES)
+        uniform_size = bisect.bisect(
+            range(parameter_count),
+            parameter_count,
+            key=lambda size: self.count_parameters([size] * layer_count),
+        )
+        # Slightly unequal layers come much closer to the requested count than equal ones.
+        nearby = itertools.product(range(uniform_size - 3, uniform_size + 3), repeat=layer_count)
+        fitting = (sizes for sizes in nearby if self.count_parameters(sizes) <= parameter_count)
+        return max(fitting, key=self.count_parameters)
+
+    def limit_narrow_shell(self, layer_sizes: Sequence[int], parameter_count: int) -> "_Sizing":
+        """Return a sizing whose shell 0 has at most `parameter_count` weights, or one channel."""
+        wide_sizes = [2 * size for size in layer_sizes]
+        narrow_size = bisect.bisect(
+            range(1, max(layer_sizes) // 2),
+            parameter_count,
+            key=lambda size: replace(self, narrow_size=size).count_parameters(wide_sizes, 1),
+        )
+        return replace(self, narrow_size=max(narrow_size, 1))
 
 
 def _create_tensors(
-    channel_count: int,
-    context_count: int,
+    sizing: _Sizing,
     layer_sizes: Sequence[int],
     lattice_factor: int,
     config: ForecasterConfig,
 ) -> list[TensorSpec]:
-    tensors = []
-    for layer, shell, shape in _list_kernel_shapes(channel_count, layer_sizes):
+    tensors, context_count = [], sizing.context_count
+    for layer, shell, shape in sizing.list_kernel_shapes(layer_sizes):
         is_narrow = shell == 0 and config.forecaster_format >= _NARROW_SCALES_FORMAT
         scales = Scales(*NARROW_SCALES) if is_narrow else Scales()
         output_count, fan_in = shape[0], shape[1] * shape[2]

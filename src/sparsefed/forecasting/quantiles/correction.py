@@ -58,13 +58,16 @@ class Samples(NamedTuple):
 def create_correction_tensors(
     column_count: int, parameter_count: int, lattice_factor: int
 ) -> list[TensorSpec]:
+    """Return tensors with about `parameter_count` weights, or fewer if that is plenty."""
     input_count = FEATURE_COUNT + len(list_distinct_inputs(column_count))
-    unit_count = min(CORRECTION_UNIT_COUNT, parameter_count // (10 * input_count))
+    feature_count = min(FEATURE_COUNT, parameter_count // (2 * _TERM_COUNT))
+    unit_count = (parameter_count - _TERM_COUNT * feature_count) // input_count
+    unit_count = min(max(unit_count, 1), CORRECTION_UNIT_COUNT)
     deviation = input_count**-0.5 / KERNEL_GAIN
     specs = (
         ((unit_count, input_count), 0.5 * deviation, KERNEL_STEP * deviation),
         ((_TERM_COUNT, unit_count), 0.05, HEAD_STEP),
-        ((_TERM_COUNT, FEATURE_COUNT), 0.0, LINEAR_STEP / LINEAR_GAIN),
+        ((_TERM_COUNT, feature_count), 0.0, LINEAR_STEP / LINEAR_GAIN),
         ((_TERM_COUNT,), 0.0, MIX_STEP),
     )
     return [
@@ -102,7 +105,7 @@ class Correction:
         """Return `[term, row]`. Those of diverged weights are large, but finite."""
         with np.errstate(over="ignore", invalid="ignore"):
             terms = self.head @ self._compute_activations(inputs)
-            terms += LINEAR_GAIN * (self.linear @ inputs[:FEATURE_COUNT])
+            terms += LINEAR_GAIN * (self.linear @ inputs[: self.linear.shape[1]])
         return np.asarray(np.nan_to_num(terms, nan=_TERM_LIMIT).clip(-_TERM_LIMIT, _TERM_LIMIT))
 
     def add_leads(self, terms: Floats, leads: Floats) -> Floats:
@@ -128,7 +131,7 @@ class Correction:
         return [
             KERNEL_GAIN * ((self.head.T @ errors) * (activations > 0)) @ inputs.T,
             errors @ activations.T,
-            LINEAR_GAIN * errors @ inputs[:FEATURE_COUNT].T,
+            LINEAR_GAIN * errors @ inputs[: self.linear.shape[1]].T,
             mix,
         ]
 
