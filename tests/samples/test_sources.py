@@ -98,7 +98,7 @@ class CsvDevice(AccessPoint):
         self.path.with_suffix(".csv.1").unlink(missing_ok=True)
         self.empty_file()
         self.skip_rows(2)
-        self.boot_number, self.boot_seconds = self.boot_number + 1, 0
+        self.boot_number, self.boot_seconds, self.uptime = self.boot_number + 1, 0, 0
         self.clock_error = -self.time if clock == "unset_clock" else 0
         self.restart("kill")
         self.add_rows(1)
@@ -186,6 +186,8 @@ class SampleStreamDevice(SampleFileDevice):
 @example(
     events=[("reboot", "unset_clock"), ("add_rows", 2), ("step_clock", 1), ("restart", "kill")]
 )
+@example(events=[("reboot", "unset_clock"), ("add_rows", 6), ("reboot", "unset_clock")])
+@example(events=[("reboot", "set_clock"), ("step_clock", -12), ("add_rows", 15)])
 @example(events=[("add_rows", 2), ("step_clock", -12), ("add_rows_while_stopped", "kill")])
 @example(events=[("add_rows", 2), ("step_clock", -1), ("rotate", True), ("restart", "power_loss")])
 def test_each_row_is_stored_and_forecast_once(tmp_path_factory, device_type, events):

@@ -53,6 +53,8 @@ class _State:
     is_export: bool = False
     line_times: tuple[float, ...] = ()
     """Of the newest lines."""
+    read_uptime: float = 0.0
+    """Of the last poll that had a row."""
     grid_time: float = 0.0
     """Of the newest row, with `interval_seconds`."""
     averager: AveragerState = AveragerState()  # noqa: RUF009
@@ -78,7 +80,8 @@ class CsvRows(RowSource):
         self._file_row_count = 1
         # The lines that a logger can have written to a new file before this poll.
         self._start_line_limit = _CONFIRMING_LINE_COUNT
-        self._read_uptime, self._is_starting = get_uptime(), True
+        self._is_starting, self._is_rebooted = True, get_uptime() < state.read_uptime
+        state.read_uptime = get_uptime()
         self._unsettled_rows: Rows | None = None
         self._row_faults: dict[FileFault, str] = {}
         self._may_follow_reboot = bool(state.line_times)
@@ -115,7 +118,7 @@ class CsvRows(RowSource):
             if len(rows):
                 has_input, self._row_faults = True, {}
                 (self._add_lines if state.line_times else self._import_lines)(rows)
-                self._read_uptime = self._get_uptime()
+                state.read_uptime, self._is_rebooted = self._get_uptime(), False
                 self._start_line_limit = _CONFIRMING_LINE_COUNT
                 self._file_row_count += len(rows)
                 if self._file_row_count > 1 or state.is_export:
@@ -177,7 +180,7 @@ class CsvRows(RowSource):
         elif state.is_export and len(rows) == 1 and not self._has_copy(rows):
             # A rewrite does not pause for one line, but a logger whose clock was set back does.
             timeout = min(self.interval_seconds / 2, _STALLED_WRITE_SECONDS)
-            state.is_export = self._get_uptime() - self._read_uptime < timeout
+            state.is_export = self._get_uptime() - state.read_uptime < timeout
         if state.is_export or is_reversed:
             state.is_export = is_reversed or bool(rows["time"][-1] < newest_time)
             self.has_rows = True
@@ -188,6 +191,10 @@ class CsvRows(RowSource):
 
     def _starts_export(self, rows: Rows, newest_time: float) -> bool:
         """Tell the first `rows` of an export from those of a logger whose clock was set back."""
+        if self._file_row_count:  # Newest first, the second line is the previous file's newest.
+            return rows["time"][0] in self._state.line_times[-2:-1] and self._has_copy(rows[:1])
+        if self._is_rebooted and len(rows) == 1:
+            return False  # Each boot can repeat the firmware's date with an idle load.
         has_copy = self._has_copy(rows[rows["time"] <= newest_time][-_CONFIRMING_LINE_COUNT:])
         if self._state.file_start is FileStart.ROTATED:
             return has_copy and len(rows) > _CONFIRMING_LINE_COUNT
