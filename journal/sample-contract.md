@@ -39,6 +39,8 @@ alternating runs on a loaded machine.
 Each append has a checkpoint of about 260 bytes, and still fits one block. A start and a stop each add one write. Writes at
 the block device were not measured again.
 
+A backlog takes about 6 ms a row, so a first start on 28 days of samples reaches the present after 49 s.
+
 Peak RSS with 16,250,000 parameters and a file of 60 days and 10 columns that is replaced at each row
 (`experiments.device.peak_memory`, one run each) fell from 65.6 to 62.3 MB by this change alone.
 
@@ -52,6 +54,7 @@ Peak RSS with 16,250,000 parameters and a file of 60 days and 10 columns that is
   only if that has the newest line.
 - The first line of an export that is written newest first looked like a logger's. A file's kind now stays open for two rows.
 - The property-based test found that a start after a power loss wrote no journal until the next row, so a kill in that time
-  counted as another power loss and skipped forecasts.
+  counted as another power loss and skipped forecasts. Runs with 130 examples also found two rebooted loggers that counted as
+  exports: one whose first line equals a stored row, and one whose clock steps back after its first line.
 - SIGTERM raises `SystemExit` at any instruction, which could separate rows from their checkpoint before the final commit.
   It is deferred until a poll has ended.

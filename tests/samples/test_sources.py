@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from sparsefed.samples.json_lines import SampleFile, SampleStream
 from sparsefed.samples.row_log import RowLog
+from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH
 from tests.support.access_point import CONFIG, INTERVAL, START_TIME, AccessPoint
 
 PLAUSIBLE_TIME = 946_684_800
@@ -200,3 +201,9 @@ def test_each_row_is_stored_and_forecast_once(tmp_path_factory, device_type, eve
     stored_rows = zip(log.list_times(), log._rows["values"][:, 0], strict=True)
     assert list(stored_rows) == device.expected_rows
     assert device.expected_rows[0][0] == START_TIME + INTERVAL
+
+
+def test_backlog_lasts_until_the_end_of_a_long_file(tmp_path):
+    device = AveragingDevice(tmp_path)
+    device.add_rows(300)
+    assert device.path.stat().st_size > 2 * MAXIMUM_LINE_LENGTH

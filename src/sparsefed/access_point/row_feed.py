@@ -119,8 +119,8 @@ class RowFeed:
     def poll(self) -> None:
         """Read the new rows, and record the faults that are present."""
         if not (self._due_count or len(self.due_times)):
-            is_waiting = self._log.pending_count and self.row_source.interval_seconds
-            self._has_input = not is_waiting and self.row_source.read_rows()
+            if not (self._log.pending_count and self.row_source.interval_seconds):
+                self._has_input = self.row_source.read_rows()
             self._select_due_rows()
         name = self.row_source.name
         for file_fault, message in (self._value_faults | self.row_source.faults).items():
