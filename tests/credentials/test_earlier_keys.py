@@ -16,6 +16,7 @@ from sparsefed.cluster.rotation.certificate_update import save_update
 from sparsefed.cluster.rotation.progress import RotationStep
 from sparsefed.cluster.rotation.staging import StagedRotation
 from sparsefed.coordinator.state.records import OPERATOR_TOKEN_KEY, SECRETS_KEY
+from sparsefed.errors import InputError
 from sparsefed.storage.sqlite_store import SqliteStore
 from tests.credentials.test_overlapping_changes import run_until_progress
 from tests.support.etcd import read_exit_error
@@ -131,3 +132,16 @@ def test_storage_key_is_used_only_once_every_node_has_it_and_survives_a_move(tmp
     options = f"--from={config.directory}", "--node=a=localhost"
     assert main(["init", str(tmp_path / "moved"), *options]) == 0
     assert StorageKeys.from_config(load_config(tmp_path / "moved")) == keys
+
+
+def test_damaged_storage_key_is_refused(tmp_path):
+    """No stored value reveals the damage yet, and no other node could decrypt a write with it."""
+    config = create_config(tmp_path, node_count=1)
+    (rotation := StagedRotation(config)).add_listeners(["device"])
+    rotation.issue_certificates(config.nodes[0])
+    save_update(config, "node0", rotation.create_update(config.nodes[0], RotationStep.REPLACEMENT))
+    text = (path := config.get_storage_key_path(1)).read_text()
+    path.write_text(f"{int(text[0], 16) ^ 1:x}{text[1:]}")
+
+    with pytest.raises(InputError, match=r"1\.storage\.key is empty or corrupt"):
+        StorageKeys.from_config(config)

@@ -1,6 +1,7 @@
 """Reading a cluster's tokens, secrets and certificates, with errors that name the file."""
 
 import ssl
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,10 +36,17 @@ def read_token(path: Path) -> str:
         return token
 
 
+def encode_storage_key(key: bytes) -> str:
+    """Append a checksum: no other node could decrypt a value that a damaged key has encrypted."""
+    return f"{key.hex()}{zlib.crc32(key):08x}"
+
+
 def read_storage_key(path: Path) -> bytes:
     with report_corruption(path):
-        if len(key := bytes.fromhex(read_text(path, MAXIMUM_FILE_BYTES))) != STORAGE_KEY_BYTES:
-            raise ValueError("wrong size")
+        text = read_text(path, MAXIMUM_FILE_BYTES).strip()
+        key = bytes.fromhex(text)[:STORAGE_KEY_BYTES]
+        if text != encode_storage_key(key):
+            raise ValueError("wrong checksum")
         return key
 
 

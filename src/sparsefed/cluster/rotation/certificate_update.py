@@ -11,7 +11,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener
-from sparsefed.cluster.config.credential_files import STORAGE_KEY_BYTES
+from sparsefed.cluster.config.credential_files import STORAGE_KEY_BYTES, encode_storage_key
 from sparsefed.cluster.rotation.progress import RotationProgress
 from sparsefed.errors import InputError
 from sparsefed.files import create_directory, sync_directory, write_with_cleanup
@@ -41,7 +41,7 @@ def save_update(config: ClusterConfig, node_name: str, update: CertificateUpdate
     files: dict[Path, tuple[str, int]] = {}
     if update.storage_key and update.progress:
         path = config.get_storage_key_path(update.progress.generation)
-        files[path] = update.storage_key.hex(), 0o600
+        files[path] = encode_storage_key(update.storage_key), 0o600
     for authority, identity in update.gateway_identities.items():
         _check_identity("device", identity, authority)
         generation = get_authority_generation(authority)

@@ -18,7 +18,11 @@ from sparsefed.cluster.config.certificates import (
     issue_node_certificates,
 )
 from sparsefed.cluster.config.cluster_config import ClusterConfig, Listener, NodeConfig
-from sparsefed.cluster.config.credential_files import STORAGE_KEY_BYTES, read_storage_key
+from sparsefed.cluster.config.credential_files import (
+    STORAGE_KEY_BYTES,
+    encode_storage_key,
+    read_storage_key,
+)
 from sparsefed.cluster.rotation.certificate_update import CertificateUpdate
 from sparsefed.cluster.rotation.progress import RotationProgress, RotationStep
 from sparsefed.files import sync_directory, write_with_cleanup
@@ -150,7 +154,7 @@ class StagedRotation:
         for issuer, target in ((config, old), (new, new)):
             identity = issue_certificate(issuer, config.nodes[0], "device")
             write_with_cleanup(_get_gateway_path(target), [identity])
-        storage_key = secrets.token_hex(STORAGE_KEY_BYTES).encode()
+        storage_key = encode_storage_key(secrets.token_bytes(STORAGE_KEY_BYTES)).encode()
         write_with_cleanup(new.directory / _STORAGE_KEY_FILE_NAME, [storage_key])
         _rename_directory(new.directory, self._new.directory)
 
