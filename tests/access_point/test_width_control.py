@@ -92,6 +92,15 @@ def test_each_line_has_the_width_of_its_row(cluster, tmp_path):
     assert lines[29]["congestion_probability"] < 0.01 < lines[-1]["congestion_probability"] <= 1
 
 
+def test_link_is_wide_before_each_recurring_burst_but_not_always(cluster, tmp_path):
+    device, loads = Device(cluster, tmp_path), ([300] * 4 + [15] * 8) * 40
+    with device.start_agent("--interval-seconds=10", "--minimum-hold-seconds=0") as process:
+        device.send_samples(process, {10 * row: load for row, load in enumerate(loads)})
+        widths = [read_line_until(process)["width"] for _ in loads[1:]]
+    assert set(widths[395::12]) == {"wide"}  # The last row before a burst.
+    assert set(widths[391::12]) == {"narrow"}
+
+
 def test_stale_samples_end_in_the_default_width(cluster, tmp_path):
     device = Device(cluster, tmp_path)
     with device.start_agent("--interval-seconds=1", "--minimum-hold-seconds=3600") as process:

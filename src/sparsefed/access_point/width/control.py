@@ -10,6 +10,7 @@ from sparsefed.access_point.width.decision import (
     WidthDecision,
     WidthPolicy,
     compute_probability_threshold,
+    is_congestion_expected,
 )
 from sparsefed.access_point.width.hook import HookRunner
 from sparsefed.protocol.faults import DeviceFault
@@ -42,9 +43,15 @@ class WidthControl:
         """
         uptime, telemetry = self._get_uptime(), feed.get_telemetry()
         interval, capacity = feed.row_source.interval_seconds, self.policy.capacity
-        probabilities = {x.origin_timestamp: x.congestion_probability or 0.0 for x in forecasts}
         target = feed.get_whole_target()
         threshold = compute_probability_threshold(target, capacity) if forecasts else 1.0
+        warned_origins = {
+            each.origin_timestamp
+            for each in forecasts
+            if is_congestion_expected(
+                each.forecast, each.congestion_probability or 0, capacity, threshold
+            )
+        }
         widths = {}
         rows = telemetry.find_nearest_rows(feed.due_times) if len(feed.due_times) else ()
         for time, row in zip(feed.due_times, rows, strict=True):
@@ -54,7 +61,7 @@ class WidthControl:
                 self._last_origin = origin
                 self._decision.record_new_row(uptime, interval)
             self._decision.record_load(uptime, load, interval)
-            if probabilities.get(origin, 0.0) > threshold:
+            if origin in warned_origins:
                 self._decision.record_expected_congestion(uptime, interval, horizon_steps)
             widths[origin] = self._decision.get_width(uptime)
         if not feed.has_backlog:  # The newest sample follows every finished row.

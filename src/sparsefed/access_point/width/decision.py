@@ -1,7 +1,7 @@
 """The width of the link, as a state machine without clocks or I/O.
 
 Theory of operation. There are two reasons to be wide: a present load near the capacity, and a
-forecast whose probability of exceeding it is high. Each reason extends `_wide_until`: a load by the
+forecast of congestion (`is_congestion_expected`). Each reason extends `_wide_until`: a load by the
 hold time, and a forecast also to the end of the row that it is for. The link is narrow once that
 time has passed and the newest load is low. Without a load for the timeout, the width is the
 default, whatever was held. `widening` can disable the second reason, or fix the default width.
@@ -100,6 +100,13 @@ class WidthDecision:
     def _get_hold_seconds(self, interval_seconds: float) -> float:
         seconds = self._policy.minimum_hold_seconds
         return DEFAULT_HOLD_ROW_COUNT * interval_seconds if seconds is None else seconds
+
+
+def is_congestion_expected(
+    forecast: float, probability: float, capacity: float, probability_threshold: float
+) -> bool:
+    """The point forecast learns a device's own short periods, which the probability can miss."""
+    return forecast > OVERLOAD_SHARE * capacity or probability > probability_threshold
 
 
 def compute_probability_threshold(loads: NDArray[np.floating], capacity: float) -> float:
