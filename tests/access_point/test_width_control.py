@@ -64,6 +64,15 @@ class Device:
         wait_until(lambda: self.list_calls()[-1:] == [width])
 
 
+def read_rows(process, row_count):
+    """Return the first line of each row. A new version repeats one."""
+    lines = {}
+    while len(lines) < row_count:
+        line = read_line_until(process)
+        lines.setdefault(line["origin_timestamp"], line)
+    return list(lines.values())
+
+
 @pytest.mark.parametrize("is_counter", [False, True])
 def test_overload_between_rows_widens_and_sigterm_narrows(cluster, tmp_path, is_counter):
     device = Device(cluster, tmp_path)
@@ -87,7 +96,7 @@ def test_each_line_has_the_width_of_its_row(cluster, tmp_path):
     device, loads = Device(cluster, tmp_path), [10] * 30 + [300] * 3
     with device.start_agent() as process:
         device.send_samples(process, {INTERVAL * row: load for row, load in enumerate(loads)})
-        lines = [read_line_until(process) for _ in loads[1:]]
+        lines = read_rows(process, len(loads) - 1)
     assert [line["width"] for line in lines] == ["narrow"] * 30 + ["wide"] * 2
     assert lines[29]["congestion_probability"] < 0.01 < lines[-1]["congestion_probability"] <= 1
 
@@ -96,7 +105,7 @@ def test_link_is_wide_before_each_recurring_burst_but_not_always(cluster, tmp_pa
     device, loads = Device(cluster, tmp_path), ([300] * 4 + [15] * 8) * 40
     with device.start_agent("--interval-seconds=10", "--minimum-hold-seconds=0") as process:
         device.send_samples(process, {10 * row: load for row, load in enumerate(loads)})
-        widths = [read_line_until(process)["width"] for _ in loads[1:]]
+        widths = [line["width"] for line in read_rows(process, len(loads) - 1)]
     assert set(widths[395::12]) == {"wide"}  # The last row before a burst.
     assert set(widths[391::12]) == {"narrow"}
 
