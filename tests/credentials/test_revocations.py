@@ -300,12 +300,16 @@ def test_reused_key_stays_valid_after_the_restore_of_an_earlier_backup(cluster, 
     assert list_valid_devices(cluster) == {"c": KEY}
 
 
-def test_replacement_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_replacement_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch, is_restored):
     def replace_device():
         cluster.read_output("revoke", "--device=a")
         cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
 
     cluster.enroll([("a", "Oslo", 128)])
+    if is_restored:
+        cluster.read_output("backup", "--output", tmp_path / "earlier")
+        restore_backup(cluster, tmp_path / "earlier")
     call_after_request(monkeypatch, "/devices/0", replace_device)
     cluster.read_output("backup", "--output", path := tmp_path / "backup")
 

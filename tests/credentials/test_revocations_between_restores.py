@@ -10,7 +10,6 @@ from tests.credentials.test_revocations import (
     replace_unit,
     restore_backup,
 )
-from tests.support.backups import call_after_request
 from tests.support.operated_cluster import run_operated_cluster
 
 
@@ -41,17 +40,3 @@ def test_successor_of_the_revoked_device_stays_valid(cluster, tmp_path):
     restore_backup(cluster, path)
 
     assert list_valid_devices(cluster) == {"a": SPARE_KEY}
-
-
-def test_successor_that_is_enrolled_during_a_backup_stays_valid(cluster, tmp_path, monkeypatch):
-    def replace_device():
-        cluster.read_output("revoke", "--device=b")
-        cluster.client.enroll_devices([("b", "Oslo", 128)], replace_revoked=True)
-
-    cluster.enroll([("b", "Oslo", 128)])
-    call_after_request(monkeypatch, "/devices/0", replace_device)
-    cluster.read_output("backup", "--output", path := tmp_path / "newest")
-
-    restore_backup(cluster, path)
-
-    assert list_valid_devices(cluster) == {"b": None}
