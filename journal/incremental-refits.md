@@ -97,3 +97,23 @@ first hours of a new unit, each row is a block: 11 to 15 ms a row over such a ha
 
 **Rejected:** keeping each evaluation's weights and scoring all at the end. It needs no cache of inputs, but 65 MB for each
 version at real size.
+
+## The agent's own time and memory
+
+The simulator's speed comes from batching, which an agent cannot use. With blocks alone, its row took 67 ms instead of 87 (28 days,
+no `target_scale`). It now assembles the networks' inputs only for the block and 400 rows before it, and keeps the flag's state at
+the block's start. Three alternating runs of 96 rows on a saturated machine, without reading and cleaning:
+
+| CPU ms a row | 0.3.1 | Blocks, format 3 | Blocks, format 4 |
+|---|---|---|---|
+| The generator, 28 days, no `target_scale` | 94, 97, 106 | 49, 52, 55 | 47, 65, 54 |
+| `wifi`, 13 days | 27, 34, 35 | 23, 25, 29 | 35, 39, 36 |
+
+**The goal of a fifth is missed.** The signals with a long memory (phase sums, seasonal means, the surge inputs) still read the whole
+history, and a series takes about 2 ms of NumPy calls at any length. A state for each rolling statistic was estimated at 15 to 20 ms
+for both cases, and was not built: every signal would need a second, stateful form.
+
+The first version raised the smallest tier's peak with ten columns from 62.6 to 64.3 MB. The guess was the Cholesky factor of a whole
+block, and chunks of 64 rows changed nothing. A trace of the resident size at each function's return showed the causes: the weights
+were built beside a series, and a due calibration held its inputs through a training. With both fixed, and at most 8,064 cells in the
+series for cold starts, format 4 takes 63.1 MB.
