@@ -4,7 +4,7 @@ from contextlib import ExitStack
 
 import numpy as np
 
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster

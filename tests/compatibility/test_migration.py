@@ -11,7 +11,7 @@ from sparsefed.budget.recipe import Recipe, ServerOptimizer
 from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.keys import get_device_key
 from sparsefed.coordinator.devices.store import DeviceStore
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.migration import metadata as migration

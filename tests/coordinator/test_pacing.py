@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from sparsefed.budget.pace import NORMAL_DAILY_CONTACTS, Pace
 from sparsefed.budget.progress import SAMPLE_INTERVAL_SECONDS
 from sparsefed.budget.settings import Settings
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.models.keys import HEAD_KEY
 from sparsefed.coordinator.state.control import change_settings

@@ -10,9 +10,9 @@ from sparsefed.budget.planner import create_plan
 from sparsefed.budget.recipe import Recipe
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.fleet.keys import SITES_KEY
 from sparsefed.coordinator.fleet.records import Sites
-from sparsefed.coordinator.fleet.scanner import FleetScanner
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor
 from sparsefed.coordinator.state.control import change_settings

@@ -9,7 +9,7 @@ from sparsefed.budget.pace import Pace
 from sparsefed.budget.planner import create_plan
 from sparsefed.budget.settings import Settings
 from sparsefed.budget.sites import SiteSettings
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.pacing import update_pace
 from sparsefed.coordinator.leader.participation import ParticipationMonitor

@@ -6,8 +6,8 @@ import pytest
 
 from sparsefed.coordinator.clock.wall_clock import compute_clock
 from sparsefed.coordinator.devices.records import Contact, DeviceRecord, Enrollment
+from sparsefed.coordinator.devices.totals.summary import FleetScan
 from sparsefed.coordinator.fleet.records import Clock
-from sparsefed.coordinator.fleet.summary import FleetScan
 from sparsefed.coordinator.state.cluster_time import ClockReading
 from sparsefed.coordinator.state.view import read_view
 from tests.support.coordinator_harness import CoordinatorHarness

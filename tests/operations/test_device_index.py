@@ -2,8 +2,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from sparsefed.coordinator.devices.records import DeviceRecord, Enrollment
-from sparsefed.coordinator.fleet.activity import Activity, DeviceState
-from sparsefed.coordinator.fleet.index import DeviceIndex
+from sparsefed.coordinator.devices.totals.activity import Activity, DeviceState
+from sparsefed.coordinator.devices.totals.index import DeviceIndex
 
 TEXTS = st.text("aAbß東\n", min_size=1, max_size=4)
 SITES = st.sampled_from(["Oslo", "Lima"])

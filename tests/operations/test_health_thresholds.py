@@ -1,8 +1,8 @@
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
-from sparsefed.coordinator.fleet.activity import DeviceState
-from sparsefed.coordinator.fleet.summary import GroupSummary
+from sparsefed.coordinator.devices.totals.activity import DeviceState
+from sparsefed.coordinator.devices.totals.summary import GroupSummary
 from sparsefed.operations.health.findings import list_findings
 
 

@@ -11,7 +11,7 @@ from urllib.request import urlopen
 
 import pytest
 
-from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.coordinator.devices.totals.activity import Activity
 from sparsefed.local_cluster.ports import reserve_port_block
 from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.health.table import CONDITIONS

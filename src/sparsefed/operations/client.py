@@ -15,9 +15,9 @@ from numpy.typing import NDArray
 from sparsefed.coordinator.clock.simulated_clock import WindowOptions, WindowRequest
 from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH
-from sparsefed.coordinator.fleet.activity import DeviceState
+from sparsefed.coordinator.devices.totals.activity import DeviceState
+from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.fleet.records import Window
-from sparsefed.coordinator.fleet.summary import FleetSummary
 from sparsefed.coordinator.models.records import Epoch, VersionQuality, VersionRecord
 from sparsefed.coordinator.state.records import Control
 from sparsefed.model.manifest import Manifest

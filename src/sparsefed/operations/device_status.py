@@ -4,7 +4,7 @@ import msgspec
 
 from sparsefed.coordinator.devices.records import DeviceRecord, Ledger
 from sparsefed.coordinator.devices.store import StoredDevice
-from sparsefed.coordinator.fleet.activity import (
+from sparsefed.coordinator.devices.totals.activity import (
     WITHOUT_DATA,
     Activity,
     DeviceClassifier,

@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 import structlog
 
-from sparsefed.coordinator.fleet.scanner import FleetScanner
-from sparsefed.coordinator.fleet.summary import FleetScan, FleetSummary
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.summary import FleetScan, FleetSummary
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view
 from sparsefed.operations.quality import (

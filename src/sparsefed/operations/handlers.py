@@ -14,8 +14,8 @@ from aiohttp import web
 from sparsefed.budget.settings import apply_changes
 from sparsefed.coordinator.devices.flat_records import FlatRecord
 from sparsefed.coordinator.devices.revocations import REVOCATIONS_PATH, read_pages
+from sparsefed.coordinator.devices.totals.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.downloads.differences import DifferenceStore
-from sparsefed.coordinator.fleet.activity import DeviceClassifier, DeviceState
 from sparsefed.coordinator.gateway.quarantine import end_quarantine, start_quarantine
 from sparsefed.coordinator.models.version_archive import read_version_history
 from sparsefed.coordinator.models.versions import check_version_is_retained

@@ -11,7 +11,7 @@ from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from sparsefed.coordinator.fleet.summary import FleetSummary
+from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.coordinator.gateway.rejection_counts import (
     get_rejection_directory,
     read_rejection_counts,

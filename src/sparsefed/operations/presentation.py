@@ -8,8 +8,8 @@ from typing import NamedTuple
 from rich.filesize import decimal as format_bytes
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS, SiteSettings
-from sparsefed.coordinator.fleet.activity import DeviceState
-from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
+from sparsefed.coordinator.devices.totals.activity import DeviceState
+from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.device_status import DeviceStatus
 from sparsefed.operations.node import NodeStatus

@@ -10,7 +10,7 @@ from sparsefed.cli.options import StoreOnceAction, add_config_argument, connect_
 from sparsefed.cli.site_moves import add_rename_argument, report_moves
 from sparsefed.cluster.config.cluster_config import load_config
 from sparsefed.cluster.config.revocation_files import collect_revocations
-from sparsefed.coordinator.fleet.activity import DeviceState
+from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.errors import InputError
 from sparsefed.operations.access.provisioning import provision_devices, write_image_directory
 from sparsefed.operations.device_status import DeviceStatus

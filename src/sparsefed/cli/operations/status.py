@@ -10,8 +10,8 @@ import msgspec
 from rich.cells import cell_len
 
 from sparsefed.cli.options import add_config_argument, connect_operator
-from sparsefed.coordinator.fleet.activity import DeviceState
-from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
+from sparsefed.coordinator.devices.totals.activity import DeviceState
+from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
 from sparsefed.errors import InputError
 from sparsefed.operations import presentation
 from sparsefed.operations.client import OperatorClient

@@ -16,7 +16,7 @@ from sparsefed.coordinator.clock.budget_day import (
     end_correction,
 )
 from sparsefed.coordinator.clock.driver import RoundTime
-from sparsefed.coordinator.fleet.activity import get_backoff_end
+from sparsefed.coordinator.devices.totals.activity import get_backoff_end
 from sparsefed.coordinator.fleet.records import Boot, Clock
 from sparsefed.coordinator.state.cluster_time import (
     ClockReading,

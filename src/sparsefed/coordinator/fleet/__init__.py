@@ -1,1 +1,1 @@
-"""The store of what all models share, and the totals of the fleet's devices."""
+"""The store of what all models share."""

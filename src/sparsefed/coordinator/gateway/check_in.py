@@ -5,6 +5,7 @@ import dataclasses
 from msgspec.structs import replace
 
 from sparsefed.coordinator.devices.records import AgentReport, Contact, DeviceRecord, ErrorReport
+from sparsefed.coordinator.devices.totals.activity import has_missed_update
 from sparsefed.coordinator.downloads.catch_up import (
     DifferenceReader,
     count_leading_shells,
@@ -12,7 +13,6 @@ from sparsefed.coordinator.downloads.catch_up import (
     plan_download,
     resume_download,
 )
-from sparsefed.coordinator.fleet.activity import has_missed_update
 from sparsefed.coordinator.gateway import allowance, ledger, selection
 from sparsefed.coordinator.gateway.credentials import KEY_SERIAL_BYTES
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext

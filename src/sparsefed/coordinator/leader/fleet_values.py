@@ -4,7 +4,7 @@ import time
 
 from msgspec.structs import replace
 
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.control import write_observations
 from sparsefed.coordinator.state.view import ClusterView

@@ -8,7 +8,7 @@ from time import monotonic
 import structlog
 
 from sparsefed.coordinator.clock.driver import ClockDriver
-from sparsefed.coordinator.fleet.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
 from sparsefed.coordinator.leader.lease import LeaderLease
 from sparsefed.coordinator.leader.master import ReplayError

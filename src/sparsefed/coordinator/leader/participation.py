@@ -13,9 +13,9 @@ from sparsefed.budget.participation import (
     compute_required_count,
     update_peak,
 )
-from sparsefed.coordinator.fleet.activity import Activity
-from sparsefed.coordinator.fleet.scanner import FleetScanner
-from sparsefed.coordinator.fleet.summary import FleetScan
+from sparsefed.coordinator.devices.totals.activity import Activity
+from sparsefed.coordinator.devices.totals.scanner import FleetScanner
+from sparsefed.coordinator.devices.totals.summary import FleetScan
 from sparsefed.coordinator.leader.publisher import Publisher
 from sparsefed.coordinator.leader.rounds import decide_round
 from sparsefed.coordinator.models.records import Head

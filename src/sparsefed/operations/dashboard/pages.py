@@ -9,9 +9,9 @@ from typing import Any
 import jinja2
 from aiohttp import web
 
-from sparsefed.coordinator.fleet.activity import DeviceClassifier
-from sparsefed.coordinator.fleet.index import DeviceIndex, fold_text
-from sparsefed.coordinator.fleet.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
+from sparsefed.coordinator.devices.totals.activity import DeviceClassifier
+from sparsefed.coordinator.devices.totals.index import DeviceIndex, fold_text
+from sparsefed.coordinator.devices.totals.summary import BUDGET_BOUNDS, LAG_BOUNDS, FleetSummary
 from sparsefed.coordinator.models.records import VersionQuality, VersionRecord
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.view import read_view

@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from sparsefed.coordinator.fleet.index import CONDITIONS
+from sparsefed.coordinator.devices.totals.index import CONDITIONS
 from sparsefed.errors import InputError
 
 _PAGE_ROW_COUNT = 100

@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from sparsefed.coordinator.fleet.activity import Activity
+from sparsefed.coordinator.devices.totals.activity import Activity
 from sparsefed.coordinator.gateway.quarantine import OPERATOR_CAUSE
 
 

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
-from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
-from sparsefed.coordinator.fleet.summary import FleetSummary, GroupSummary
+from sparsefed.coordinator.devices.totals.activity import READY, Activity, DeviceState
+from sparsefed.coordinator.devices.totals.summary import FleetSummary, GroupSummary
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.health.activities import ACTIVITIES
 from sparsefed.operations.presentation import format_time

@@ -4,7 +4,7 @@ import string
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
-from sparsefed.coordinator.fleet.summary import FleetSummary
+from sparsefed.coordinator.devices.totals.summary import FleetSummary
 from sparsefed.operations.cluster_status import ClusterStatus
 from sparsefed.operations.health.activities import Severity
 from sparsefed.operations.health.facts import Facts

@@ -6,8 +6,8 @@
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
-from sparsefed.coordinator.fleet.activity import Activity
-from sparsefed.coordinator.fleet.index import OVERRUN, ZERO_UPDATE
+from sparsefed.coordinator.devices.totals.activity import Activity
+from sparsefed.coordinator.devices.totals.index import OVERRUN, ZERO_UPDATE
 from sparsefed.operations.health.activities import ACTIVITIES, ZERO_UPDATE_ADVICE, Severity
 from sparsefed.operations.health.facts import Facts
 from sparsefed.protocol.slack import MINIMUM_DAILY_BYTES

@@ -14,7 +14,7 @@ import numpy as np
 
 from sparsefed.budget.sites import DEFAULT_SITE_SETTINGS
 from sparsefed.coordinator.devices.records import Contact, DeviceRecord, ErrorReport
-from sparsefed.coordinator.fleet.activity import (
+from sparsefed.coordinator.devices.totals.activity import (
     ABSENT,
     FAILED,
     READY,
@@ -25,7 +25,12 @@ from sparsefed.coordinator.fleet.activity import (
     find_sent_version,
     get_held_version,
 )
-from sparsefed.coordinator.fleet.index import OVERRUN, USE_ABOVE_BUDGET, ZERO_UPDATE, DeviceIndex
+from sparsefed.coordinator.devices.totals.index import (
+    OVERRUN,
+    USE_ABOVE_BUDGET,
+    ZERO_UPDATE,
+    DeviceIndex,
+)
 from sparsefed.coordinator.models.records import ErrorReports
 from sparsefed.coordinator.state.surges import (
     AlarmSums,

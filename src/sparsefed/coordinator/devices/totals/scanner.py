@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from sparsefed.coordinator.fleet.summary import FleetScan
+from sparsefed.coordinator.devices.totals.summary import FleetScan
 from sparsefed.coordinator.models.records import Head
 from sparsefed.coordinator.state.cluster_secrets import read_secrets
 from sparsefed.coordinator.state.context import CoordinatorContext

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from sparsefed.coordinator.devices.records import DeviceRecord
-from sparsefed.coordinator.fleet.activity import READY, Activity, DeviceState
+from sparsefed.coordinator.devices.totals.activity import READY, Activity, DeviceState
 from sparsefed.protocol.faults import DeviceFault
 
 WITH_FAULTS = "with_faults"

@@ -1,0 +1,1 @@
+"""What a scan of the device records says about the fleet."""
