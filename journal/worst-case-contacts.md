@@ -26,7 +26,9 @@ interface were 3,206 of 7,000, 8,095 of 9,230 and 9,612 of 13,999.
 | Behind a load balancer, before | 4 | 4 | 5 | 8 | 8 | 8 |
 | Behind a load balancer, after | 0 | 0 | 4 | 4 | 6 | 8 |
 
-A device that makes no contact cannot learn of a raised budget. Adopting the budget of a credential with a later day was written and removed: after a
+A device that makes no contact cannot learn of a raised budget, and 8,000 bytes silenced one behind a proxy. So commands accept no less than 9,000: a
+renewal through a proxy with a name reserves 8,692. Over IPv6, a first boot failed at 9,230 bytes, and passed at 11,000, or at 12,000 with the longest factory key.
+Adopting the budget of a credential with a later day was written and removed: after a
 restore has lowered the day index, an old credential looks newer, and would raise the budget at every start.
 
 ## Days that end early

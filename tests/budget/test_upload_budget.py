@@ -8,9 +8,11 @@ from sparsefed.budget.sites import compute_minimum_site_bytes
 from sparsefed.cluster.config.creation import create_cluster
 from sparsefed.coordinator.state.control import apply_settings
 from sparsefed.device.observer import LoggingObserver
+from sparsefed.device.routing.proxy import Proxy
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.manifest import Manifest, TensorSpec
+from sparsefed.protocol.slack import MINIMUM_NEW_DAILY_BYTES
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import (
@@ -19,7 +21,7 @@ from tests.support.devices.device_doubles import (
     replace_credential,
     run_devices,
 )
-from tests.support.relays import Relay
+from tests.support.relays import ConnectProxy, Relay
 
 MANIFEST = Manifest((TensorSpec("weight", (450, 1_000), initial_scale=0.1),), widths=(1.0,))
 SMALLEST_DAILY_BYTES = 9_074
@@ -71,7 +73,10 @@ def run_four_days(directory, manifest, daily_bytes, has_load_balancer, observer=
         (MANIFEST, 14_000, True),
     ],
 )
-def test_small_budget_trains_every_day(tmp_path, manifest, daily_bytes, has_load_balancer):
+def test_small_budget_trains_every_day(
+    tmp_path, monkeypatch, manifest, daily_bytes, has_load_balancer
+):
+    monkeypatch.setattr(planner, "MINIMUM_NEW_DAILY_BYTES", 0)
     device = run_four_days(tmp_path, manifest, daily_bytes, has_load_balancer)
     assert count_acknowledgements(device) >= 4
     assert device.observer.failures == []
@@ -79,22 +84,37 @@ def test_small_budget_trains_every_day(tmp_path, manifest, daily_bytes, has_load
 
 
 def test_stored_budget_below_the_minimum_makes_no_contact(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(planner, "MINIMUM_DAILY_BYTES", 0)
+    monkeypatch.setattr(planner, "MINIMUM_NEW_DAILY_BYTES", 0)
     device = run_four_days(tmp_path, SMALL_MANIFEST, 6_999, False, LoggingObserver())
     assert device.sockets == []
     assert "one can take 7000 bytes, and the daily budget is 6999" in caplog.text
 
 
+def test_device_behind_a_proxy_learns_that_the_minimum_budget_was_raised(tmp_path):
+    settings = Settings(daily_bytes=MINIMUM_NEW_DAILY_BYTES)
+    with (
+        ThreadedCoordinator(tmp_path, SMALL_MANIFEST, settings, [512]) as coordinator,
+        ConnectProxy() as proxy,
+    ):
+        device = VirtualDevice(coordinator, coordinator.credentials[0])
+        device.proxy = Proxy(f"http://localhost:{proxy.server_address[1]}")
+        device.reboot()
+        coordinator.set_daily_bytes(100_000)
+        run_devices([device], coordinator.time + 60)
+        device.close()
+    assert device.runner.meter.daily_bytes == 100_000
+
+
 def test_site_budget_below_the_minimum_is_refused():
     plan = planner.create_plan(SMALL_MANIFEST, Settings(daily_bytes=7_000), {512: 1})
-    assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == 7_000
+    assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == 9_000
 
 
 def test_new_budget_below_the_minimum_is_refused(tmp_path):
-    with pytest.raises(InputError, match="the minimum is 7,000"):
+    with pytest.raises(InputError, match="the minimum is 9,000"):
         create_cluster(
             tmp_path,
             [create_local_node("node")],
             SMALL_MANIFEST,
-            settings=Settings(daily_bytes=6_999),
+            settings=Settings(daily_bytes=8_999),
         )

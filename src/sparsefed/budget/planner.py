@@ -44,7 +44,7 @@ from sparsefed.compression.update import bound_update_bytes
 from sparsefed.errors import InputError
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.manifest import Manifest
-from sparsefed.protocol.slack import MINIMUM_DAILY_BYTES, compute_margin_bytes
+from sparsefed.protocol.slack import MINIMUM_NEW_DAILY_BYTES, compute_margin_bytes
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -160,10 +160,10 @@ def check_upload_budget(plan: Plan) -> None:
             f"{contact_bytes:,} bytes with the largest upload of the narrowest slice + "
             f"{margin_bytes:,} of the wire meter's margin = {contact_bytes + margin_bytes:,}"
         )
-    if plan.daily_bytes < MINIMUM_DAILY_BYTES:
+    if plan.daily_bytes < MINIMUM_NEW_DAILY_BYTES:
         raise InputError(
-            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with the "
-            f"retransmissions after a link failure; the minimum is {MINIMUM_DAILY_BYTES:,}"
+            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with a proxy's "
+            f"retransmissions after a link failure; the minimum is {MINIMUM_NEW_DAILY_BYTES:,}"
         )
 
 

@@ -23,7 +23,7 @@ from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.slack import (
-    MINIMUM_DAILY_BYTES,
+    MINIMUM_NEW_DAILY_BYTES,
     compute_download_slack_bytes,
     compute_ipv6_bytes,
     compute_margin_bytes,
@@ -135,7 +135,9 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         has_slack = size - compute_download_slack_bytes(size, is_gateway=False) >= response_bytes
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
-    return bisect.bisect_left(range(plan.daily_bytes), True, MINIMUM_DAILY_BYTES, key=is_sufficient)
+    return bisect.bisect_left(
+        range(plan.daily_bytes), True, MINIMUM_NEW_DAILY_BYTES, key=is_sufficient
+    )
 
 
 def check_site_budgets(sites: Mapping[str, SiteSettings], minimum_bytes: int) -> None:
