@@ -13,7 +13,7 @@ The log is not built yet. `tools/record_log_model/record_log.pml` states its rul
 
 Removing any one of these rules gives a violation. Each needs a test in the implementation.
 
-| Rule | Without it |
+| Rule | Without it (by reasoning; the trails were not read) |
 |---|---|
 | A write takes effect only with the revision that it expects | Two gateways acknowledge and refuse one update |
 | A gateway replies only after its own table shows that the write has taken effect | The same |
