@@ -182,7 +182,7 @@ async def test_overlap_is_not_judged_by_the_clock_of_the_backup(tmp_path):
     signed = SignedMessage(prefix, SecretExchange(b"nonce"), generation=0, is_retired=True)
 
     with pytest.raises(MetadataUnavailableError, match="whether the overlap has ended"):
-        await DeviceCredentials(context).exchange_secret(signed, b"nonce")
+        await DeviceCredentials(context).exchange_secret(signed, signed.message)
     await context.metadata.close()
 
 
