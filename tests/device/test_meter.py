@@ -189,6 +189,18 @@ def test_bytes_of_a_day_that_ended_early_are_held_until_its_midnight():
     assert device.meter.get_wait_seconds(20_000) == pytest.approx(21 * SECONDS_PER_HOUR, abs=200)
 
 
+@pytest.mark.parametrize("downtime_seconds", [5, SECONDS_PER_HOUR])
+def test_end_of_the_day_survives_a_kill_during_a_transfer(downtime_seconds):
+    device = MeteredDevice(hour=2)
+    device.spend(80_000)
+    device.meter.reserve(2_000)
+    restart_process(device, downtime_seconds)
+    device.receive_reply(day_count_ahead=1)
+
+    seconds_to_midnight = 22 * SECONDS_PER_HOUR - downtime_seconds
+    assert device.meter.get_wait_seconds(20_000) == pytest.approx(seconds_to_midnight, abs=200)
+
+
 def test_later_day_after_a_reboot_renews_the_budget():
     device = MeteredDevice(hour=2)
     device.spend(90_000)

@@ -58,6 +58,8 @@ class _Usage:
 class _BootTime:
     boot_id: str
     host_uptime: float
+    reservation_seconds: int = 0
+    """By how much `host_uptime` follows the save."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,15 +145,15 @@ class WireMeter:
         self._saved_state = self._state
         self._get_host_uptime, host_uptime = get_uptime, get_uptime()
         boot_offset = self._state.uptime - host_uptime
-        idle_since = self._state.idle_since
-        if (
-            idle_since
-            and idle_since.boot_id == _read_boot_id()
-            and host_uptime > idle_since.host_uptime
-        ):
-            boot_offset += host_uptime - idle_since.host_uptime
-        else:
-            self._state = replace(self._state, earliest_end_uptime=0.0)
+        idle_since, earliest_end = self._state.idle_since, 0.0
+        if idle_since and idle_since.boot_id == _read_boot_id():
+            idle_seconds = host_uptime - idle_since.host_uptime
+            boot_offset += max(idle_seconds, 0.0)
+            if idle_seconds > -idle_since.reservation_seconds:
+                # The day went on in the time of a reservation, which the uptime does not count.
+                uncounted_seconds = idle_since.reservation_seconds + min(idle_seconds, 0.0)
+                earliest_end = max(self._state.earliest_end_uptime - uncounted_seconds, 0.0)
+        self._state = replace(self._state, earliest_end_uptime=earliest_end)
         self._get_uptime: Callable[[], float] = lambda: get_uptime() + boot_offset
         self._reserved_bytes = 0
         # A reboot hides an unknown time, so only a reply in this boot can date bytes.
@@ -297,8 +299,9 @@ class WireMeter:
 
     def _save_reservation(self, size: int) -> None:
         # Reserved bytes are dated at this save, so the time in which they can move must not count.
-        host_uptime = self._get_host_uptime() + (_RESERVATION_SECONDS if size else 0)
-        idle_since = _BootTime(boot_id, host_uptime) if (boot_id := _read_boot_id()) else None
+        seconds, boot_id = _RESERVATION_SECONDS if size else 0, _read_boot_id()
+        host_uptime = self._get_host_uptime() + seconds
+        idle_since = _BootTime(boot_id, host_uptime, seconds) if boot_id else None
         state = self._add_usage(size, _RESERVATION_SECONDS)
         self._write_state(replace(state, idle_since=idle_since))
         self._reserved_bytes = size
