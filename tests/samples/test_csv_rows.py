@@ -262,6 +262,20 @@ def test_second_series_is_ignored_and_names_its_option(tmp_path, caplog, has_ove
     assert "--row-filter" in caplog.text
 
 
+@pytest.mark.parametrize("extra_line_count", [1, 30])
+def test_extra_line_with_another_label_does_not_replace_the_series(tmp_path, extra_line_count):
+    device = AccessPoint(tmp_path, row_count=0)
+    device.path.write_text("timestamp,status,load\n")
+    for row in range(20):
+        add_line(device, f"ok,{20 + row % 3}")
+    for row in range(30):
+        if row < extra_line_count:
+            append_text(device, f"{device.time + 100},boot,90\n")
+            device.poll()
+        assert add_line(device, f"ok,{20 + row % 3}") == [device.time]
+    assert max(device.get_loads()[-29:]) == 22
+
+
 def test_undeclared_counter_is_a_fault_after_four_rows(tmp_path, monkeypatch):
     manifest = create_manifest(ForecasterConfig(15_000, "tx_bytes", ("tx_bytes",)))
     monkeypatch.setattr("tests.support.access_point.MANIFEST", manifest)

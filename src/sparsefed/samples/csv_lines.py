@@ -4,6 +4,7 @@ import csv
 import io
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from sparsefed.telemetry import chronology, time_grid
 from sparsefed.telemetry.faults import FileFault, FileFaults
 from sparsefed.telemetry.read_options import ReadOptions
 from sparsefed.telemetry.row_parser import RowParser, Rows
+from sparsefed.telemetry.series_keys import LABEL_COLUMN_COUNT
 from sparsefed.units import SECONDS_PER_HOUR
 
 _MAXIMUM_LINE_COUNT = 50_000
@@ -52,6 +54,8 @@ class CsvLines:
         self._series_fault: FileFaults = {}
         # The newest lines with their encoder, after the newest one of the followed series.
         self._recent_rows, self._labels = self.parser.join_batches([]), self.parser.labels
+        # Two consecutive lines confirm a label, so that one extra line cannot replace the series.
+        self._confirmed_labels = np.zeros(LABEL_COLUMN_COUNT, np.uint8)
 
     @property
     def faults(self) -> FileFaults:
@@ -115,6 +119,8 @@ class CsvLines:
         """Take `rows` as the newest lines of the followed series."""
         rows = rows[-_SERIES_LINE_COUNT:]
         self._recent_rows, self._labels = np.concatenate([rows[-1:], rows]), self.parser.labels
+        self._confirmed_labels = rows["labels"][-1].copy()
+        self._confirm_labels(rows)
 
     def select_series(self, rows: Rows) -> Rows:
         """Return `rows` without those of another series, which are a fault."""
@@ -126,10 +132,15 @@ class CsvLines:
         for column in np.flatnonzero((window["labels"] != followed["labels"]).any(axis=0)):
             labels = window["labels"] * (np.arange(window["labels"].shape[1]) == column)
             for condition in self._labels.list_series_conditions(window["time"], labels):
-                rows = rows[rows["labels"][:, column] == followed["labels"][0, column]]
+                rows = rows[rows["labels"][:, column] == self._confirmed_labels[column]]
                 self._series_fault[FileFault.AMBIGUOUS] = (
                     "the lines of a second series are ignored; select one with row_filter, such "
                     f"as {condition[:200]!r}, or list that column in state_columns"
                 )
         self._recent_rows = np.concatenate([rows[-1:] if len(rows) else followed, recent])
+        self._confirm_labels(np.concatenate([followed, rows[-_SERIES_LINE_COUNT:]]))
         return rows
+
+    def _confirm_labels(self, rows: Rows) -> None:
+        for previous_labels, labels in pairwise(rows["labels"]):
+            np.copyto(self._confirmed_labels, labels, where=labels == previous_labels)
