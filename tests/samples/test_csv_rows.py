@@ -276,6 +276,21 @@ def test_extra_line_with_another_label_does_not_replace_the_series(tmp_path, ext
     assert max(device.get_loads()[-29:]) == 22
 
 
+@pytest.mark.parametrize("options", [{}, {"interval_seconds": INTERVAL}])
+def test_repeated_line_counts_once(tmp_path, options):
+    device = AccessPoint(tmp_path, row_count=40, **options)
+    for row in range(6):
+        device.write_row()
+        device.write_sample(device.time, device.loads[device.time])
+        assert device.poll() == [device.time]
+        if row % 2:
+            device.start_agent()
+        device.write_sample(device.time, device.loads[device.time])
+        assert device.poll() == []
+    assert device.host.get_faults() == 0
+    assert device.host.source.row_source.log.list_times().tolist() == list(device.loads)
+
+
 def test_undeclared_counter_is_a_fault_after_four_rows(tmp_path, monkeypatch):
     manifest = create_manifest(ForecasterConfig(15_000, "tx_bytes", ("tx_bytes",)))
     monkeypatch.setattr("tests.support.access_point.MANIFEST", manifest)

@@ -1,8 +1,9 @@
 """Turns the lines of an appended CSV file into rows.
 
 Theory of operation. A line's position is its identity, so each appended line counts once,
-whatever its date. Without `interval_seconds` it is a row with its written time. With that option
-it joins the nearest grid row, which is the log's newest row until a line lies beyond it.
+whatever its date, unless it is a copy of the line before it. Without `interval_seconds` it is a row
+with its written time. With that option it joins the nearest grid row, which is the log's newest row
+until a line lies beyond it.
 
 The importer checks the first lines, and settles the format and the interval. Both are stored, and
 a later contradiction is a fault that names the option.
@@ -53,6 +54,8 @@ class _State:
     is_export: bool = False
     line_times: tuple[float, ...] = ()
     """Of the newest lines."""
+    newest_line: bytes = b""
+    """Its time and values."""
     read_uptime: float = 0.0
     """Of the last poll that had a row."""
     grid_time: float = 0.0
@@ -203,7 +206,17 @@ class CsvRows(RowSource):
     def _has_copy(self, rows: Rows) -> bool:
         return any(self.log.has_copy(row["time"], row["values"]) for row in rows)
 
+    def _drop_repeated_lines(self, rows: Rows) -> Rows:
+        # Bits are compared, so that a missing value equals itself.
+        lines = np.column_stack([rows["time"], rows["values"]]).astype("<f8").view(np.uint64)
+        is_new = np.append(True, (lines[1:] != lines[:-1]).any(axis=1))
+        is_new[0] = lines[0].tobytes() != self._state.newest_line
+        self._state.newest_line = lines[-1].tobytes()
+        return rows if is_new.all() else rows[is_new]
+
     def _store_rows(self, rows: Rows) -> None:
+        if not len(rows := self._drop_repeated_lines(rows)):
+            return
         state, times = self._state, rows["time"]
         is_first = not state.line_times
         is_step = np.diff(times, prepend=state.line_times[-1:] or -math.inf) <= 0
