@@ -291,6 +291,18 @@ def test_repeated_line_counts_once(tmp_path, options):
     assert device.host.source.row_source.log.list_times().tolist() == list(device.loads)
 
 
+def test_old_series_of_a_file_that_is_imported_again_needs_no_option(device):
+    lines = [
+        f"{time},{load},{'OpenWrt' if row < 3 else 'ap-1'}\n"
+        for row, (time, load) in enumerate(device.loads.items())
+    ]
+    device.path.write_text("".join(["timestamp,load,hostname\n", *lines]))
+    device.options = ReadOptions(gauge_columns=("load",))  # An upgrade has no checkpoint either.
+    assert device.start_agent() == [device.time]
+    assert add_line(device, "25,ap-1") == [device.time]
+    assert device.get_loads() == [*device.loads.values(), 25]
+
+
 def test_undeclared_counter_is_a_fault_after_four_rows(tmp_path, monkeypatch):
     manifest = create_manifest(ForecasterConfig(15_000, "tx_bytes", ("tx_bytes",)))
     monkeypatch.setattr("tests.support.access_point.MANIFEST", manifest)

@@ -144,6 +144,11 @@ class CsvRows(RowSource):
         if self._unsettled_rows is not None and not is_replaced:
             rows = self._lines.join_rows([self._unsettled_rows, rows])
         file = import_rows(self._lines.parser, rows)
+        if FileFault.AMBIGUOUS in file.faults and len(stored_times := self.log.list_times()):
+            # Older lines are stored already, so a change among them needs no option.
+            start_time = stored_times[-_CONFIRMING_LINE_COUNT:][0]
+            if len(recent_rows := rows[rows["time"] >= start_time]):
+                rows, file = recent_rows, import_rows(self._lines.parser, recent_rows)
         self._row_faults = {
             kind: message
             for kind, message in file.faults.items()
