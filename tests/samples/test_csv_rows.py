@@ -303,6 +303,18 @@ def test_old_series_of_a_file_that_is_imported_again_needs_no_option(device):
     assert device.get_loads() == [*device.loads.values(), 25]
 
 
+@pytest.mark.parametrize("pattern", ["%d.%m.%y", "%y.%m.%d", "%y/%m/%d", "%y-%b-%d"])
+def test_stored_rows_show_which_field_is_the_year(device, pattern):
+    device.empty_file()
+    device.options = ReadOptions(gauge_columns=("load",))  # An upgrade has no checkpoint either.
+    device.start_agent()
+    for _ in range(3):
+        device.time += INTERVAL
+        append_text(device, f"{datetime.fromtimestamp(device.time, UTC):{pattern} %R},25\n")
+        assert device.poll() == [device.time]
+    assert device.get_loads() == [*device.loads.values(), 25, 25, 25]
+
+
 def test_undeclared_counter_is_a_fault_after_four_rows(tmp_path, monkeypatch):
     manifest = create_manifest(ForecasterConfig(15_000, "tx_bytes", ("tx_bytes",)))
     monkeypatch.setattr("tests.support.access_point.MANIFEST", manifest)

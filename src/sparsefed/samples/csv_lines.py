@@ -4,6 +4,7 @@ import csv
 import io
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from datetime import date
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -40,10 +41,11 @@ class CsvLines:
         options: ReadOptions,
         file_format: FileFormat,
         position: Position,
+        known_date: date | None = None,
     ) -> None:
         pairs = zip(_SETTLED_OPTION_NAMES, file_format.option_values, strict=False)
         settled: dict[str, Any] = {name: value for name, value in pairs if value}
-        self.parser = RowParser(columns, replace(options, **settled))
+        self.parser = RowParser(columns, replace(options, **settled), known_date)
         self.parser.add_lines(1, [file_format.header_line])
         self._follower = LineFollower(path, position)
         self.row_position = position

@@ -31,7 +31,7 @@ from sparsefed.samples.sample import DEFAULT_INTERVAL_SECONDS
 from sparsefed.telemetry import chronology, counters, time_grid
 from sparsefed.telemetry.faults import FileFault
 from sparsefed.telemetry.importer import import_rows
-from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.telemetry.measurements import convert_to_datetime, format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions, format_fault, load_time_zone
 from sparsefed.telemetry.row_parser import Rows
 
@@ -78,7 +78,11 @@ class CsvRows(RowSource):
         self._update_interval()
         interval = options.interval_seconds or state.interval_seconds or None
         settled = replace(options, interval_seconds=interval)
-        self._lines = CsvLines(path, log.columns, settled, state.file_format, state.position)
+        times = log.list_times()
+        known_date = convert_to_datetime(float(times[-1])).date() if len(times) else None
+        self._lines = CsvLines(
+            path, log.columns, settled, state.file_format, state.position, known_date
+        )
         self._averager = RowAverager(log.is_counter, state.averager)
         self._file_row_count = 1
         # The lines that a logger can have written to a new file before this poll.

@@ -18,6 +18,8 @@ _Reading = list[tuple[date, int | None]]
 _MAXIMUM_MIDNIGHT_GAP_HOURS = 4
 _MAXIMUM_CORRUPT_ROW_COUNT = 1
 _MAXIMUM_CORRUPT_SHARE = 0.25
+# Short, because a firmware's date with day and year exchanged can be near by chance.
+_MAXIMUM_KNOWN_DISTANCE = timedelta(days=7)
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 
 
@@ -48,12 +50,15 @@ def parse_date(fields: tuple[str, ...], date_order: DateOrder | None) -> date:
     return date(int(year) + 2000 * (len(year) <= 2), month_number, int(day))
 
 
-def infer_date_orders(written_dates: Sequence[WrittenDate], example: str) -> list[DateOrder]:
+def infer_date_orders(
+    written_dates: Sequence[WrittenDate], example: str, known_date: date | None = None
+) -> list[DateOrder]:
     """Return the orders that fit `written_dates` best, or raise `AmbiguityError` if they differ.
 
     The evidence is, by priority: rows that continue through midnight, dates that another order
-    cannot read, and dates that another order puts whole years apart. The result is empty if no
-    order fits, and has several orders if they give the same dates.
+    cannot read, dates that another order puts whole years apart, and the year of `known_date`,
+    which is that of a device's newest stored row. The result is empty if no order fits, and has
+    several orders if they give the same dates.
     """
     rows = [row for row in written_dates if needs_date_order(row[0])]
     readings = {order: _parse_valid_dates(rows, order) for order in get_args(DateOrder)}
@@ -68,6 +73,8 @@ def infer_date_orders(written_dates: Sequence[WrittenDate], example: str) -> lis
     orders = [order for order in orders if len(readings[order]) >= minimum_count]
     if "year_first" in orders:
         orders = _exclude_anniversaries(orders, readings)
+        if known_date:
+            orders = _select_year_position(orders, readings, known_date)
     if all(readings[order] == readings[orders[0]] for order in orders):
         return orders
     subject = "day, month and year" if "year_first" in orders else "day and month"
@@ -111,6 +118,18 @@ def _exclude_anniversaries(
     return [
         order for order in sorted_orders if (max(dates[order]) - min(dates[order])).days < 365
     ] or orders
+
+
+def _select_year_position(
+    orders: list[DateOrder], readings: dict[DateOrder, _Reading], known_date: date
+) -> list[DateOrder]:
+    """Keep the `orders` that have the year in the same field as one near `known_date`."""
+    positions = {
+        order == "year_first"
+        for order in orders
+        if any(abs(day - known_date) <= _MAXIMUM_KNOWN_DISTANCE for day, _ in readings[order])
+    }
+    return [order for order in orders if (order == "year_first") in positions] or orders
 
 
 def _is_sorted(reading: _Reading) -> bool:

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from datetime import date
 from itertools import compress
 
 import numpy as np
@@ -43,7 +44,10 @@ class RowParser:
     whose format has two readings are pending until a later row excludes one.
     """
 
-    def __init__(self, columns: Sequence[str] | None, options: ReadOptions) -> None:
+    def __init__(
+        self, columns: Sequence[str] | None, options: ReadOptions, known_date: date | None = None
+    ) -> None:
+        self._known_date = known_date
         self._requested_columns = tuple(dict.fromkeys(map(normalize_name, columns or ())))
         self.columns, self.options = self._requested_columns, options
         self.diagnostics = Diagnostics()
@@ -218,7 +222,7 @@ class RowParser:
         state_indices = [self._find_column(header, name) for name in options.state_columns]
         label_columns = [names[index] for index in indices if index not in state_indices]
         self.labels.add_columns(label_columns, [names[index] for index in text_indices])
-        self._timestamps = TimestampParser(options, diagnostics)
+        self._timestamps = TimestampParser(options, diagnostics, self._known_date)
         self._numbers = NumberParser(header.delimiter, options.decimal_separator, diagnostics)
         self._bound_header, self._pending = header, None
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
 from functools import lru_cache
 from itertools import islice
 
@@ -49,7 +49,10 @@ _DATE_SEPARATOR = re.compile(r"[-/.,\s]+")
 class TimestampParser:
     """Parses the batches of one file, which has one date order and one numeric format."""
 
-    def __init__(self, options: ReadOptions, diagnostics: Diagnostics) -> None:
+    def __init__(
+        self, options: ReadOptions, diagnostics: Diagnostics, known_date: date | None = None
+    ) -> None:
+        self._known_date = known_date
         self._date_order, self._numeric_format = options.date_order, options.timestamp_format
         self._time_zone, self._diagnostics = load_time_zone(options.time_zone), diagnostics
         self._is_date_order_final = options.date_order is not None
@@ -101,7 +104,7 @@ class TimestampParser:
         if not any(needs_date_order(_split_date(cell)) for cell in cells[:3]):
             return
         written_dates = [(_split_date(cell), _find_hour(cell)) for cell in cells]
-        if orders := infer_date_orders(written_dates, cells[0]):
+        if orders := infer_date_orders(written_dates, cells[0], self._known_date):
             self._date_order, self._is_date_order_final = orders[0], len(orders) == 1
         if self._is_date_order_final:
             self._diagnostics.notes.add(f"Dates are read as {self._date_order} (date_order).")
