@@ -63,6 +63,10 @@ class CsvLines:
     def faults(self) -> FileFaults:
         return self.parser.diagnostics.faults | self._series_fault | self._read_faults
 
+    @property
+    def modification_time(self) -> float:
+        return self._follower.modification_time
+
     def get_format(self) -> FileFormat:
         options, text = self.parser.get_settled_options(), io.StringIO()
         if header := self.parser.header:

@@ -34,11 +34,13 @@ from sparsefed.telemetry.importer import import_rows
 from sparsefed.telemetry.measurements import convert_to_datetime, format_timestamp
 from sparsefed.telemetry.read_options import ReadOptions, format_fault, load_time_zone
 from sparsefed.telemetry.row_parser import Rows
+from sparsefed.units import SECONDS_PER_HOUR
 
 _CONFIRMING_LINE_COUNT = 12
 _CONTRADICTING_GAP_COUNT = 3
 _MAXIMUM_FIRST_FORECAST_COUNT = 288  # More rows in a device's first file are its past.
 _STALLED_WRITE_SECONDS = 30.0
+_MAXIMUM_WRITE_DELAY_SECONDS = 1_200.0
 _LINE_FAULTS = (FileFault.UNREADABLE, FileFault.INVALID_ROWS, FileFault.WRONG_DATES)
 
 
@@ -183,10 +185,7 @@ class CsvRows(RowSource):
         if not len(rows):
             return
         if self._lines.parser.has_local_times and self._options.time_zone != "UTC":
-            # An export may end with the newest line, but an appended line must follow it.
-            known_time = newest_time + (1e-3 if len(rows) == 1 else 0)
-            zone = load_time_zone(self._options.time_zone)
-            chronology.resolve_repeated_hour(rows["time"], zone, known_time)
+            self._resolve_repeated_hour(rows["time"], newest_time)
         if state.file_start and rows["time"].min() <= newest_time:
             state.is_export = self._starts_export(rows, newest_time)
         elif state.is_export and len(rows) == 1 and not self._has_copy(rows):
@@ -200,6 +199,18 @@ class CsvRows(RowSource):
             rows = rows[np.argsort(rows["time"], kind="stable")]
         if len(rows):
             self._store_rows(rows)
+
+    def _resolve_repeated_hour(self, times: Doubles, newest_time: float) -> None:
+        # An export may end with the newest line, but an appended line must follow it.
+        known_time = newest_time + (1e-3 if len(times) == 1 else 0)
+        # After an outage, only the time of the write tells the two passes apart. A row can be
+        # dated by the start or the end of its interval, so that interval must be short.
+        write_time, interval = self._lines.modification_time, self.interval_seconds
+        follows_outage = times[0] - newest_time > 1.5 * interval
+        error_seconds = abs(write_time - times[-1] - SECONDS_PER_HOUR)
+        if follows_outage and max(error_seconds, interval) <= _MAXIMUM_WRITE_DELAY_SECONDS:
+            known_time = write_time
+        chronology.resolve_repeated_hour(times, load_time_zone(self._options.time_zone), known_time)
 
     def _starts_export(self, rows: Rows, newest_time: float) -> bool:
         """Tell the first `rows` of an export from those of a logger whose clock was set back."""

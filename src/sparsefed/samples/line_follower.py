@@ -47,6 +47,8 @@ class LineFollower:
         self._descriptor: int | None = None
         self._path, self._rotated_path = path, Path(f"{path}.1")
         self.position = Position()
+        self.modification_time = 0.0
+        """That of the file with the newest batch."""
         self._start: FileStart | None = FileStart.REPLACED
         for candidate in (path, self._rotated_path):
             with suppress(OSError):
@@ -117,6 +119,7 @@ class LineFollower:
             checksum = zlib.crc32((signature + data)[-_SIGNATURE_BYTES:])
             offset = self.position.offset + len(data)
             self.position = Position(offset, line_count + len(lines), checksum)
+            self.modification_time = os.fstat(self._descriptor).st_mtime
             start, self._start = self._start, None
             yield LineBatch(line_count + 1, lines, start)
 
