@@ -22,7 +22,8 @@ The record and the device's `owner` file hold the same 8 random bytes. A record 
 unit claims, if it has had no check-in, has the claimed device ID and tier, and no record of that device ID has the claimed one. So a
 history has at most one record per unit, and the unit has sent updates only to records with its ID.
 
-A stored record gets a hash of its ID, tier, rank and key, which is equal in the cluster and in its backups. A first idea was to let the
+A stored record gets a hash of its ID, tier and rank, which is equal in the cluster and in its backups. With the key in the hash, a unit
+lost its residual in the restore of a backup from before `provision` added that key. A first idea was to let the
 device compute that too. It fails for an earlier agent that a new cluster enrolls, so the reply that confirms the renewal key names the ID.
 Until that reply, and for earlier agents, state stays under another number only if the device ID has had no other record.
 

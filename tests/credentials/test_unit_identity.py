@@ -277,4 +277,6 @@ def test_stored_record_gets_the_same_unit_id_in_every_backup():
     assert len(unit_id := convert_to_unit_id(keyed)) == UNIT_ID_BYTES
     assert convert_to_unit_id(keyed, site="Lima", enrollment_id=2, revoked=True) == unit_id
     assert convert_to_unit_id(keyed, rank=1) != unit_id  # The same unit after its reuse.
-    assert convert_to_unit_id(keyless, enrollment_id=2) != convert_to_unit_id(keyless)
+    assert convert_to_unit_id(keyless) == unit_id  # In a backup from before it got its key.
+    assert convert_to_unit_id(keyed, tier=256) != unit_id
+    assert convert_to_unit_id(keyed, device_id="other") != unit_id

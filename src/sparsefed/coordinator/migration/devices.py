@@ -16,7 +16,6 @@ def convert_record(value: bytes) -> DeviceRecord:
 
 def _derive_unit_id(record: FlatRecord) -> bytes:
     """Return the same ID for the cluster's record and for its copy in each backup."""
-    # Only a use of the factory key changes the enrollment ID. No two records share a tier's rank.
-    origin = record.factory_key_digest or b"%d" % record.enrollment_id
-    name = b"%d %d %b %b" % (record.tier, record.rank, record.device_id.encode(), origin)
+    # No two records share a tier's rank. A backup may have another enrollment ID, or lack the key.
+    name = b"%d %d %b" % (record.tier, record.rank, record.device_id.encode())
     return compute_digest(name)[:UNIT_ID_BYTES]
