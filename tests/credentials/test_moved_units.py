@@ -1,5 +1,7 @@
 """A unit that gets no new files deletes its rows after a move, and keeps them after a rename."""
 
+import contextlib
+
 import pytest
 
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
@@ -76,4 +78,25 @@ def test_renamed_site_keeps_the_rows_also_after_a_reuse_of_the_unit(cluster, age
         agent.run_until("saved")
     RenewingAgent(agent.directory).train_once()
 
+    assert list_row_files(agent) == ROW_FILE_NAMES
+
+
+@pytest.mark.parametrize("site", ["Oslo", "Lima"])
+def test_unit_without_a_recorded_location_deletes_its_rows_only_after_a_move(
+    cluster, tmp_path, site
+):
+    command = "enroll", "--device=ap", "--tier=128", "--output-directory", tmp_path / "ap"
+    cluster.read_output(*command, "--site=Oslo")
+    (tmp_path / "ap" / "location").unlink()  # As in an enrollment before 0.3.0.
+    (agent := RenewingAgent(tmp_path / "ap")).train_once()
+    store_rows(agent)
+
+    cluster.read_output(*command, f"--site={site}")
+    with contextlib.suppress(EnrollmentChanged):
+        agent.run_until("saved")
+    agent.train_once()
+    assert list_row_files(agent) == (ROW_FILE_NAMES if site == "Oslo" else set())
+
+    store_rows(agent)
+    agent.train_once()
     assert list_row_files(agent) == ROW_FILE_NAMES

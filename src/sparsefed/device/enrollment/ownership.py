@@ -153,9 +153,11 @@ def discard_foreign_state(
     ):
         # The files may be older than a move that a reply has announced.
         has_same_files = owner.location_digest in (b"", stored.location_digest)
+        # An unknown location stays unknown: only a reply can say whether new files are of a move.
+        location_digest = owner.location_digest if stored.location_tag else b""
         owner = dataclasses.replace(
             owner,
-            location_digest=owner.location_digest or stored.location_digest,
+            location_digest=location_digest or stored.location_digest,
             unit_id=stored.unit_id,
             move_tag=stored.move_tag if has_same_files else b"",
         )
