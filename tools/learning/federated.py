@@ -42,6 +42,9 @@ GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # Spreads the faulty devices evenly over 
 class Federation:
     """A coordinator and a fleet. Devices reuse the dataset's series if it has fewer."""
 
+    flipped_share = 0.0
+    """Of the devices, which send the negative of their change. Nothing quarantines them here."""
+
     def __init__(self, dataset, manifest, settings, device_count, seed, faulty_share=0.0) -> None:
         self.dataset, self.manifest = dataset, manifest
         counts = {t: round(device_count * s) for t, s in zip(TIERS, TIER_SHARES, strict=True)}
@@ -168,7 +171,8 @@ class Federation:
         if rank * GOLDEN_RATIO % 1 >= 1 - self.faulty_share:
             residual[:] = self.generator.integers(-(2**29), 2**29, size)
         else:
-            residual += to_fixed_point(self._train(tier, rank, published))
+            sign = -1 if rank * GOLDEN_RATIO % 1 < self.flipped_share else 1
+            residual += sign * to_fixed_point(self._train(tier, rank, published))
         payload = compress_update(
             residual,
             self.manifest,

@@ -43,6 +43,7 @@ DEFAULTS = DATA_DEFAULTS | {
     "device_count": 0,  # 0: one for each series.
     "parameter_count": 162_500,
     "faulty_share": 0.0,
+    "flipped_share": 0.0,
     "days": (1.0,),
 }
 CAPACITY_QUANTILE = 0.9
@@ -170,7 +171,7 @@ def run_trial(trial: dict) -> dict:
         options.seed,
         options.faulty_share,
     )
-    curve = []
+    federation.flipped_share, curve = options.flipped_share, []
     for day in np.atleast_1d(options.days).tolist():
         federation.run_until(day)
         curve.append({"day": day, **dataset.evaluate(federation)})

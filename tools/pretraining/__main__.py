@@ -106,8 +106,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--sizes", nargs="+", default=[SHIPPED_SIZE], help="WIDTHxBLOCK_COUNT")
-    parser.add_argument("--row-count", type=int, default=60_000_000)
-    parser.add_argument("--step-count", type=int, default=6000)
+    parser.add_argument("--row-count", type=int, default=24_000_000)
+    parser.add_argument("--step-count", type=int, default=4500)
     parser.add_argument("--learning-rate", type=float, default=3e-3)
     options, start_time = parser.parse_args(), time.monotonic()
     device = "cuda" if torch.cuda.device_count() else "cpu"

@@ -29,7 +29,7 @@ from sparsefed.model.manifest import TensorSpec
 MAXIMUM_BRANCH_SHARE = 0.5
 """Also the share in version 0. Held-out rows of a small fleet overrate the branch."""
 CORRECTION_UNIT_COUNT = 24
-KERNEL_STEP, HEAD_STEP, LINEAR_STEP, MIX_STEP = 0.25, 0.04, 0.003, 0.05
+KERNEL_STEP, HEAD_STEP, LINEAR_STEP, MIX_STEP = 0.25, 0.04, 0.003, 0.1
 """Lattice steps after the gains. That of the kernel is times the square root of its fan-in."""
 KERNEL_GAIN, LINEAR_GAIN, LOGIT_GAIN = 2.0, 0.3, 3.0
 QUANTILE_WEIGHTS = np.array([[2], [1]], np.float32)
