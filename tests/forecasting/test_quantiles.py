@@ -50,8 +50,9 @@ def predict_outputs(telemetry, weights, row_count):
     """Return the forecasts and the distribution from the rows after `row_count`."""
     rows = np.arange(row_count, telemetry.row_count - CONFIG.horizon_steps)
     block = Block(CONFIG, telemetry, row_count, telemetry.values[:, 0], keeps_series=True)
-    network = Forecaster(MANIFEST, lambda: telemetry).create_network((weights, 1))
-    inputs = BlockInputs.from_block(block, rows, has_model=True)
+    model = None if weights is None else (weights, 1)
+    network = Forecaster(MANIFEST, lambda: telemetry).create_network(model)
+    inputs = BlockInputs.from_block(block, rows, has_model=bool(model))
     forecasts, terms = inputs.compute_outputs(network)
     return forecasts, block.predict_distribution(rows, inputs.forecast_inputs).correct(terms)
 
@@ -132,7 +133,8 @@ def test_gradients_equal_finite_differences():
     def compute_loss(is_mixed):
         terms = correction.compute_terms(samples.inputs)
         if is_mixed:
-            terms = correction.add_leads(terms, other_means - outputs[0] - terms[0])
+            leads = correction_module.expand_leads(other_means - outputs[0] - terms[0])
+            terms += correction.get_lead_factors()[:, None] * leads
         logits = compute_level_logits(terms).astype(float)
         losses = PINBALL_WEIGHTS @ (np.logaddexp(0, logits) - is_below * logits)
         losses = (correction_module.QUANTILE_WEIGHTS * losses).sum(0) / correction_module.LOGIT_GAIN
@@ -148,11 +150,12 @@ def test_gradients_equal_finite_differences():
 
 
 def test_training_learns_a_precursor_that_the_prior_lacks():
-    # The second column falls three rows before each burst.
+    # The second column rises or falls three rows before each burst, which no regression can use.
     generator = np.random.default_rng(0)
     is_burst = generator.random(2_300) < 0.08
     loads = generator.lognormal(0, 0.1, 2_300) + 8 * is_burst
-    values = np.column_stack([loads, 9 - 8 * np.roll(is_burst, -3)]).astype(np.float32)
+    clients = 9 * 2.0 ** (generator.choice([-1, 1], 2_300) * np.roll(is_burst, -3))
+    values = np.column_stack([loads, clients]).astype(np.float32)
     telemetry, weights = Telemetry(0.0, 300.0, CONFIG.columns, values), create_version_0()
     history = replace(telemetry, values=values[:2_000])
 
@@ -164,6 +167,15 @@ def test_training_learns_a_precursor_that_the_prior_lacks():
     for seed in range(40):
         forecaster.train(weights, 1, 12, 1.0, seed, lambda: True)
     assert measure_brier_score() < initial_score / 2
+
+
+@pytest.mark.parametrize("period", [12, 16])
+def test_probability_follows_a_period_that_only_the_regression_knows(period):
+    is_burst = np.arange(1_100) % period < 4
+    values = np.column_stack([0.3 + 5.7 * is_burst, np.ones(1_100)]).astype(np.float32)
+    _, distribution = predict_outputs(Telemetry(0.0, 1.0, CONFIG.columns, values), None, 1_000)
+    probabilities, is_congested = distribution.compute_exceedances(2), is_burst[1_003:]
+    assert probabilities[is_congested].mean() > 2.5 * probabilities[~is_congested].mean()
 
 
 @pytest.mark.filterwarnings("error")

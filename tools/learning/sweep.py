@@ -41,7 +41,7 @@ from sparsefed.forecasting import (
     signals,
     training,
 )
-from sparsefed.forecasting.quantiles import correction
+from sparsefed.forecasting.quantiles import branch, correction
 from sparsefed.forecasting.quantiles import training as correction_training
 from sparsefed.forecasting.surge import classifier, examples, flag, shared_network
 from sparsefed.model.layout import unflatten_slice
@@ -84,6 +84,7 @@ MODULES = (
     network,
     series,
     training,
+    branch,
     correction,
     correction_training,
     forecast_inputs,

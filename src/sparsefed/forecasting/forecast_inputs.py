@@ -61,13 +61,14 @@ class ForecastInputs:
         correction, terms, parts = network.correction if network else None, None, []
         branch_share = correction.branch_share if correction else MAXIMUM_BRANCH_SHARE
         guards = self._select_guards(guards)
-        trusts = np.array([guard.branch_trust for guard in guards], np.float32)
+        trusts, correction_trusts = np.array(
+            [(guard.branch_trust, guard.correction_trust) for guard in guards], np.float32
+        ).T
         for inputs, branch in zip_longest(self.candidates, self.branches):
             mixed = mix_candidates(guards, inputs.compute_candidates(network, batch_size))
-            if branch and correction and inputs is self.candidates[-1]:
+            if branch and inputs is self.candidates[-1]:
                 loads = inputs.scaling.restore_target(mixed)
-                terms = branch.compute_mixed_terms(correction, loads)
-                terms *= np.array([guard.correction_trust for guard in guards], np.float32)
+                terms = branch.compute_mixed_terms(correction, loads, trusts, correction_trusts)
             if branch:
                 means = inputs.compute_branch_means(branch, network)
                 mixed += branch_share * trusts * (means - mixed)

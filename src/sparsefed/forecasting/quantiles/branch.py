@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from sparsefed.forecasting.features import Floats, Rows
-from sparsefed.forecasting.quantiles.correction import Correction
+from sparsefed.forecasting.quantiles.correction import TERM_COUNT, Correction, expand_leads
 from sparsefed.forecasting.quantiles.distribution import Distribution
 from sparsefed.forecasting.quantiles.outputs import LEVEL_LOGITS, LEVELS
 from sparsefed.forecasting.quantiles.pretrained import apply_pretrained_network
@@ -17,6 +17,9 @@ from sparsefed.forecasting.quantiles.statistics import (
     list_distinct_inputs,
 )
 from sparsefed.telemetry.measurements import Telemetry, apply_log_scale
+
+LOCAL_LEAD_FACTOR = 1.0
+"""The least factor on the lead, in term 1, of a device that does not trust the branch at all."""
 
 
 @dataclass(frozen=True)
@@ -67,8 +70,21 @@ class BranchInputs:
             bounds,
         )
 
-    def compute_mixed_terms(self, correction: Correction, other_loads: Doubles) -> Floats:
-        """Return the terms of `correction`, given the guard's forecasts in the target's unit."""
-        terms = correction.compute_terms(self.statistics.inputs)
+    def compute_mixed_terms(
+        self,
+        correction: Correction | None,
+        other_loads: Doubles,
+        branch_trusts: Floats,
+        correction_trusts: Floats,
+    ) -> Floats:
+        """Return the terms for the distribution, given the guard's forecasts and its trusts."""
+        terms = np.zeros((TERM_COUNT, len(other_loads)), np.float32)
+        factors = np.zeros_like(terms)
+        if correction:
+            terms = correction_trusts * correction.compute_terms(self.statistics.inputs)
+            factors = correction_trusts * correction.get_lead_factors()[:, None]
+        # A device can have a pattern, such as an unusual period, that only its regression knows.
+        local_factors = LOCAL_LEAD_FACTOR * (1 - branch_trusts) * correction_trusts
+        factors[1] += np.maximum(local_factors - factors[1].clip(min=0), 0)
         leads = self.convert_to_changes(other_loads) - self.pretrained_outputs[0] - terms[0]
-        return correction.add_leads(terms, leads)
+        return np.asarray(terms + factors * expand_leads(leads))

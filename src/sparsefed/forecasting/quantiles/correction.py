@@ -1,6 +1,6 @@
 """The federated part of the quantile branch. It is the same in every slice.
 
-One hidden layer and a linear term give `_TERM_COUNT` terms: an addition to the pretrained mean, and
+One hidden layer and a linear term give `TERM_COUNT` terms: an addition to the pretrained mean, and
 for each set of quantiles three that shift the logits of their levels. The pretrained quantiles
 themselves stay, so a sharp forecast of an idle link stays sharp. See journal/quantile-branch.md.
 
@@ -38,7 +38,7 @@ CORRECTION_NORM_LIMIT = 0.07
 """The correction's part of `CHANGE_NORM_LIMIT`."""
 
 _NAMES = tuple(f"quantiles.{layer}.kernel" for layer in ("hidden", "head", "linear", "mix"))
-_TERM_COUNT = 7
+TERM_COUNT = 7
 _TERM_LIMIT = 20.0
 _SHIFT_LIMIT = 6.0
 _POSITIONS = LEVEL_LOGITS / np.float32(2.7)
@@ -60,15 +60,15 @@ def create_correction_tensors(
 ) -> list[TensorSpec]:
     """Return tensors with about `parameter_count` weights, or fewer if that is plenty."""
     input_count = FEATURE_COUNT + len(list_distinct_inputs(column_count))
-    feature_count = min(FEATURE_COUNT, parameter_count // (2 * _TERM_COUNT))
-    unit_count = (parameter_count - _TERM_COUNT * feature_count) // input_count
+    feature_count = min(FEATURE_COUNT, parameter_count // (2 * TERM_COUNT))
+    unit_count = (parameter_count - TERM_COUNT * feature_count) // input_count
     unit_count = min(max(unit_count, 1), CORRECTION_UNIT_COUNT)
     deviation = input_count**-0.5 / KERNEL_GAIN
     specs = (
         ((unit_count, input_count), 0.5 * deviation, KERNEL_STEP * deviation),
-        ((_TERM_COUNT, unit_count), 0.05, HEAD_STEP),
-        ((_TERM_COUNT, feature_count), 0.0, LINEAR_STEP / LINEAR_GAIN),
-        ((_TERM_COUNT,), 0.0, MIX_STEP),
+        ((TERM_COUNT, unit_count), 0.05, HEAD_STEP),
+        ((TERM_COUNT, feature_count), 0.0, LINEAR_STEP / LINEAR_GAIN),
+        ((TERM_COUNT,), 0.0, MIX_STEP),
     )
     return [
         TensorSpec(name, shape, initial_scale=scale, lattice_step=step / lattice_factor)
@@ -108,11 +108,11 @@ class Correction:
             terms += LINEAR_GAIN * (self.linear @ inputs[: self.linear.shape[1]])
         return np.asarray(np.nan_to_num(terms, nan=_TERM_LIMIT).clip(-_TERM_LIMIT, _TERM_LIMIT))
 
-    def add_leads(self, terms: Floats, leads: Floats) -> Floats:
-        """Return the terms of the mix with a forecast that is `leads` spreads above the mean."""
-        factors = np.nan_to_num(self.mix).clip(-1, 1)
+    def get_lead_factors(self) -> Floats:
+        """Return each term's factor on `expand_leads`."""
+        factors: Floats = np.nan_to_num(self.mix).clip(-1, 1)
         factors[0] = 1 - self.branch_share
-        return np.asarray(terms + factors[:, None] * _expand_leads(leads))
+        return factors
 
     def compute_gradients(
         self, samples: Samples, held_out: Samples, other_means: Floats
@@ -121,10 +121,9 @@ class Correction:
         inputs, activations = samples.inputs, self._compute_activations(samples.inputs)
         errors = _compute_errors(samples, self.compute_terms(inputs))
         terms = self.compute_terms(held_out.inputs)
-        leads = other_means - held_out.pretrained_outputs[0] - terms[0]
-        mix = (_compute_errors(held_out, self.add_leads(terms, leads)) * _expand_leads(leads)).sum(
-            1
-        )
+        leads = expand_leads(other_means - held_out.pretrained_outputs[0] - terms[0])
+        terms += self.get_lead_factors()[:, None] * leads
+        mix = (_compute_errors(held_out, terms) * leads).sum(axis=1)
         # Beyond a limit of the share, the weight would drift without any effect.
         if self.branch_share == (MAXIMUM_BRANCH_SHARE if mix[0] > 0 else 0):
             mix[0] = 0
@@ -148,9 +147,10 @@ class Correction:
         return activations
 
 
-def _expand_leads(leads: Floats) -> Floats:
+def expand_leads(leads: Floats) -> Floats:
+    """Return `[term, row]` for another forecast that is `leads` spreads above the mean."""
     leads = leads.clip(-_TERM_LIMIT, _TERM_LIMIT)
-    return np.array([leads, *[np.arcsinh(leads)] * (_TERM_COUNT - 1)], np.float32)
+    return np.array([leads, *[np.arcsinh(leads)] * (TERM_COUNT - 1)], np.float32)
 
 
 def _compute_errors(samples: Samples, terms: Floats) -> Floats:
