@@ -111,9 +111,9 @@ def send_traffic(links: list[Link], arguments: argparse.Namespace) -> tuple[int,
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=420)
-    parser.add_argument("--warm-up-seconds", type=float, default=120)
-    parser.add_argument("--period-seconds", type=float, default=24)
+    parser.add_argument("--seconds", type=float, default=360)
+    parser.add_argument("--warm-up-seconds", type=float, default=240)
+    parser.add_argument("--period-seconds", type=float, default=12)
     parser.add_argument("--random", action="store_true", help="exponential pauses between bursts")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
