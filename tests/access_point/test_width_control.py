@@ -154,6 +154,22 @@ def test_old_row_of_a_file_decides_no_width(cluster, tmp_path):
     assert device.list_calls() == ["wide"]
 
 
+def test_old_samples_of_a_file_do_not_widen(cluster, tmp_path):
+    device, path = Device(cluster, tmp_path), tmp_path / "samples.jsonl"
+    samples = (
+        {
+            "boot_id": "a",
+            "uptime_seconds": x,
+            "timestamp": 1.7e9 + x,
+            "values": {"downlink_mbps": 500},
+        }
+        for x in range(0, 100 * INTERVAL, INTERVAL)
+    )
+    path.write_text("".join(json.dumps(sample) + "\n" for sample in samples))
+    with start_process(*device.command, "--samples", path, stdout=subprocess.DEVNULL):
+        device.wait_for_width("narrow")
+
+
 def test_interface_gives_forecasts_and_a_failing_hook_is_in_the_status(cluster, tmp_path):
     device = Device(cluster, tmp_path, hook_status=3)
     with (

@@ -54,3 +54,11 @@ def test_missing_rows_are_no_second_interval(inspect_samples, share):
 def test_logger_that_runs_during_office_hours_has_one_interval(inspect_samples):
     times = 86_400 * np.arange(20)[:, None] + 3_600 * np.arange(8, 18)
     assert inspect_samples(times, times % 7).telemetry.interval_seconds == 3_600
+
+
+@pytest.mark.parametrize(
+    "gaps", [np.repeat([300, 335, 300], [200, 24, 200]), np.tile([300] * 10 + [600], 30)]
+)
+def test_slow_loop_or_an_hourly_missing_row_is_one_interval(inspect_samples, gaps):
+    times = gaps.cumsum()
+    assert inspect_samples(times, times % 7).telemetry.interval_seconds == 300

@@ -15,7 +15,8 @@ _MINIMUM_REGULARITY_SAMPLE = 50
 _CONFIRMING_GAP_COUNT = 12
 _STEADY_WINDOW_RATIO = 1.3
 _DISTINCT_PERIOD_RATIO = 20
-_OTHER_GAP_RATIO = 1.07
+_OTHER_GAP_RATIO, _CHANGED_INTERVAL_RATIO = 1.07, 1.15
+_MAXIMUM_GROUP_SHARE = 0.7  # Of its period. A longer group is a series with a missing row.
 _MAXIMUM_MEAN_DEVIATION = 0.21  # In intervals. Unrelated timestamps give 0.25.
 
 _Times = NDArray[np.float64]
@@ -59,6 +60,10 @@ def find_other_interval(times: _Times, interval: float) -> tuple[int, float] | N
     is_steady &= (windows.min(axis=1) > interval) | (windows.max(axis=1) < interval)
     if not is_steady.any():
         return None
+    # A loop around `sleep` slows down a little under load. `interval` can lie between two others.
+    means = np.append(windows.mean(axis=1)[is_steady], interval)
+    if means.max() <= _CHANGED_INTERVAL_RATIO * means.min():
+        return None
     first = int(is_steady.argmax())
     return first, estimate_interval(times[first : first + _CONFIRMING_GAP_COUNT + 1])
 
@@ -70,6 +75,8 @@ def find_group_period(times: _Times, interval: float) -> float | None:
         return None
     periods = np.diff(starts)
     period = compute_median(periods)
+    if len(times) / len(starts) * interval > _MAXIMUM_GROUP_SHARE * period:
+        return None
     count = np.sum(np.abs(periods - period) <= max(interval / 2, 0.05 * period))
     # With a short period, a few missing rows of one series form such groups by chance.
     minimum_count = 2 if period >= _DISTINCT_PERIOD_RATIO * interval else _CONFIRMING_GAP_COUNT

@@ -13,11 +13,12 @@ from sparsefed.access_point.width.decision import (
     is_congestion_expected,
 )
 from sparsefed.access_point.width.hook import HookRunner
-from sparsefed.protocol.faults import DeviceFault
+from sparsefed.device.host import Host
 from sparsefed.protocol.widening import Widening
-from sparsefed.telemetry.measurements import format_timestamp
+from sparsefed.telemetry.measurements import Telemetry, format_timestamp
 
 _MAXIMUM_BACKLOG_SECONDS = 5.0
+_MAXIMUM_AGE_SECONDS = 1_200.0
 
 
 class WidthControl:
@@ -28,7 +29,7 @@ class WidthControl:
     ) -> None:
         self.policy, self._hook, self._get_uptime = policy, hook, get_uptime
         self._decision = WidthDecision(policy, get_uptime())
-        self._last_origin = ""
+        self._last_origin, self._is_starting = "", True
         self._current_uptime: float | None = None  # Of the last poll without a backlog.
 
     def set_widening(self, widening: Widening) -> None:
@@ -66,8 +67,10 @@ class WidthControl:
             widths[origin] = self._decision.get_width(uptime)
         if not feed.has_backlog:  # The newest sample follows every finished row.
             self._decision.record_load(uptime, feed.row_source.pop_present_load(), interval)
-        if widths and _has_old_rows(feed):
-            self._decision.expire_load(uptime)
+            # The rows that a source has at the start can be of any age.
+            if self._is_starting and self._last_origin and _has_old_rows(telemetry):
+                self._decision.expire_load(uptime)
+            self._is_starting = False
         width = self._decision.get_width(uptime) or self.policy.default_width
         return [widths.get(each.origin_timestamp) or width for each in forecasts]
 
@@ -93,7 +96,6 @@ class WidthControl:
         return self._hook.error
 
 
-def _has_old_rows(feed: RowFeed) -> bool:
-    """A file's last row is forecast again at each start, however old it is."""
-    fault = feed.freshness.find_fault() if feed.row_source.repeats_last_row else None
-    return fault is not None and fault.kind is DeviceFault.STALE
+def _has_old_rows(telemetry: Telemetry) -> bool:
+    maximum_age = _MAXIMUM_AGE_SECONDS + 2 * telemetry.interval_seconds
+    return Host().get_wall_time() - telemetry.end_time > maximum_age
