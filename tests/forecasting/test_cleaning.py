@@ -163,6 +163,16 @@ def test_overflow_on_an_idle_link_is_removed_but_its_first_traffic_is_not():
     assert values[900, 0] == np.nanmax(values) == 5e6
 
 
+@pytest.mark.parametrize("run_length", [1, 2])
+@pytest.mark.parametrize("earlier_rows", [[500], range(10, 2_000, 200)], ids=["one", "daily"])
+def test_newest_underflow_is_removed_after_earlier_ones(earlier_rows, run_length):
+    telemetry = create_telemetry(0, 7)
+    target = telemetry.values[:, 0]
+    expected_load = target[-run_length - 1]
+    target[earlier_rows] = target[-run_length:] = 4.9e11
+    assert (clean_telemetry(telemetry).telemetry.values[-run_length:, 0] == expected_load).all()
+
+
 @pytest.mark.parametrize("run_length", [1, 4])
 @pytest.mark.parametrize("period_row_count", [50, 247, ROWS_PER_DAY])
 def test_underflows_are_removed_however_often_they_recur(period_row_count, run_length):

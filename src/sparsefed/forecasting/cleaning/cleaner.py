@@ -136,14 +136,19 @@ def _replace_overflows(column: Floats) -> _Findings:
 
 
 def _replace_short_overflows(column: Floats, rows_per_day: int) -> _Findings:
-    """Replace the short, finished runs far above all other values, however often they recur."""
+    """Replace the short runs far above all other values, however often they recur."""
     values, minimum_length = column[column > 0], get_minimum_run_length(rows_per_day)
     if len(values) < minimum_length or values.max() / OVERFLOW_RATIO <= values.min():
         return
     [median] = select_quantiles(values, [0.5])
     peak = values[values / OVERFLOW_RATIO <= median].max()
-    runs = list_runs(column / OVERFLOW_RATIO > peak)
-    runs = [run for run in runs if run[1] - run[0] < minimum_length and run[1] < len(column)]
+    # A longer run at the end is a new level, and on an idle link any run is its first traffic.
+    newest_length = _UNCONFIRMED_ROW_COUNT if _is_dense(column) else 0
+    runs = [
+        (start, stop)
+        for start, stop in list_runs(column / OVERFLOW_RATIO > peak)
+        if stop - start <= (minimum_length - 1 if stop < len(column) else newest_length)
+    ]
     yield from _repeat_previous_values(column, runs)
 
 
