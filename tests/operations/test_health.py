@@ -103,7 +103,8 @@ def test_stall_names_its_cause(cluster, devices, page):
 
     configure_sites(cluster, "--resume")
     check_in_for_rounds(cluster, devices, can_train=False)
-    assert_health(cluster, page, UNHEALTHY, "without usable telemetry", "check-telemetry", alert)
+    advice = "agent's log. With a CSV file, run 'sparsefed check-telemetry'"
+    assert_health(cluster, page, UNHEALTHY, "without usable telemetry", advice, alert)
 
     check_in_for_rounds(cluster, devices)
     for device in devices:

@@ -129,7 +129,7 @@ ACTIVITIES = {
     Activity.CANNOT_TRAIN: ActivityRow(
         "without usable telemetry",
         "It cannot train, because it has too few usable telemetry rows, or the newest are faulty.",
-        "Run 'sparsefed check-telemetry' on the telemetry file.",
+        "Read the agent's log. With a CSV file, run 'sparsefed check-telemetry' on it.",
     ),
     Activity.OTHER_MODEL: ActivityRow(
         "without the cluster's model",
