@@ -1,16 +1,23 @@
 import secrets
 import shutil
+import socket
 
 import msgspec
 import pytest
 
 import sparsefed
+from sparsefed.budget.settings import Settings
+from sparsefed.device.enrollment.first_boot import FirstBoot
 from sparsefed.device.enrollment.ownership import EnrollmentChanged
+from sparsefed.device.observer import Observer
+from sparsefed.device.routing.proxy import Proxy
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.protocol.credentials import load_credential
 from sparsefed.protocol.messages import Reason
+from sparsefed.units import SECONDS_PER_DAY
 from tests.support.backups import lose_all_disks
 from tests.support.devices.credential_agents import RenewingAgent, send_check_in
+from tests.support.devices.device_doubles import ManualHost
 from tests.support.devices.device_processes import (
     EVERY_SECOND,
     EXAMPLE_TELEMETRY_PATH,
@@ -21,6 +28,7 @@ from tests.support.devices.device_processes import (
 from tests.support.devices.recording_agent import PowerLoss
 from tests.support.operated_cluster import ScriptedDevice, run_operated_cluster
 from tests.support.polling import wait_until
+from tests.support.relays import ConnectProxy
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 
 KEY_A, KEY_B = "a" * 32, "b" * 32
@@ -58,6 +66,31 @@ def test_units_of_one_image_enroll_train_and_are_replaced(tmp_path):
         assert (spare.credential.device_id, spare.credential.tier) == ("b", 512)
         assert cluster.client.get_status().device_count == 3
         assert ScriptedDevice(second.credential).check_in().reason is Reason.REVOKED
+
+
+@pytest.mark.parametrize(
+    "proxy_host",
+    [
+        "127.0.0.1",
+        pytest.param(
+            "::1",
+            marks=[
+                pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="IPv6 is disabled"),
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason="76-byte segments"),
+            ],
+        ),
+    ],
+)
+def test_unit_with_the_smallest_budget_enrolls_through_a_proxy(tmp_path, proxy_host):
+    manifest, host = create_manifest(ForecasterConfig(15_000)), ManualHost()
+    config = create_config(tmp_path, manifest, Settings(daily_bytes=9_230), 1)
+    with run_separate_nodes(config) as cluster, ConnectProxy(host=proxy_host) as proxy:
+        cluster.provision_unit(unit := manufacture_unit(cluster, tmp_path / "ap"))
+        first_boot = FirstBoot(unit, Observer(), Proxy(f"http://{proxy.address}"))
+        for uptime in first_boot.enroll_device(host):
+            host.time = max(host.time, uptime)
+            assert host.time < 3 * SECONDS_PER_DAY
+    assert load_credential(unit).device_id == "ap"
 
 
 def test_command_forecasts_until_its_inventory_row_arrives_and_then_trains(tmp_path):

@@ -59,10 +59,10 @@ class ConnectProxy(Relay):
 
     response = b"HTTP/1.0 200 Connection established\r\nProxy-Agent: test\r\n\r\n"
 
-    def __init__(self, required_header=b""):
+    def __init__(self, required_header=b"", host="127.0.0.1"):
         self.targets = []
         self._required_header = required_header
-        super().__init__()
+        super().__init__(host=host)
 
     def read_target(self, connection):
         head = b""
