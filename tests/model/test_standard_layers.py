@@ -152,6 +152,9 @@ def test_random_projection_with_normal_in_its_name_is_accepted():
         {"lora_A.weight": (8, 24), "lora_B.weight": (1, 8)},
         {"0.weight": (8, 24), "0.bias": (8,), "2.weight": (1, 8)},
         {"first.kernel": (24, 8), "second.kernel": (8, 1)},
+        {"first.kernel": (3, 2, 16), "second.kernel": (3, 16, 1)},
+        {"convolution.weight": (4, 2, 3), "head.weight": (1, 88)},
+        {"lstm.weight_ih_l0": (32, 2), "lstm.weight_hh_l0": (32, 8), "head.weight": (1, 8)},
     ],
 )
 def test_product_of_two_zero_matrices_is_refused(shapes):

@@ -51,23 +51,32 @@ def check_new_manifest(manifest: Manifest, *, has_initial_weights: bool) -> None
             continue
         raise InputError(f"manifest: tensor {tensor.name!r} {cause}")
     if not has_initial_weights:
-        _check_consecutive_matrices(manifest)
+        _check_matrix_products(manifest)
 
 
-def _check_consecutive_matrices(manifest: Manifest) -> None:
+def _check_matrix_products(manifest: Manifest) -> None:
     """In a product of two matrices, as in LoRA or an MLP, each one scales the other's gradient."""
     matrices = [tensor for tensor in manifest.tensors if len(tensor.shape) > 1 and not tensor.local]
-    for first, second in pairwise(matrices):
-        is_product = first.shape[0] == second.shape[1] or first.shape[1] == second.shape[0]
-        is_product &= not _RECURRENT_TENSOR.search(second.name)  # Its two products are added.
-        if is_product and all(
-            not tensor.initial_scale and tensor.initial_value is None for tensor in (first, second)
-        ):
+    products = [
+        (first, second)
+        for first, second in pairwise(matrices)
+        if first.shape[0] == second.shape[1] or first.shape[1] == second.shape[0]
+    ]
+    # A reshape hides a product from the shapes, but a model of only zeros has no other factor.
+    if len(matrices) > 1 and all(map(_is_zero_by_default, matrices)):
+        products.append((matrices[0], matrices[-1]))
+    for first, second in products:
+        is_sum = _RECURRENT_TENSOR.search(second.name)  # A recurrent layer adds its two products.
+        if not is_sum and _is_zero_by_default(first) and _is_zero_by_default(second):
             raise InputError(
                 f"manifest: tensors {first.name!r} and {second.name!r} would both start at 0, so "
                 "their product has no gradient; set initial_scale for the first, or "
                 "initial_value explicitly to 0 if they are not multiplied"
             )
+
+
+def _is_zero_by_default(tensor: TensorSpec) -> bool:
+    return not tensor.initial_scale and tensor.initial_value is None
 
 
 def _count_blocks(tensor: TensorSpec, shapes: dict[str, tuple[int, ...]]) -> int:
