@@ -23,6 +23,8 @@ _RETRIES_PER_SECOND = 1000
 _RETRY_TIME_SHARE = 0.4
 # The first devices of a tier train at their first contact, so a new cluster starts at once.
 _IMMEDIATE_RANK_COUNT = 4
+# A gap is at least half a period. A turn follows a gap, a period, a round and a move by a gap.
+_MAXIMUM_BOOKED_GAP_COUNT = 6
 
 
 def is_due(context: RequestContext, record: DeviceRecord) -> bool:
@@ -113,16 +115,19 @@ def advance_due_time(
 
 
 def rebook_turn(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
-    """Move a turn that was booked with longer rounds to when the current schedule would give it."""
-    contact, plan = record.progress.contact, context.view.control.plan
-    if (
-        record.progress.due_time is None
-        or contact is None
-        or contact.round_seconds <= round(plan.round_seconds)
-    ):
+    """Move a turn that was booked with a longer period to when the current one would give it."""
+    contact, due_time = record.progress.contact, record.progress.due_time
+    if due_time is None or contact is None:
         return record
-    due_time = contact.time + compute_gap_seconds(context, record)
-    return record.replace_progress(due_time=min(record.progress.due_time, due_time))
+    plan, gap_seconds = context.view.control.plan, compute_gap_seconds(context, record)
+    # The contact has no period. Only a deferral to the next day and a backoff book this far ahead.
+    has_shorter_period = (
+        contact.time + _MAXIMUM_BOOKED_GAP_COUNT * gap_seconds < due_time < context.day_end
+        and plan.tiers[record.enrollment.tier].later_period_seconds is None
+    )
+    if not has_shorter_period and contact.round_seconds <= round(plan.round_seconds):
+        return record
+    return record.replace_progress(due_time=min(due_time, contact.time + gap_seconds))
 
 
 def cancel_deferral(context: RequestContext, record: DeviceRecord) -> DeviceRecord:
