@@ -127,6 +127,16 @@ async def test_disk_with_less_space_than_a_failed_blob_is_reported(tmp_path):
     task.cancel()
 
 
+async def test_voter_without_space_for_its_next_writes_is_reported(tmp_path, monkeypatch):
+    errors = asyncio.Queue()
+    node = Mock(data_directory=tmp_path, runs_etcd=True, set_disk_error=errors.put_nowait)
+    node.state.failed_blob_bytes = 0
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=65_536))
+    task = asyncio.create_task(watch_disk(node))
+    assert await errors.get() == "only 65536 bytes are free"
+    task.cancel()
+
+
 async def test_start_on_a_full_disk_names_the_cause(tmp_path, monkeypatch):
     node = Mock(sqlite_path=tmp_path / "metadata.sqlite", blob_directory=tmp_path / "blobs")
     await SqliteStore(node.sqlite_path).close()

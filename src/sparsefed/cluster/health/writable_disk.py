@@ -13,6 +13,8 @@ from sparsefed.cluster.node.runtime import Node
 _PROBE_SECONDS = 3.0
 # About what a transaction appends to SQLite's log.
 _PROBE_BYTES = 32 << 10
+# Another voter's stop causes writes. With 64 KiB, etcd then failed within seconds.
+_MINIMUM_VOTER_FREE_BYTES = 1 << 20
 
 
 async def watch_disk(node: Node) -> None:
@@ -36,4 +38,6 @@ def _find_write_error(node: Node) -> str:
     if free_bytes < (blob_bytes := node.state.failed_blob_bytes):
         return f"{free_bytes} bytes are free, but a blob needs {blob_bytes}"
     node.state.failed_blob_bytes = 0
+    if node.runs_etcd and free_bytes < _MINIMUM_VOTER_FREE_BYTES:
+        return f"only {free_bytes} bytes are free"
     return ""
