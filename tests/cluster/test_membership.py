@@ -129,9 +129,11 @@ def test_voter_that_never_started_replaces_no_other_and_can_be_removed(tmp_path)
 def test_power_loss_after_an_interrupted_addition_has_both_remedies(tmp_path, monkeypatch):
     send_request, spare = OperatorClient.request, create_local_node("spare")
 
-    def lose_response(*arguments):
-        send_request(*arguments)
-        raise KeyboardInterrupt
+    def lose_response(client, method, path, *other_arguments):
+        response = send_request(client, method, path, *other_arguments)
+        if path == ADD_NODE_PATH:
+            raise KeyboardInterrupt
+        return response
 
     with run_separate_nodes(create_config(tmp_path)) as operated:
         cluster, config = operated.cluster, operated.config
