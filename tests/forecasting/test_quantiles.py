@@ -20,6 +20,7 @@ from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.traffic import generate_telemetry
 from sparsefed.telemetry.measurements import Telemetry
+from tests.forecasting.test_first_format import TELEMETRY, create_weights
 from tools.pretraining.examples import draw_device_examples
 from tools.pretraining.prior import draw_telemetry
 
@@ -237,3 +238,14 @@ def test_correction_does_not_enlarge_shell_0(parameter_count, column_count):
     )
     assert new.shell_bounds[1] <= old.shell_bounds[1]
     assert 0.97 * parameter_count < new.parameter_count <= parameter_count
+
+
+def test_weights_of_format_4_keep_their_meaning():
+    """Other statistics, pretrained weights or gains need a new format, not new expected values."""
+    branch = BranchInputs.from_telemetry(TELEMETRY, np.array([40, 700, 2_900]), 3, SCALES)
+    forecaster = Forecaster(MANIFEST, lambda: TELEMETRY)
+    correction = forecaster.create_network((create_weights(MANIFEST), 3)).correction
+    terms = branch.compute_mixed_terms(correction, np.full(3, 5.0), *np.ones((2, 3), "f4"))
+    distribution = branch.create_distribution(np.array([[0.0], [np.inf]])).correct(terms)
+    values = [*branch.compute_means(correction), *distribution.compute_exceedances(5)]
+    assert values == pytest.approx([2.2617, 2.0699, 2.1587, 0.8954, 0.7633, 0.7812], abs=5e-4)
