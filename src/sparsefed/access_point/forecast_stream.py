@@ -96,7 +96,8 @@ class ForecastStream:
         rows = telemetry.find_nearest_rows(origin_times)
         is_observed = (rows >= 0) & (rows < len(target))
         is_observed[is_observed] = ~np.isnan(target[rows[is_observed]])
-        origin_times, rows = origin_times[is_observed], rows[is_observed]
+        # A 32-bit NumPy refuses 64-bit indices in some functions.
+        origin_times, rows = origin_times[is_observed], rows[is_observed].astype(np.intp)
         if len(rows) == 0:
             return []
         self._last_time = float(origin_times[-1])
