@@ -4,7 +4,7 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check 
 	--constraint requirements.lock
 EMULATED_PYTHONS := .venv/emulated/arm64/python .venv/emulated/armhf/python
 
-.PHONY: install install-development demo lint test test-lowest-versions test-virtual-radios lock
+.PHONY: install install-development demo lint test test-quick test-lowest-versions test-virtual-radios lock
 
 install: .venv/coordinator.stamp $(BIN)/etcd
 
@@ -28,6 +28,9 @@ test: lint
 # The agent with a real hostapd, in a virtual machine. tools/virtual_radios/run.sh lists its needs.
 test-virtual-radios: install
 	tools/virtual_radios/run.sh output/virtual-radios $(BIN)/python
+
+test-quick: install-development
+	$(BIN)/pytest --numprocesses "$$(nproc)" --maxprocesses 16 --dist worksteal -m "not integration"
 
 test-lowest-versions: install
 	scripts/test_lowest_versions.sh

@@ -36,4 +36,4 @@ version records its recipe. Only the preset and the downlink depend on the manif
 
 ## Not covered
 
-etcd's two ports have etcd's own limits. Slow uploads that fill the buffer are [evicted](bug-slow-uploads-block-others.md).
+etcd's two ports have etcd's own limits. Slow uploads that fill the buffer are [evicted](bugs/slow-uploads-block-others.md).

@@ -48,16 +48,16 @@ a command ran three times in each run. Only the ranges of the idle cost do not o
 ## Where the cost is
 
 No fix was measured by itself. When idle, the member processes add 0.012 cores, storage 0.005, the controllers 0.004 and etcd 0.002.
-The likely causes are the periodic checks for [hung processes](bug-hung-process.md),
-[etcd's voters](bug-etcd-voters-differ-from-membership.md) and [database copies](bug-source-and-copy-confirm-a-read.md).
+The likely causes are the periodic checks for [hung processes](bugs/hung-process.md),
+[etcd's voters](bugs/etcd-voters-differ-from-membership.md) and [database copies](bugs/source-and-copy-confirm-a-read.md).
 In a minute at 280 contacts/s, the gateways add 3.1 CPU seconds and etcd 2.1. The flash writes agree with the known cost of
-[the exact residual](bug-rounded-changes.md).
+[the exact residual](bugs/rounded-changes.md).
 
 ## Fewer updates under heavy loss
 
 In `scenarios/retry-storm.toml`, 40% of the responses are lost, and the budget is 40,000 bytes a day. `749a61f` applied 948
 updates and gained 9.7%, against the published 2,159 and 10.4% of 0.3.0: **56% fewer** updates, in one run each. The likely cause is
-[the charge for a timeout](bug-bytes-after-a-close.md), which was not measured by itself.
+[the charge for a timeout](bugs/bytes-after-a-close.md), which was not measured by itself.
 
 `dense-downlink` had 125 refusals over budget instead of 6, and 3 aborted rounds instead of none. It gained 13.6% instead of 13.3%.
 

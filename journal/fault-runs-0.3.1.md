@@ -6,7 +6,7 @@ All ran on one busy machine, with etcd 3.4.23 unless noted.
 
 | Commit | Seeds | Result |
 |---|---|---|
-| 40eb613, 0343d72 | From 6101 to 6145, and from 6301 to 6340 | About 80 passed; their logs are lost. [6130](bug-campaign-repairs-removed-node.md) and [6311](bug-missed-undo-logged-as-restore.md) failed |
+| 40eb613, 0343d72 | From 6101 to 6145, and from 6301 to 6340 | About 80 passed; their logs are lost. [6130](bugs/campaign-repairs-removed-node.md) and [6311](bugs/missed-undo-logged-as-restore.md) failed |
 | e0f8373 | 6401 to 6427 | All 27 passed |
 | d4198ca | 6501 to 6518 | All 18 passed |
 | b970beb | 6601 to 6611 | All 11 passed |
@@ -15,7 +15,7 @@ All ran on one busy machine, with etcd 3.4.23 unless noted.
 | 432d68b | 7101 to 7104 | **All 4 failed**, with timeouts or without a quorum. They shared 3 cores with the test suite, at 27 to 47 runnable threads a core |
 | dce1093 | 7101 to 7112 | All 12 passed, on 17 shared cores |
 
-Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single commit has had 100 seeds.
+Seed 6001 had [failed earlier](bugs/slow-connections-block-a-start.md). No single commit has had 100 seeds.
 
 ## `python -m tools.bit_flips --with-failures`
 
@@ -30,7 +30,7 @@ Seed 6001 had [failed earlier](bug-slow-connections-block-a-start.md). No single
 A model that tested storage ran 70 more flips (seeds 88101 to 88104). Two timed out while six clusters shared four cores. With
 fewer clusters, both seeds passed those trials.
 
-The tool finds [the copy that outvotes an intact database](bug-copy-outvotes-intact-database.md) on the released commit, here
+The tool finds [the copy that outvotes an intact database](bugs/copy-outvotes-intact-database.md) on the released commit, here
 installed in `RELEASE`:
 
 ```sh

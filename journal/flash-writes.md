@@ -1,6 +1,6 @@
 # Flash writes
 
-Release 0.3.1 [removed the rounding](bug-rounded-changes.md) that this page describes, and its experiment.
+Release 0.3.1 [removed the rounding](bugs/rounded-changes.md) that this page describes, and its experiment.
 
 At full width, the released agent wrote 448 MB a day at the block device: 405 for the residual, 21 for
 the model and 21 for small records. The limits are 100 MB, and 15 MB in the 128 MB tier. The small tier

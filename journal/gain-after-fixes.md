@@ -12,6 +12,6 @@
 | Demo | 52 | 12.6 | 13.0 | 2,466 | 2,931 |
 
 The mean of `wifi` is 8.6% with both. The demo is 0.1 and 0.4 points lower, with 16 to 17% fewer updates. The likely cause
-is [the budget's slack](bug-bytes-after-a-close.md), which was not measured by itself here. A seed also changes the demo's
+is [the budget's slack](bugs/bytes-after-a-close.md), which was not measured by itself here. A seed also changes the demo's
 traffic, so only runs of one seed are comparable. The errors without a version are equal to four digits in every pair, so
-[the limit for a job](bug-running-job-size.md) cost nothing on this traffic.
+[the limit for a job](bugs/running-job-size.md) cost nothing on this traffic.

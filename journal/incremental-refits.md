@@ -4,7 +4,7 @@
 
 An agent fitted its whole history again for each row, so replaying it cost 30 to 100 ms a row. `simulate` therefore froze
 the fits for generated telemetry, for every evaluation but the last, and in the examples. A frozen reference loses more than
-a frozen agent, so the published 8.6% on `wifi` was really 5.5% ([frozen fits](bug-frozen-fits.md)). That entry also says
+a frozen agent, so the published 8.6% on `wifi` was really 5.5% ([frozen fits](bugs/frozen-fits.md)). That entry also says
 that the fits cannot be updated incrementally, because each row changes the scaling and the folds. That was the wrong
 guess: the scaling and the folds hardly matter from row to row, and only the regression's coefficients do.
 

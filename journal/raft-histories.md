@@ -58,4 +58,4 @@ All concern histories that 0.2.0 has formed.
 - Two restored ones are ordered by when 0.3.0 first voted in them. If it has in neither, the cluster stops,
   also for a single old disk.
 - Two restores of one backup can look alike if a `replace-model` followed one of them, and their first
-  transactions had the same order. [That matters](bug-two-restores-look-alike.md) only until all nodes are upgraded.
+  transactions had the same order. [That matters](bugs/two-restores-look-alike.md) only until all nodes are upgraded.

@@ -25,9 +25,9 @@ These stay, because the stricter assertion would contradict another promise:
 
 | Test | Why the old assertion cannot return | What is checked instead |
 |---|---|---|
-| `test_no_shown_state_is_false` | The meter must [charge what can follow a timeout](bug-bytes-after-a-close.md), and a device cannot tell that a simulated link sends none of it. The old bound fails in both cases: 63,111 bytes against 9,045 | The old bound for each device without a timeout, and `STRAY_BYTES` more for each timeout |
-| `test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early` | With that charge, faulty devices reach the default budget, where [an acknowledgement decides a contact](bug-simulated-runs-differ.md). Three runs without a jump had 203, 203 and 204 updates | Exact results without faults, and with all faults and an ample budget. A third test compares `duplicate_requests` too, with all link faults. With reboots that count was equal in 6 runs, but had differed in 1 of 16 earlier ones, so it stays excluded there |
-| `test_model_with_other_columns_keeps_the_common_ones` | It required 100 rows without a target before the file's, which were [a false gap](bug-history-of-other-read-options.md) | `test_model_with_a_new_target_keeps_a_shared_feature`: the feature is restored from the target's first row on, and all its values stay stored |
+| `test_no_shown_state_is_false` | The meter must [charge what can follow a timeout](bugs/bytes-after-a-close.md), and a device cannot tell that a simulated link sends none of it. The old bound fails in both cases: 63,111 bytes against 9,045 | The old bound for each device without a timeout, and `STRAY_BYTES` more for each timeout |
+| `test_jump_of_all_clocks_changes_no_result_and_rounds_seal_early` | With that charge, faulty devices reach the default budget, where [an acknowledgement decides a contact](bugs/simulated-runs-differ.md). Three runs without a jump had 203, 203 and 204 updates | Exact results without faults, and with all faults and an ample budget. A third test compares `duplicate_requests` too, with all link faults. With reboots that count was equal in 6 runs, but had differed in 1 of 16 earlier ones, so it stays excluded there |
+| `test_model_with_other_columns_keeps_the_common_ones` | It required 100 rows without a target before the file's, which were [a false gap](bugs/history-of-other-read-options.md) | `test_model_with_a_new_target_keeps_a_shared_feature`: the feature is restored from the target's first row on, and all its values stay stored |
 | `test_remnant_of_a_trained_fleet_publishes_nothing_for_a_week` | Its devices all return in one round, and are next due a period of 17.1 rounds later. The first 16 rounds so have 1 or 7 versions, not over 8 | Each of the 16 rounds after that period publishes a version |
 
 ## Assertions near a limit that varies
@@ -43,12 +43,12 @@ A model logged both sides of each inequality in two runs on busy cores, and repe
 | `test_isolated_node_refuses_a_request_in_progress_until_it_is_reconnected` | A partition can make a node slow one sample before it is isolated, and a slow node resets its connections. With that order forced, 3 of 3 runs failed | No node becomes slow in this test. A second test forces the other order |
 | `test_every_device_trains_again_and_no_update_is_applied_twice` | A device returns 0.06 to 0.3 s after the deadline, and waits again if the leader has not sealed the round yet. With a seal 0.6 s late, 3 of 3 runs failed | The same bound. The gateway decides the check-in after a wait early in an open round, and each wait must name the first half of the next round |
 | `test_tie_is_logged_if_the_common_revision_is_compacted` | An election can drop one of the 2,000 writes that prepare the tie. With etcd's leader paused for 5 s, 2 of 6 runs failed | It retries those writes. The assertions are the same |
-| `test_third_voter_returns_and_refutes_a_copy` | The source's sixth snapshot was at entries 6,063 to 6,193, and the third voter is killed at about 6,245. A later one could give that voter [a copy too](bug-source-and-copy-confirm-a-read.md). With forced snapshots of both other voters, 4 of 4 runs failed, but with only the source's, none of 8 | The restarted source takes no snapshot. The assertions are the same |
+| `test_third_voter_returns_and_refutes_a_copy` | The source's sixth snapshot was at entries 6,063 to 6,193, and the third voter is killed at about 6,245. A later one could give that voter [a copy too](bugs/source-and-copy-confirm-a-read.md). With forced snapshots of both other voters, 4 of 4 runs failed, but with only the source's, none of 8 | The restarted source takes no snapshot. The assertions are the same |
 
 ## Tests that follow a new refusal
 
 | Test | Change |
 |---|---|
-| The intact source and its copy in `test_database_copies.py` | It waits until the copy is verified, because [an unverified one confirms nothing](bug-source-and-copy-confirm-a-read.md). `compare_deleted_key` accepts copies |
-| The dashboard without a quorum | It checks the health section, because [an unverifiable token sees no nodes](bug-cached-revoked-token.md) |
+| The intact source and its copy in `test_database_copies.py` | It waits until the copy is verified, because [an unverified one confirms nothing](bugs/source-and-copy-confirm-a-read.md). `compare_deleted_key` accepts copies |
+| The dashboard without a quorum | It checks the health section, because [an unverifiable token sees no nodes](bugs/cached-revoked-token.md) |
 | The uplink test, and two dates in `test_ambiguous_files.py` | Those files have two readings, and are refused without an option or stored rows |

@@ -4,7 +4,7 @@
 
 A device decided whether its state still belonged to its record from labels: the device ID, the number and the factory key. A restore
 can issue a number again, and an operator can reuse an ID or a key, so each rule had a history that broke it. The last rule
-([renumbered units](bug-renumbered-unit-loses-residual.md)) lost the residual of a reused unit, and sent acknowledged mass again if a
+([renumbered units](bugs/renumbered-unit-loses-residual.md)) lost the residual of a reused unit, and sent acknowledged mass again if a
 running unit got a new key (3 of 3 runs with separate processes). Counting the request's own record fixed the second case only.
 
 The real question is whether another record of this history can hold a receipt for the unit's pending update.
@@ -46,7 +46,7 @@ The first version restarted the agent at every move, which ended programs with t
 
 ## Revocations
 
-I expected the identity to fix [the revocation between two restores](bug-revocation-between-restores.md). It does not: the operator names an
+I expected the identity to fix [the revocation between two restores](bugs/revocation-between-restores.md). It does not: the operator names an
 ID, and the restored cluster has never seen the unit that is meant. An identity in the revocation pages would also replace no rule, because
 inventory rows and the pages of earlier releases have only IDs and keys. It was left out.
 

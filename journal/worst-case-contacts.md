@@ -1,7 +1,7 @@
 # No contact without its worst case
 
 **Problem.** Two kinds of accepted budgets could be exceeded at the interface: one below 14,000 bytes behind a proxy or a load balancer,
-and a stored or a site's one below 7,000. The smallest model's default is 9,230. [An earlier attempt](bug-tiny-budgets-lack-slack.md) reserved
+and a stored or a site's one below 7,000. The smallest model's default is 9,230. [An earlier attempt](bugs/tiny-budgets-lack-slack.md) reserved
 everything, and was reverted because 9,230 bytes then never trained behind a load balancer.
 
 | Option | Result |
@@ -33,7 +33,7 @@ restore has lowered the day index, an old credential looks newer, and would rais
 
 ## Days that end early
 
-After a reboot of all nodes, a wrong clock step equals a missed downtime, so [the coordinator cannot decide](bug-wrong-clocks-renew-budget.md). A device that
+After a reboot of all nodes, a wrong clock step equals a missed downtime, so [the coordinator cannot decide](bugs/wrong-clocks-renew-budget.md). A device that
 stayed up can: its uptime is exact. The meter keeps the day's end as its first reply named it, and counts that day's bytes until then. The check-in says that its
 day is still running, because the gateway would otherwise size the first download for an empty meter. In a test with a budget of 60,000 bytes, a true day had
 97,984 before, and holds now.

@@ -1,7 +1,7 @@
 """Tries to purge a value that etcd once stored in plain text, as an upgrade would have to.
 
 Run as root, in a private mount namespace: the first node's data is on an ext4 image, whose blocks
-show what a discarded disk has. See journal/bug-discarded-disk-holds-credentials.md.
+show what a discarded disk has. See journal/bugs/discarded-disk-holds-credentials.md.
 """
 
 import asyncio

@@ -3,6 +3,7 @@ import time
 from contextlib import ExitStack
 
 import numpy as np
+import pytest
 
 from sparsefed.coordinator.devices.totals.scanner import FleetScanner
 from sparsefed.coordinator.leader.fleet_values import update_fleet_values
@@ -17,6 +18,8 @@ from tests.support.devices.device_processes import (
     start_process,
 )
 from tests.support.polling import wait_until
+
+pytestmark = pytest.mark.integration
 
 
 async def test_only_devices_with_the_interval_of_the_majority_train(tmp_path):

@@ -13,6 +13,8 @@ import pytest
 from tests.support.devices.access_point_links import ControlSocket, create_link
 from tests.support.devices.device_link import enter_new_namespace, require_namespaces, run_in_thread
 
+pytestmark = pytest.mark.integration
+
 HOOK_DIRECTORY = Path(__file__).parents[2] / "deploy" / "hooks"
 
 

@@ -19,6 +19,8 @@ from tests.support.devices.device_processes import (
 )
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 INTERVAL = 300
 
 

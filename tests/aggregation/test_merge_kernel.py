@@ -14,6 +14,8 @@ from sparsefed.compression.codec import BLOCK_SIZE, MAXIMUM_MAGNITUDE, encode_sp
 from sparsefed.compression.varint import CodecError
 from tests.support.vectors import generate_sparse_vectors
 
+pytestmark = pytest.mark.integration
+
 
 @settings(max_examples=40, deadline=None)
 @given(st.lists(generate_sparse_vectors(is_ternary=True) | generate_sparse_vectors(), max_size=4))

@@ -168,7 +168,7 @@ def test_only_faulty_devices_reach_the_quarantine_score_with_few_values(value_co
         assert quarantined == set(range(faulty_count))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-stuck-change-is-not-quarantined.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stuck-change-is-not-quarantined.md")
 def test_stuck_dense_change_is_repeated_despite_error_feedback():
     screen, generator = UpdateScreen(SLICE_SIZE), np.random.default_rng(1)
     change, residual = generator.uniform(50, 100, 1000).astype(int), np.zeros(1000, int)

@@ -16,6 +16,8 @@ from tests.support.backups import call_after_request, lose_all_disks, restart_no
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def assert_cluster_holds(cluster, path):
     copy_path = path.with_name("copy")

@@ -12,6 +12,8 @@ from sparsefed.process.output_files import write_output
 from tests.support.devices.device_processes import SPARSEFED, start_process
 from tests.support.separate_nodes import create_config
 
+pytestmark = pytest.mark.integration
+
 KILLED_BACKUP = """
 import os, pathlib, signal, sys
 from sparsefed.operations.backup.archive import write_archive

@@ -15,6 +15,8 @@ from sparsefed.cluster.rotation.staging import StagedRotation
 from sparsefed.model.manifest import Manifest, TensorSpec
 from tests.support.separate_nodes import create_config
 
+pytestmark = pytest.mark.integration
+
 
 def test_model_that_no_new_cluster_may_have_is_moved_unchanged(tmp_path):
     """Release 0.1.0 had no `block_counts` for an LSTM's gates."""

@@ -2,8 +2,12 @@
 
 import shutil
 
+import pytest
+
 from sparsefed.cli.main import main
 from tests.support.separate_nodes import create_config, run_separate_nodes
+
+pytestmark = pytest.mark.integration
 
 
 def test_backup_is_still_needed_while_its_directory_cannot_restore_it(tmp_path):

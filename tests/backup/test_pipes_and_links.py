@@ -13,6 +13,8 @@ from tests.support.backups import lose_all_disks
 from tests.support.devices.device_processes import SPARSEFED
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):

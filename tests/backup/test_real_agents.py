@@ -16,6 +16,8 @@ from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.patches.node_patches import delay_repeated_check_ins
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 NAMES = ("behind", "ahead", "applied", "staged", "unsent", "lost")
 OTHER_NAMES = set(NAMES) - {"staged"}
 

@@ -24,6 +24,8 @@ from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 from tests.support.patches.held_publication import hold_publication
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 OTHER_MANIFEST = dataclasses.replace(MANIFEST, seed=7)
 
 

@@ -28,6 +28,8 @@ from tests.support.etcd import wait_for_reason
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 RENEWAL_KEY = bytes(RENEWAL_KEY_BYTES)
 
 

@@ -11,6 +11,8 @@ from sparsefed.operations.changes.requests import update_site
 from tests.support.backups import lose_all_disks
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 FLEET_BYTES = 10_000_000
 
 

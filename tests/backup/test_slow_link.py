@@ -13,6 +13,8 @@ from sparsefed.operations.backup import routes
 from sparsefed.operations.backup.messages import BATCH_BYTES, BlobBatch
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 BATCH = BlobBatch({"key": memoryview(bytes(BATCH_BYTES))})
 
 

@@ -1,7 +1,11 @@
 """A restore while a member has not started since the disks were emptied."""
 
+import pytest
+
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
+
+pytestmark = pytest.mark.integration
 
 
 def test_non_voter_can_join_after_a_restore(tmp_path):

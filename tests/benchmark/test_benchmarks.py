@@ -23,6 +23,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import close_rounds_from_rank
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 SMALL_CLUSTER = "--parameter-count 162500 --gateway-count 1 --process-count 1 --json"
 
 

@@ -23,6 +23,8 @@ from tests.support.devices.device_doubles import (
 )
 from tests.support.relays import ConnectProxy, Relay
 
+pytestmark = pytest.mark.integration
+
 MANIFEST = Manifest((TensorSpec("weight", (450, 1_000), initial_scale=0.1),), widths=(1.0,))
 SMALLEST_DAILY_BYTES = 9_074
 SMALL_MANIFEST = Manifest((TensorSpec("weight", (124, 124), initial_scale=0.1),), widths=(1.0,))

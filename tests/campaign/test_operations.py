@@ -2,6 +2,8 @@ import json
 import sys
 from itertools import combinations, product
 
+import pytest
+
 from sparsefed.campaign.operations.actions import ACTION_TYPES
 from sparsefed.campaign.operations.old_machines import MachineFaultInjector
 from sparsefed.campaign.operations.schedule import (
@@ -13,6 +15,8 @@ from sparsefed.campaign.operations.schedule import (
 from sparsefed.campaign.recording.nodes import SeparateNodes
 from sparsefed.cluster.config.cluster_config import load_config
 from tests.support.simulations import run_sparsefed
+
+pytestmark = pytest.mark.integration
 
 
 def test_schedules_overlap_every_pair_of_actions_and_interrupt_each():

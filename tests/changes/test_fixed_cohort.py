@@ -2,6 +2,8 @@ import pytest
 
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 
 def test_replacement_refuses_an_unaffordable_cohort(tmp_path):
     with run_operated_cluster(tmp_path / "cluster") as cluster:

@@ -21,6 +21,8 @@ from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 AMPLE_BYTES = 10**9
 
 

@@ -20,6 +20,8 @@ from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 from tests.support.patches.held_publication import hold_publication
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):

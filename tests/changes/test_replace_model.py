@@ -52,6 +52,8 @@ from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 from tests.support.telemetry_files import write_telemetry_file
 
+pytestmark = pytest.mark.integration
+
 
 def test_each_update_is_applied_once_or_retired(tmp_path):
     settings = replace(FAST_ROUNDS, quorum=3)

@@ -39,6 +39,8 @@ from tests.support.devices.recording_agent import PowerLoss, RecordingAgent
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 class SiteAgent(RecordingAgent):
     stop_reason = None

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import numpy as np
+import pytest
 import safetensors.numpy
 from msgspec.structs import replace
 
@@ -34,6 +35,8 @@ from tests.support.patches.node_patches import omit_first_model_weights
 from tests.support.patches.short_retention import shorten_retention
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
+
+pytestmark = pytest.mark.integration
 
 
 def export_weights(cluster):

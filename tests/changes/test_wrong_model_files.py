@@ -17,6 +17,8 @@ from tests.support.devices.replacing_agent import (
 from tests.support.operated_cluster import MANIFEST
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 SMALLER = Manifest((TensorSpec("hidden", (16, 16), scaled_axes=(0, 1), initial_scale=0.1),))
 
 

@@ -2,6 +2,10 @@ import json
 import subprocess
 import sys
 
+import pytest
+
+pytestmark = pytest.mark.integration
+
 CONTENT = """\
 Time;Downlink (Mbps);Site
 01/02/2026 08:00;1,5;a

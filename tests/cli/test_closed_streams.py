@@ -8,6 +8,8 @@ import pytest
 from tests.support.etcd import create_local_cluster
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def run_in_shell(tmp_path_factory):

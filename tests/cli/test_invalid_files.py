@@ -18,6 +18,8 @@ from sparsefed.protocol.credentials import CREDENTIAL_FILE_NAME, load_credential
 from sparsefed.simulation.evaluation.results import RESULT_FILE_NAME, read_result
 from tests.support.etcd import create_local_cluster
 
+pytestmark = pytest.mark.integration
+
 INVALID_TOML = pytest.mark.parametrize(
     ("text", "expected"),
     [

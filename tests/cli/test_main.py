@@ -7,6 +7,8 @@ import pytest
 
 from sparsefed.cli.main import COMMANDS, main
 
+pytestmark = pytest.mark.integration
+
 
 def run_python(code, environment=None):
     command = [sys.executable, "-c", code]

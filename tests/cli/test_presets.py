@@ -12,6 +12,8 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from tests.support.separate_nodes import create_config
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 
 def test_init_chooses_the_lattice_of_its_preset(tmp_path):
     assert main(["init", str(tmp_path / "cluster"), "--preset=stc"]) == 0

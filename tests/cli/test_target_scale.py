@@ -9,6 +9,8 @@ from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.model.manifest import Manifest
 
+pytestmark = pytest.mark.integration
+
 
 def parse_options(*options):
     parser = argparse.ArgumentParser()

@@ -35,6 +35,8 @@ from tests.support.etcd import (
 )
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def set_applied_index(directory, index):
     path = get_database_path(directory)

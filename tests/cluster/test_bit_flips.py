@@ -16,6 +16,8 @@ from tests.support.etcd import create_local_cluster
 from tests.support.polling import wait_until
 from tools.bit_flips import replicated
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.mark.parametrize(("node_count", "flip_count"), [(1, 8), (3, 4)])
 def test_no_flipped_bit_is_served_or_merged(pytestconfig, tmp_path, node_count, flip_count):

@@ -11,6 +11,8 @@ from sparsefed.local_cluster.local_node import LocalNode
 from tests.support.etcd import create_local_cluster, read_exit_error
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 def publish_version(cluster):
     with cluster, cluster.create_operator_client() as client:

@@ -22,6 +22,8 @@ from sparsefed.cluster.etcd.unready_reasons import describe_unsafe_logs
 from sparsefed.cluster.node.membership import Membership
 from tests.support.etcd import serve_exchanges
 
+pytestmark = pytest.mark.integration
+
 
 def create_log(member_id, index, voter_ids=(1, 2, 3), latest_voter_ids=None, term=2):
     return LogSummary(

@@ -19,6 +19,8 @@ from tests.support.etcd import create_local_cluster
 from tests.support.operated_cluster import MANIFEST
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def run_init(directory, *arguments):
     return main(["init", str(directory), *map(str, arguments)])

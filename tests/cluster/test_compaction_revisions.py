@@ -38,6 +38,8 @@ from tests.support.etcd import (
 )
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 FINISHED, SCHEDULED = b"finishedCompactRev", b"scheduledCompactRev"
 
 

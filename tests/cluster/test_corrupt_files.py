@@ -20,6 +20,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import set_snapshot_interval
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 DATABASE_PATH = "etcd/member/snap/db"
 SNAPSHOT_ENTRY_COUNT = 100
 

@@ -29,6 +29,8 @@ from tests.support.etcd import (
     write_value,
 )
 
+pytestmark = pytest.mark.integration
+
 OTHER_KEY = b"test/other"
 
 

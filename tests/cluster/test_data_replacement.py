@@ -32,6 +32,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import delay_verification
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def node_count():

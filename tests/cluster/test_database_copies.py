@@ -49,6 +49,8 @@ from tests.support.patches.node_patches import (
 )
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 KEY = "test/key"
 
 

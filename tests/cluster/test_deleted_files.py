@@ -9,6 +9,8 @@ from tests.support.etcd import connect_etcd, create_local_cluster, read_value, w
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import run_fleet
 
+pytestmark = pytest.mark.integration
+
 
 def read_final_error(node):
     wait_until(lambda: not node.is_running)

@@ -3,9 +3,13 @@
 import resource
 from contextlib import contextmanager
 
+import pytest
+
 from sparsefed.storage.blob_directory import BlobDirectory
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import run_fleet
+
+pytestmark = pytest.mark.integration
 
 DEVICE_COUNT = 3
 

@@ -17,6 +17,8 @@ from sparsefed.cluster.etcd.members import list_members
 from sparsefed.cluster.etcd.process import FIXED_OPTIONS
 from tests.support.etcd import connect_etcd, create_local_cluster, write_value
 
+pytestmark = pytest.mark.integration
+
 LAST_VALUE = b"last value" * 500
 
 

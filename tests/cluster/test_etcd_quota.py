@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from sparsefed.cluster.config.cluster_config import save_config
@@ -13,6 +14,8 @@ from tests.support.etcd import (
     write_value,
 )
 from tests.support.polling import TIMEOUT_SECONDS
+
+pytestmark = pytest.mark.integration
 
 QUOTA_BYTES = 2**22
 VALUE = bytes(2**17)

@@ -33,6 +33,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import delay_promotion
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -26,6 +26,8 @@ from tests.support.etcd import (
 )
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -19,6 +19,8 @@ from tests.support.patches.node_patches import report_no_history
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 def publish_version(cluster):
     with cluster.cluster.create_operator_client() as client:

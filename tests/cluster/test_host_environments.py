@@ -27,6 +27,8 @@ from tests.support.patches.host_environments import adopt_orphans, delete_names_
 from tests.support.polling import wait_until
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 # gRPC's default would keep the first address for 30 s.
 _NEW_ADDRESS_PROGRAM = """
 import sys

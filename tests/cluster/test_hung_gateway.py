@@ -10,6 +10,8 @@ from sparsefed.device.transport import create_ssl_context
 from tests.support.etcd import create_local_cluster
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 # More than one gateway admits while its handshakes are unfinished.
 BURST_SIZE = 600
 TLS_HANDSHAKE_TYPE = b"\x16"

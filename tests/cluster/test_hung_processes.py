@@ -12,6 +12,8 @@ from tests.support.patches.short_hang_timeout import shorten_hang_timeout
 from tests.support.polling import wait_until
 from tests.support.scripted_fleet import run_fleet
 
+pytestmark = pytest.mark.integration
+
 HANG_TIMEOUT_SECONDS = 8
 
 

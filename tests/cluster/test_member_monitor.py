@@ -15,6 +15,8 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 from tests.support.etcd import SilentWitnesses, create_local_cluster, serve_exchanges
 from tests.support.polling import TIMEOUT_SECONDS
 
+pytestmark = pytest.mark.integration
+
 
 async def test_cancelled_monitor_does_not_withdraw_the_next_report(tmp_path, monkeypatch):
     node = Node(create_local_cluster(tmp_path / "cluster").config, "node0", tmp_path)

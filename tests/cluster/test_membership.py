@@ -24,6 +24,8 @@ from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 SCENARIO = """
 days = 0.1
 fleet = { device_count = 60, site_count = 4 }

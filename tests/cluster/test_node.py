@@ -12,6 +12,8 @@ from tests.support.etcd import create_local_cluster
 from tests.support.peer_requests import is_answered
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):

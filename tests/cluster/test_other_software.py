@@ -27,6 +27,8 @@ from tests.support.operated_cluster import MANIFEST, SETTINGS
 from tests.support.patches.node_patches import report_etcd_version
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def install_etcd(tmp_path, monkeypatch):

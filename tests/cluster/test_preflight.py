@@ -11,6 +11,8 @@ from sparsefed.cluster.node.disk_identity import DiskIdentity
 from tests.support.etcd import create_local_cluster
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -32,6 +32,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.unreachable_blob_ports import block_blob_requests
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def has_reason(cluster, name, text):
     return text in (cluster.get_unready_reason(name) or "")

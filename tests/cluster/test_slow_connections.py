@@ -1,9 +1,13 @@
 """Voters agree on a start although a new connection takes longer than one of their polls."""
 
+import pytest
+
 from sparsefed.cluster.node.peers import TIMEOUT_SECONDS
 from tests.support.etcd import create_local_cluster
 from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import delay_member_handshakes
+
+pytestmark = pytest.mark.integration
 
 
 def test_cluster_forms_and_makes_a_cold_start(tmp_path, monkeypatch):

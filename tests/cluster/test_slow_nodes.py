@@ -29,6 +29,8 @@ from tests.support.patches.node_patches import ignore_anomalies
 from tests.support.patches.slow_disks import delay_disk_probes
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 FAST = Sample(0.001, 0.005, segment_count=1_000)
 FAR = FAST._replace(round_trip_seconds=0.08)
 DELAYED = FAST._replace(round_trip_seconds=0.34)

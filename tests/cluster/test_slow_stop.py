@@ -1,9 +1,13 @@
 """A voter with a long etcd log gets the time to read it when it stops."""
 
+import pytest
+
 from sparsefed.cluster.services.supervisor import STOP_TIMEOUT_SECONDS
 from tests.support.etcd import create_local_cluster, kill_nodes
 from tests.support.injection import inject_patch
 from tests.support.patches.slow_log import delay_log_summary
+
+pytestmark = pytest.mark.integration
 
 
 def test_voter_with_a_long_log_leaves_a_stop_record(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import errno
 
 import msgspec
+import pytest
 
 from sparsefed.cluster.etcd.administration import add_node
 from sparsefed.cluster.node.membership import ADD_NODE_PATH, Membership, MembershipCache
@@ -21,6 +22,8 @@ from tests.storage.test_etcd_integrity import pause_process
 from tests.support.etcd import connect_etcd, create_local_cluster, retry_until_available
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.scripted_fleet import run_fleet
+
+pytestmark = pytest.mark.integration
 
 
 async def test_update_has_three_replicas_after_the_fifth_voter_is_added(tmp_path):

@@ -28,6 +28,8 @@ from tests.support.etcd import (
 )
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 LOG = LogSummary(
     member_id=1,
     position=(2, 9),

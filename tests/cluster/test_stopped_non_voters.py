@@ -12,6 +12,8 @@ from tests.support.etcd import create_local_cluster, kill_nodes
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.scripted_fleet import run_fleet
 
+pytestmark = pytest.mark.integration
+
 # A slow write is hedged to node1. One segment without that copy is enough.
 DEVICE_COUNT = 12
 

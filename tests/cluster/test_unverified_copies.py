@@ -39,6 +39,8 @@ from tests.support.patches.node_patches import (
 )
 from tests.support.polling import TIMEOUT_SECONDS
 
+pytestmark = pytest.mark.integration
+
 
 def resume_without_third_voter(cluster):
     """Neither the source nor its copy can serve, and both name the remedy."""

@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.local_cluster.launcher import LocalCluster
 from sparsefed.units import SECONDS_PER_DAY, SECONDS_PER_HOUR
@@ -10,6 +12,8 @@ from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, 
 from tests.support.injection import inject_patch
 from tests.support.patches.wall_clocks import ERROR_PATH_VARIABLE, shift_wall_clock
 from tests.support.polling import wait_until
+
+pytestmark = pytest.mark.integration
 
 TOLERANCE_SECONDS = 600
 

@@ -27,6 +27,8 @@ from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.row_logs import load_telemetry
 
+pytestmark = pytest.mark.integration
+
 BACKED_UP_CLUSTERS = [
     f"{release}/{name}"
     for release in ("0.2.0", "0.3.0", "0.3.1")

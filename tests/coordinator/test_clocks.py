@@ -306,7 +306,7 @@ def test_step_back_across_midnight_after_a_correct_reboot_delays_no_renewal():
     assert machines.renewal_times == [(FIRST_DAY + 1) * DAY]
 
 
-DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bug-wrong-clocks-renew-budget.md")
+DELAYED_RENEWAL = pytest.mark.xfail(strict=True, reason="journal/bugs/wrong-clocks-renew-budget.md")
 
 
 @pytest.mark.parametrize(

@@ -29,6 +29,8 @@ from sparsefed.protocol.messages import (
     compute_digest,
 )
 
+pytestmark = pytest.mark.integration
+
 PAYLOAD = encode_dense(np.ones(1, np.int8))
 
 

@@ -3,11 +3,14 @@ import tracemalloc
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from sparsefed.compression.codec import encode_sparse
 from sparsefed.coordinator.downloads import differences
 from sparsefed.coordinator.leader.retention import RETAINED_VERSION_COUNT
 from tests.support.operated_cluster import MANIFEST
+
+pytestmark = pytest.mark.integration
 
 
 async def test_memory_stops_growing_after_the_retained_versions(tmp_path, monkeypatch):

@@ -16,6 +16,8 @@ from sparsefed.coordinator.state.partial_sums import PartialSum, SumRequest, enc
 from sparsefed.protocol.messages import compute_digest
 from sparsefed.storage.blobs import BlobUnavailableError
 
+pytestmark = pytest.mark.integration
+
 WRITER_NAMES = ("leader", "first", "second")
 
 

@@ -28,6 +28,8 @@ from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.devices.device_processes import enroll_device, start_agent
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 FIXED_PACE = Settings(daily_bytes=100_000, recipe=Recipe(maximum_daily_contacts=32))
 AUTOMATIC_PACE = Settings(daily_bytes=100_000)
 DEVICE_COUNT = 240

@@ -23,6 +23,8 @@ from tests.support.etcd import read_exit_error
 from tests.support.operated_cluster import send_request
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 PREPARATION = "preparation"
 WIDENING = "node0 trusts the old and the new authorities."
 REPLACEMENT = "node0 uses its new certificates."

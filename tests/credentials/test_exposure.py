@@ -8,6 +8,8 @@ from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.etcd import connect_etcd, create_local_cluster, write_value
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 def test_data_directory_holds_neither_the_token_nor_the_secret(tmp_path):
     with run_separate_nodes(create_config(tmp_path, node_count=1)) as cluster:

@@ -25,6 +25,8 @@ from tests.support.devices.recording_agent import PowerLoss
 from tests.support.operated_cluster import send_request
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 FACTORY_KEY = "0123456789abcdef" * 16  # The longest.
 
 

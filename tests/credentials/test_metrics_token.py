@@ -2,9 +2,13 @@
 
 import shutil
 
+import pytest
+
 from sparsefed.cli.main import main
 from sparsefed.cluster.config.cluster_config import TOKEN_VARIABLE
 from tests.support.separate_nodes import create_config, run_separate_nodes
+
+pytestmark = pytest.mark.integration
 
 
 def test_metrics_token_is_the_clusters_current_one(tmp_path, monkeypatch, capsys):

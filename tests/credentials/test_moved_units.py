@@ -8,6 +8,8 @@ from sparsefed.device.enrollment.ownership import EnrollmentChanged
 from tests.support.devices.credential_agents import RenewingAgent
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 FACTORY_KEY = "a" * 32
 ROW_FILE_NAMES = {"history", "surges"}
 

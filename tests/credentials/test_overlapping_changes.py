@@ -25,6 +25,8 @@ from tests.support.peer_requests import is_answered
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

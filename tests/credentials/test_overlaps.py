@@ -25,6 +25,8 @@ from tests.support.held_requests import lose_response
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

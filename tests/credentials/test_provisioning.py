@@ -31,6 +31,8 @@ from tests.support.polling import wait_until
 from tests.support.relays import ConnectProxy
 from tests.support.separate_nodes import FAST_ROUNDS, create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 KEY_A, KEY_B = "a" * 32, "b" * 32
 
 

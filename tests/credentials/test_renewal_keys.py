@@ -22,6 +22,8 @@ from tests.support.devices.device_processes import enroll_device
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -25,6 +25,8 @@ from tests.support.held_requests import abandon_request
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 KEY, SPARE_KEY = "a" * 32, "b" * 32
 
 

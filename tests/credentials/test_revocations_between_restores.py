@@ -12,6 +12,8 @@ from tests.credentials.test_revocations import (
 )
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -30,6 +30,8 @@ from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 from tests.support.separate_nodes import create_config, deploy_node, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

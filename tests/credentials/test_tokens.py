@@ -6,6 +6,8 @@ import pytest
 from sparsefed.cli.main import main
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):

@@ -23,6 +23,8 @@ from tests.support.devices.device_processes import enroll_device
 from tests.support.devices.replacing_agent import LARGER, replace_manifest
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 FACTORY_KEY = "a" * 32
 
 

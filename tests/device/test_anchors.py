@@ -14,6 +14,8 @@ from sparsefed.operations.enrollment_directory import write_enrollment_directory
 from tests.device.test_copied_files import CREDENTIAL, SPENT_BYTES, run_shell, start_meter
 from tests.support.operated_cluster import MANIFEST
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def directory(tmp_path):

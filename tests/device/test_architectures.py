@@ -19,6 +19,8 @@ from tests.support.devices.device_processes import (
     start_process,
 )
 
+pytestmark = pytest.mark.integration
+
 # An emulated device needs a few seconds to fit its statistics and take a step.
 SETTINGS = Settings(daily_bytes=10**10, round_seconds=10, quorum=1)
 

@@ -28,6 +28,8 @@ from tests.support.devices.device_link import GATEWAY_ADDRESS, LinkFault, run_in
 from tests.support.polling import wait_until
 from tests.support.relays import Relay
 
+pytestmark = pytest.mark.integration
+
 DAILY_BYTES = 100_000
 MANIFEST = dataclasses.replace(create_square_manifest(700), widths=(1.0,))
 RECIPE = Recipe(server_rate=64.0, full_rate_update_count=1, weight_decay=0.0, uplink_density=0.03)

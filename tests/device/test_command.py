@@ -27,6 +27,8 @@ from tests.support.polling import wait_until
 from tests.support.telemetry_files import write_telemetry_file
 from tools.cleaning_cost import replay_rows
 
+pytestmark = pytest.mark.integration
+
 TELEMETRY = generate_telemetry(0, 0, 0, day_count=7).select_columns(ForecasterConfig().columns)
 
 

@@ -36,6 +36,8 @@ from tests.support.operated_cluster import MANIFEST
 from tests.support.row_logs import store_telemetry
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 CREDENTIAL = Credential("ap", 0, 512, b"secret", ("127.0.0.1:1",), "", 1, 10**7)
 SPENT_BYTES = 9_000_000
 

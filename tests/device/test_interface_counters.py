@@ -19,6 +19,8 @@ from tests.support.devices.device_doubles import (
 )
 from tests.support.devices.device_link import run_in_thread
 
+pytestmark = pytest.mark.integration
+
 # Long enough for the gateway's first retransmissions after a lost reset.
 STRAY_PACKET_SECONDS = 0.5
 

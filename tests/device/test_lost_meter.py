@@ -13,6 +13,8 @@ from tests.support.devices.device_processes import enroll_device
 from tests.support.relays import ConnectProxy
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 class ReplyTimingHost(IdleHost):
     reply_uptime = None

@@ -21,6 +21,8 @@ from tests.support.devices.device_processes import (
 from tests.support.polling import wait_until
 from tests.support.relays import ConnectProxy, Relay
 
+pytestmark = pytest.mark.integration
+
 MANIFEST = create_manifest(ForecasterConfig(15_000))
 # Both hello messages and the certificate, but no request and no response.
 HANDSHAKE_BYTES = 1_000

@@ -9,6 +9,8 @@ import pytest
 
 from sparsefed.cli import device
 
+pytestmark = pytest.mark.integration
+
 FILE_DIRECTORY = Path(__file__).parents[2] / "deploy" / "openwrt" / "files"
 SCRIPT = """
 config() { :; }

@@ -16,6 +16,8 @@ from tests.support.devices.device_processes import (
 )
 from tests.support.telemetry_files import write_telemetry_file
 
+pytestmark = pytest.mark.integration
+
 EXAMPLE = (sys.executable, Path(__file__).parents[2] / "examples" / "pytorch" / "main.py")
 
 

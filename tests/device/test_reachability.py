@@ -20,6 +20,8 @@ from tests.support.devices.replacing_agent import LARGER, AnyModelHost, replace_
 from tests.support.relays import Relay
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 class ContactLimit(sparsefed.Observer):
     """Ends the run at the first request or failure after `limit` replies and failures."""

@@ -13,6 +13,8 @@ from tests.support.devices.device_doubles import ManualHost, NoiseTrainer
 from tests.support.devices.device_processes import EVERY_SECOND, enroll_device, start_agent
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):

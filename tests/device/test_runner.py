@@ -22,6 +22,8 @@ from tests.support.devices.device_doubles import (
     run_devices,
 )
 
+pytestmark = pytest.mark.integration
+
 
 def count_payload_bytes(device):
     return sum(

@@ -7,7 +7,11 @@ import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from sparsefed.cli.device import add_arguments
+
+pytestmark = pytest.mark.integration
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy" / "device"
 # Stands in for procd: it runs the instance's command.

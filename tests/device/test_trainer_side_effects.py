@@ -24,6 +24,8 @@ from sparsefed.protocol.credentials import Credential
 from tests.support.operated_cluster import MANIFEST
 from tests.support.polling import TIMEOUT_SECONDS
 
+pytestmark = pytest.mark.integration
+
 CREDENTIAL = Credential("ap", 0, 512, b"secret", ("127.0.0.1:1",), "", 1, 10**7)
 
 

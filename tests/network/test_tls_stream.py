@@ -19,6 +19,8 @@ from sparsefed.storage.blob_transport import BlobClient, Frame, FrameType, serve
 from sparsefed.storage.blobs import BlobUnavailableError
 from tests.support.etcd import create_local_cluster
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def config(tmp_path):

@@ -11,6 +11,8 @@ import pytest
 from tests.support.polling import wait_until
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 def encrypt_request(connection, cluster):
     """Return the TLS records of a request that resumes training, after a handshake."""

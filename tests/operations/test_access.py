@@ -10,6 +10,8 @@ from sparsefed.operations.access.tokens import derive_metrics_token
 from sparsefed.operations.client import OperatorClient
 from tests.support.operated_cluster import run_operated_cluster, send_request
 
+pytestmark = pytest.mark.integration
+
 ROUTES = [
     ("GET", "/"),
     ("GET", "/metrics"),

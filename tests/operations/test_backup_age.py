@@ -2,9 +2,13 @@
 
 import re
 
+import pytest
+
 from sparsefed.units import SECONDS_PER_HOUR
 from tests.support.dashboard import open_dashboard, run_rounds
 from tests.support.operated_cluster import START_TIME
+
+pytestmark = pytest.mark.integration
 
 
 def read_backup_metrics(cluster):

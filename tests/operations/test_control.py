@@ -10,6 +10,8 @@ from sparsefed.operations.messages import RollbackRequest
 from sparsefed.protocol.messages import Action, Reason, Verdict
 from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 
 def train_versions(cluster, devices, version_count):
     for _ in range(version_count):

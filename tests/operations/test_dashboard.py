@@ -16,6 +16,8 @@ from tests.support.dashboard import (
 )
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 MARKUP = "<script>alert(1)</script>"
 
 

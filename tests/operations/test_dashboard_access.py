@@ -12,6 +12,8 @@ from tests.support.dashboard import LOAD_ERRORS, install_clock, open_dashboard, 
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.separate_nodes import create_config, run_separate_nodes
 
+pytestmark = pytest.mark.integration
+
 
 def trust_authority(home_directory, certificate_path):
     """Return an environment in which Chromium trusts the certificate."""

@@ -4,11 +4,14 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import aiohttp
+import pytest
 
 from sparsefed.device.transport import create_ssl_context
 from sparsefed.protocol import framing
 from sparsefed.protocol.messages import CheckIn, ShellProgress
 from tests.support.dashboard import follow_link, open_dashboard, search_text, wait_for_text
+
+pytestmark = pytest.mark.integration
 
 DEVICE_COUNT = 40_000
 CONNECTION_COUNT = 200

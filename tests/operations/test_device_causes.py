@@ -9,6 +9,8 @@ from sparsefed.protocol.messages import Reason
 from tests.support.dashboard import follow_link, open_dashboard, run_rounds, search_text
 from tests.support.operated_cluster import SETTINGS
 
+pytestmark = pytest.mark.integration
+
 RESERVE_BYTES = 231_072
 
 

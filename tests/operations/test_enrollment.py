@@ -12,6 +12,8 @@ from sparsefed.protocol.messages import Action, Reason
 from tests.support.operated_cluster import MANIFEST, ScriptedDevice, run_operated_cluster
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def read_files(directory):
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}

@@ -19,6 +19,8 @@ from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.coordinator_harness import store_cluster_secret
 from tests.support.operated_cluster import MANIFEST, SETTINGS, START_TIME
 
+pytestmark = pytest.mark.integration
+
 DEVICE_IDS = ["a", "b", "c"]
 
 

@@ -20,6 +20,8 @@ from tests.support.dashboard import run_rounds
 from tests.support.devices.replacing_agent import SAME_SIZE
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def forecaster_cluster(tmp_path, monkeypatch):

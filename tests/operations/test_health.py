@@ -20,6 +20,8 @@ from tests.support.operated_cluster import SETTINGS, OperatedCluster
 from tests.support.polling import wait_until
 from tests.support.release_fixtures import extract_fixture, move_to_free_ports
 
+pytestmark = pytest.mark.integration
+
 HEALTHY, ATTENTION, UNHEALTHY = (
     f"Training {state}" for state in ("is healthy", "needs attention", "is not healthy")
 )

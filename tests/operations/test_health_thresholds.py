@@ -1,9 +1,12 @@
+import pytest
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
 from sparsefed.coordinator.devices.totals.activity import DeviceState
 from sparsefed.coordinator.devices.totals.summary import GroupSummary
 from sparsefed.operations.health.findings import list_findings
+
+pytestmark = pytest.mark.integration
 
 
 def test_alerts_start_at_their_thresholds(cluster, devices):

@@ -13,6 +13,8 @@ from sparsefed.errors import InputError
 from sparsefed.protocol.messages import Verdict
 from tests.support.operated_cluster import SETTINGS, run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 DESCRIPTOR_LIMIT = 256
 
 

@@ -18,6 +18,8 @@ from sparsefed.operations.health.table import CONDITIONS
 from tests.support.operated_cluster import run_operated_cluster
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 PROGRAM_DIRECTORY = Path(sys.executable).parent
 REPOSITORY = Path(__file__).parents[2]
 DEPLOY_DIRECTORY = REPOSITORY / "deploy" / "prometheus"

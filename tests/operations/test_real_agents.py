@@ -28,6 +28,8 @@ from tests.support.devices.device_processes import (
 from tests.support.operated_cluster import START_TIME, OperatedCluster
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 MANIFEST = create_manifest(ForecasterConfig(60_000))
 # With dense updates, a device uses 60 kB in a few rounds.
 DENSE_RECIPE = Recipe(uplink_density=1, compression=Compression.EXACT)

@@ -10,6 +10,8 @@ from sparsefed.operations.enrollment import EnrollmentRequest, InventoryRow, Reg
 from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 _DIGEST_ERROR = "which is not the cluster's"
 
 

@@ -34,6 +34,8 @@ from tests.support.operated_cluster import MANIFEST, run_operated_cluster
 from tests.support.patches.route_list import save_operator_routes
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 CASES = {}
 """By route. A case returns the held command, the later one, and a check that this one holds."""
 

@@ -15,6 +15,8 @@ from sparsefed.storage.sqlite_store import SqliteStore
 from tests.support.operated_cluster import SETTINGS
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def test_device_status_shows_version_bytes_verdict_and_next_check_in(cluster, devices):
     for _ in range(2):

@@ -22,6 +22,8 @@ from tests.support.polling import wait_until
 from tests.support.telemetry_files import write_telemetry_file
 from tools.learning.client_sessions import COLUMNS, HORIZON_STEPS, generate_session_telemetry
 
+pytestmark = pytest.mark.integration
+
 ROWS_PER_DAY = 288
 HISTORY_ROW_COUNT = 7 * ROWS_PER_DAY + 1
 LAST_MIDNIGHT_ROW = 9 * ROWS_PER_DAY

@@ -19,6 +19,8 @@ from tests.support.coordinator_harness import CoordinatorHarness
 from tests.support.etcd import wait_for_reason
 from tests.support.operated_cluster import run_operated_cluster
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 async def node(tmp_path):

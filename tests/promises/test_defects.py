@@ -15,6 +15,8 @@ from tests.support.injection import inject_patch, run_simulate
 from tests.support.patches import defects
 from tests.support.scripted_fleet import run_fleet
 
+pytestmark = pytest.mark.integration
+
 # Every device is selected in each of 12 rounds, and dozens of replies to uploads are lost.
 LOSSY_SCENARIO = """
 days = 0.5

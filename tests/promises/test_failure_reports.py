@@ -24,6 +24,8 @@ from tests.support.scripted_fleet import (
     run_fleet,
 )
 
+pytestmark = pytest.mark.integration
+
 
 def assert_audit_passes(fleet, applied_count):
     result = fleet.run_audit()

@@ -19,6 +19,8 @@ from sparsefed.telemetry.measurements import Telemetry
 from tests.support.injection import inject_patch, run_simulate
 from tests.support.patches.node_patches import capture_requests_with_fixed_secrets
 
+pytestmark = pytest.mark.integration
+
 DEVICE_COUNT = 12
 ROW_COUNT = 1200
 CONSTANT_TARGET = 731.94873

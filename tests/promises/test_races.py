@@ -2,8 +2,12 @@
 
 from http import HTTPStatus
 
+import pytest
+
 from tests.support.racing_fleet import FAULT_KINDS, RacingFleet
 from tests.support.scripted_fleet import run_fleet
+
+pytestmark = pytest.mark.integration
 
 
 def test_audit_passes_after_every_kind_of_fault_under_unsynchronized_load(tmp_path):

@@ -16,6 +16,8 @@ from tests.support.devices.access_point_links import ControlSocket, create_link,
 from tests.support.devices.device_link import enter_new_namespace, require_namespaces, run_in_thread
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 STATUS = """\
 state=ENABLED
 bss[0]=guest0

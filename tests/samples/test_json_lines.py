@@ -24,6 +24,8 @@ from tests.support.devices.device_processes import (
 )
 from tests.support.polling import wait_until
 
+pytestmark = pytest.mark.integration
+
 
 def format_sample(uptime, load, boot_id="a", offset=START_TIME):
     times = {"uptime_seconds": uptime, "timestamp": offset + uptime}

@@ -14,6 +14,8 @@ from tests.support.histories import audit_in_parts
 from tests.support.polling import wait_until
 from tests.support.simulations import start_sparsefed, write_scenario
 
+pytestmark = pytest.mark.integration
+
 
 @pytest.fixture
 def cluster(tmp_path):

@@ -2,6 +2,8 @@ import pytest
 
 from tests.support.simulations import simulate_scenario
 
+pytestmark = pytest.mark.integration
+
 
 def test_retries_apply_and_charge_once(tmp_path):
     fleet = {

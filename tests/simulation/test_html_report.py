@@ -12,6 +12,8 @@ from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.simulation.scenario.traffic import START_TIME, generate_telemetry
 from tests.support.browser import is_scrollable_horizontally, open_page
 
+pytestmark = pytest.mark.integration
+
 MARKUP = "<script>document.title = 'executed'</script>"
 
 

@@ -17,6 +17,8 @@ from tests.support.patches.audit_patches import block_audit
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 from tests.support.simulations import start_sparsefed, wait_for_line, write_scenario
 
+pytestmark = pytest.mark.integration
+
 SIGNAL_SENDERS = {
     "ctrl-c": lambda process_id: os.killpg(process_id, signal.SIGINT),
     "terminate": lambda process_id: os.kill(process_id, signal.SIGTERM),

@@ -1,12 +1,16 @@
 import json
 import re
 
+import pytest
+
 from sparsefed.audit.history import find_histories
 from sparsefed.campaign.simulations import create_schedule, find_problems
 from sparsefed.simulation.report.builder import write_report
 from sparsefed.simulation.run.fault_actions import FAULT_ACTIONS
 from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.simulations import run_sparsefed, simulate_scenario, write_scenario
+
+pytestmark = pytest.mark.integration
 
 
 def list_events_before_restarts(log_path):

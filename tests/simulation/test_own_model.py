@@ -11,6 +11,8 @@ from sparsefed.simulation.devices.own_model import OwnModel
 from sparsefed.simulation.scenario.definition import load_scenario
 from tests.support.simulations import run_sparsefed
 
+pytestmark = pytest.mark.integration
+
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "pytorch"
 MANIFEST = Manifest((TensorSpec("weight", (20_000,)),), widths=(1.0,))
 SOURCE = """

@@ -5,6 +5,8 @@ import pytest
 from sparsefed.simulation.scenario.setup import prepare_run
 from tests.support.simulations import simulate_scenario
 
+pytestmark = pytest.mark.integration
+
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
 
 

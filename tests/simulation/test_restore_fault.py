@@ -1,4 +1,8 @@
+import pytest
+
 from tests.support.simulations import simulate_scenario
+
+pytestmark = pytest.mark.integration
 
 
 def test_fleet_continues_within_its_budget_after_two_restores(tmp_path):

@@ -19,6 +19,8 @@ from sparsefed.units import SECONDS_PER_DAY
 from tests.support.operated_cluster import OperatedCluster
 from tests.support.simulations import write_scenario
 
+pytestmark = pytest.mark.integration
+
 TIMEOUT_SECONDS = 120
 OUTAGE = {"at_day": 0.35, "kind": "outage", "site_share": 0.5, "duration_days": 0.4}
 FLEET = {

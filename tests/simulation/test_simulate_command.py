@@ -16,6 +16,8 @@ from tests.support.simulations import (
     write_scenario,
 )
 
+pytestmark = pytest.mark.integration
+
 
 def check_forecasts(scenario_path, forecasts_path, log_rmse):
     """Recompute the reported error from the forecasts and the telemetry."""

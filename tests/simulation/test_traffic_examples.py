@@ -12,6 +12,8 @@ import pytest
 from sparsefed.simulation.scenario.definition import load_scenario
 from sparsefed.telemetry.reader import read_telemetry
 
+pytestmark = pytest.mark.integration
+
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import AsyncExitStack, aclosing
 from unittest.mock import Mock
 
+import pytest
 from aetcd.rpc import rpc_pb2
 
 from sparsefed.cluster.etcd import compaction
@@ -16,6 +17,8 @@ from tests.support.etcd import (
     write_value,
 )
 from tests.support.polling import TIMEOUT_SECONDS
+
+pytestmark = pytest.mark.integration
 
 
 async def test_old_revisions_are_deleted_and_the_current_value_stays(tmp_path, monkeypatch):

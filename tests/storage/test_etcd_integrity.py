@@ -35,6 +35,8 @@ from tests.support.injection import inject_patch
 from tests.support.patches.node_patches import skip_record_checks
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 VALUE = b"acknowledged"
 
 

@@ -32,6 +32,8 @@ from tests.support.etcd import (
 )
 from tests.support.polling import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.integration
+
 LARGE_KEY_COUNT = 3_000_000
 
 

@@ -25,6 +25,8 @@ from sparsefed.storage.watches import watch_keys
 from tests.support.etcd import connect_etcd, create_local_cluster
 from tests.support.polling import TIMEOUT_SECONDS
 
+pytestmark = pytest.mark.integration
+
 TEST_RANGE = ("test/", "test1")
 
 

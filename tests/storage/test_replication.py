@@ -24,6 +24,8 @@ from sparsefed.storage.repair import repair_blobs
 from sparsefed.storage.replication import Placement, ReplicatedBlobStore
 from tests.support.etcd import create_local_cluster
 
+pytestmark = pytest.mark.integration
+
 DATA = bytes(range(256)) * 3000
 
 

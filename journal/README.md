@@ -1,0 +1,123 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Entries describe their own time, and the
+[docs](../README.md#documentation) describe the present. [`bugs/`](bugs) has one file for each fixed or open bug.
+
+## Learning
+
+- [The quantile branch (format 4)](quantile-branch.md)
+- [Incremental refits: one path for the agent and the simulator](incremental-refits.md)
+- [The forecaster: a local regression under a shared network](forecaster.md)
+- [Making the fleet pay off on real traffic](real-traffic.md)
+- [The anchors and the target](anchors.md)
+- [Baseline](baseline.md)
+- [A fair `stc`](stc.md)
+- [The training recipe and the planner](recipe.md)
+- [A server step that more bytes cannot destabilize](server-optimizer.md)
+- [Turning a model's first day of bytes into learning](first-day.md)
+- [Spending a real-size budget](real-size-pace.md)
+- [Forecasts of a new device](cold-start.md)
+- [The guard's prior](guard-prior.md)
+- [The scale of the target](target-scale.md)
+- [Bounding a row's influence, instead of rewriting history](bounded-influence.md)
+- [Scheduled jobs and rare loads](rare-loads.md)
+- [The surge flag](surge-flag.md)
+- [The surge classifier's inputs](surge-inputs.md)
+- [One surge threshold for the fleet](fleet-threshold.md)
+- [Quarantine](quarantine.md)
+- [Manifests of standard layers](standard-layers.md)
+- [What the fixes of 0.3.1 cost in gain](gain-after-fixes.md)
+
+## Telemetry and the width
+
+- [A contract instead of inference](sample-contract.md)
+- [From counters to a width](width-decision.md)
+- [One telemetry reader](telemetry-reader.md)
+- [Cleaning telemetry, and forecasts that outlive faults](telemetry-cleaning.md)
+- [What counts as evidence of a telemetry fault](fault-evidence.md)
+
+## The device and its budget
+
+- [The wire meter](wire-meter.md)
+- [No contact without its worst case](worst-case-contacts.md)
+- [Restored meters, clones and second agents](restored-meters.md)
+- [The sparse codec](sparse-codec.md)
+- [Memory and flash on the device](device-memory-and-flash.md)
+- [Flash writes](flash-writes.md)
+- [Running the agent on other platforms](other-platforms.md)
+
+## The coordinator
+
+- [Coordinator design](coordinator-design.md)
+- [Owners for the coordinator's state](state-owners.md)
+- [A model of the record log](record-log-model.md)
+- [A quorum and pace that follow participation](participation.md)
+- [Cluster time](cluster-time.md)
+- [Epochs, the model digest and enrollments](epochs.md)
+- [Replacing the model of a running fleet, and settings per site](model-replacement.md)
+- [Old version records](version-archive.md)
+- [Formats that can gain fields](extensible-formats.md)
+- [When a new release's formats may be used](release-gate.md)
+- [Partitions, late seals and slow quorums](failover.md)
+- [Takeovers, wasted uploads and slow disks at full load](takeover.md)
+- [Overload](overload.md)
+- [Limits on slow and idle connections](connection-limits.md)
+
+## Storage and nodes
+
+- [The processes of a node](node-processes.md)
+- [A node's life cycle](node-life-cycle.md)
+- [A file per segment, or a log](segment-storage.md)
+- [Blob replication](blob-replication.md)
+- [Integrity of stored values](stored-value-integrity.md)
+- [Telling Raft histories apart](raft-histories.md)
+- [Restarting a voter from its own disk](stop-records.md)
+- [Routing around a failed etcd member](metadata-failover.md)
+- [etcd's versions and its quota](etcd-versions.md)
+- [Slow and silent nodes](slow-nodes.md)
+
+## Speed
+
+- [The gateway's server](gateway-server.md)
+- [A gateway's growth with the number of versions](gateway-memory.md)
+- [Batch pacing and the gateways' CPU](batch-pacing.md)
+- [The merge kernel](merge-kernel.md)
+- [Partial sums](partial-sums.md)
+- [The cost of a full round](round-cost.md)
+- [The cost of a version](version-cost.md)
+- [The cost of an idle cluster](idle-cost.md)
+- [A million devices on three nodes](million-devices.md)
+- [Runs on separate machines](separate-machines.md)
+- [The fleet benchmark](fleet-benchmark.md)
+- [The round benchmark](round-benchmark.md)
+- [What the fixes of 0.3.1 cost in speed](cost-of-fixes.md)
+- [Simulator: threads, greenlets, stages and shards](simulator-speed.md)
+
+## Operation
+
+- [The operator interface](operator-interface.md)
+- [One scan, and one table of states and advice](health-table.md)
+- [Dashboard: health first, and a path to each device](dashboard-navigation.md)
+- [Tokens, provisioning and rotation](credentials.md)
+- [A unit's identity, its factory key, and what a restore must not forget](unit-identity.md)
+- [Certificate rotations that overlap other commands](overlapping-rotations.md)
+- [Backup and restore](backup.md)
+- [Backups that overlap other operations](backup-references-and-credentials.md)
+- [First use, from the documentation alone](first-use.md)
+
+## Checks
+
+- [Independent check of the promises](promise-check.md)
+- [Independent check of the promises of 0.1.0](promise-check-0.1.0.md)
+- [The audit](audit.md)
+- [Faults on a simulated clock](simulated-faults.md)
+- [Own models in the simulator](own-models-in-simulation.md)
+- [A campaign of overlapping operations](operator-campaign.md)
+- [Campaigns and bit flips during the fixes for 0.3.1](fault-runs-0.3.1.md)
+- [Failures reported for other systems](reported-failures.md)
+- [Tests that had become looser or failed now and then](test-strictness.md)
+- [Limits that have no fix](limits-without-a-fix.md)
+- [Leads on the device and its forecasts](leads-device.md)
+- [Leads on the operator's tools and on access](leads-operator.md)
+- [Leads about rounds, clocks and status](leads-rounds.md)
+- [Outcomes of the leads on storage and the cluster](leads-storage.md)
