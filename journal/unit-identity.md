@@ -25,7 +25,8 @@ history has at most one record per unit, and the unit has sent updates only to r
 A stored record gets a hash of its ID, tier and rank, which is equal in the cluster and in its backups. With the key in the hash, a unit
 lost its residual in the restore of a backup from before `provision` added that key. A first idea was to let the
 device compute that too. It fails for an earlier agent that a new cluster enrolls, so the reply that confirms the renewal key names the ID.
-Until that reply, and for earlier agents, state stays under another number only if the device ID has had no other record.
+Until that reply, and for earlier agents, state stays under another number only if no other record of the device ID has the unit's key or
+its previous number. Refusing after any other record of the ID cost every renumbered replacement unit its residual.
 
 A further hole showed up: state was kept whenever the number was equal. The old test had enrolled a filler device, without which
 the reused unit got its own number again (`test_update_that_a_revoked_record_holds_is_not_kept_under_an_equal_number`).
@@ -104,4 +105,3 @@ lowers a budget: an outdated one costs contacts, never bytes.
 | The first reply after an agent's start | 9 bytes |
 | Each reply to a check-in of a moved unit | 5 bytes, and at most 2 for the field mask |
 | A first boot, by the wire meter on loopback (one run each) | 1,818 bytes; 2,586 with the longest key and ID and a retired authority |
-| An agent of 0.3.1 | It loses its residual if a restore renumbers a replacement unit, which the rule on keys had allowed |

@@ -180,10 +180,15 @@ def test_update_that_a_revoked_record_without_a_key_holds_is_not_kept(cluster, t
     assert not has_updates(agent)
 
 
-def test_update_that_a_replaced_record_with_another_key_holds_is_not_kept(cluster, agent, tmp_path):
+@pytest.mark.parametrize("has_unit_id", [True, False])
+def test_update_that_a_replaced_record_with_another_key_holds_is_not_kept(
+    cluster, agent, tmp_path, has_unit_id
+):
     cluster.read_output("backup", "--output", tmp_path / "later")
     cluster.restore_to_empty_disks(tmp_path / "later")
     agent.run_until("answered")
+    if not has_unit_id:
+        forget_unit_id(agent)
     (key_path := tmp_path / "new.key").write_text("b" * 32)
     cluster.read_output("replace-device", "--device", "ap", "--factory-key-file", key_path)
     cluster.run_cli("rotate", "cluster-secret")
@@ -240,7 +245,7 @@ def forget_unit_id(agent):
 
 
 @pytest.mark.parametrize("is_reused", [False, True])
-def test_state_without_a_unit_id_stays_only_if_no_other_record_had_the_id(
+def test_state_without_a_unit_id_stays_only_if_no_other_record_was_its_own(
     cluster, agent, tmp_path, is_reused
 ):
     agent.run_until("answered")
@@ -257,6 +262,23 @@ def test_state_without_a_unit_id_stays_only_if_no_other_record_had_the_id(
     enroll_again(agent, 1)
 
     assert has_updates(agent) != is_reused
+
+
+def test_renumbered_replacement_without_a_unit_id_keeps_its_state(cluster, tmp_path):
+    cluster.enroll([("ap", "site", 512)])
+    cluster.read_output("backup", "--output", tmp_path / "later")
+    cluster.read_output("provision", "--image-directory", directory := tmp_path / "ap")
+    (directory / "factory.key").write_text(FACTORY_KEY)
+    reuse_unit(cluster, agent := RenewingAgent(directory))
+    agent.train_once()
+    forget_unit_id(agent)
+    cluster.restore_to_empty_disks(tmp_path / "later")
+    cluster.enroll([("device 1", "site", 128)])
+    reuse_unit(cluster, agent)
+
+    enroll_again(agent, 2)
+
+    assert has_updates(agent)
 
 
 def test_state_of_an_earlier_release_gets_its_unit_id_from_the_next_reply(agent):

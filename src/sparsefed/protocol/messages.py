@@ -325,8 +325,8 @@ class IssuedCredential:
     """For a factory key: the cluster is in epoch 0, and has had no check-in of this device. Any
     state on the device is then of another cluster."""
     is_renumbered: bool = False
-    """For a factory key, if the agent knows no `unit_id`: no other record has had `device_id`. The
-    state is then still valid if it already has that ID and `tier`."""
+    """For a factory key, if the agent knows no `unit_id`: no other record of `device_id` has the
+    key or the request's number. The state is then valid if it already has that ID and `tier`."""
     unit_id: bytes = b""
     """The device's state is valid only if it belongs to this unit."""
 

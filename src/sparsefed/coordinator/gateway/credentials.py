@@ -141,7 +141,7 @@ class DeviceCredentials:
         return Transaction(puts=create_exchange_puts(exchange))
 
     async def enroll_unit(
-        self, request: framing.FactoryRequest, channel_binding: bytes
+        self, request: framing.FactoryRequest, old_number: int, channel_binding: bytes
     ) -> tuple[IssuedCredential, str]:
         """Return a secret that invalidates all earlier ones of the unit, and its factory key."""
         factory_key, holders = await self._verify_factory_key(request, channel_binding)
@@ -150,10 +150,11 @@ class DeviceCredentials:
         results = await run_queries(self._context.metadata, [epoch_query, restore_query])
         epoch, restore = results.get_result(epoch_query), results.get_result(restore_query)
         device_id = holder.record.enrollment.device_id
-        unit_ids = [
-            device.record.enrollment.unit_id
-            for device in await self._context.devices.find_id_holders(device_id)
-        ]
+        id_holders = await self._context.devices.find_id_holders(device_id)
+        unit_ids = [device.record.enrollment.unit_id for device in id_holders]
+        # Without a unit ID, a record may be the unit's if it has its key or its previous number.
+        own_numbers = {old_number, *(device.number for device in holders)} - {holder.number}
+        has_other_record = any(device.number in own_numbers for device in id_holders)
         # Only a restore loses a record. A rebuilt cluster is another one.
         claim = request.claim if isinstance(request, FactoryProof) and restore else None
         while True:
@@ -172,7 +173,7 @@ class DeviceCredentials:
         return dataclasses.replace(
             credential,
             is_first_contact=epoch.epoch_id == 0 and not is_used,
-            is_renumbered=len(unit_ids) == 1 and (restore is not None or is_used),
+            is_renumbered=not has_other_record and (restore is not None or is_used),
         ), factory_key
 
     async def _verify_factory_key(

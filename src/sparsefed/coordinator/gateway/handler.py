@@ -179,7 +179,9 @@ class Gateway:
             if isinstance(message, SecretExchange):
                 issued = await self._credentials.exchange_secret(signed, message)
             else:
-                issued, factory_key = await self._credentials.enroll_unit(message, binding)
+                issued, factory_key = await self._credentials.enroll_unit(
+                    message, signed.prefix.device_number, binding
+                )
         if has_retired_authority:
             issued = dataclasses.replace(issued, authority_certificate=self._authority_certificate)
         body = encode_record(issued)
