@@ -69,6 +69,17 @@ def test_budget_that_only_the_operator_has_recorded_stays_lowered(cluster, tmp_p
     assert list_served_budgets(cluster) == [5_000_000, FLEET_BYTES]
 
 
+def test_cluster_that_awaits_its_restore_replaces_no_recorded_budget(cluster, tmp_path):
+    path = create_backup(cluster, tmp_path / "backup", 8_000_000)
+    cluster.read_output("configure", "--site=Oslo", "--daily-bytes=5000000")
+    lose_all_disks(cluster)
+    cluster.read_output("configure", "--site=Kyiv", "--daily-bytes=6000000")
+
+    cluster.read_output("restore", path)
+
+    assert list_served_budgets(cluster) == [5_000_000, FLEET_BYTES]
+
+
 def test_restore_takes_site_settings_or_changes_nothing(cluster, tmp_path):
     path = create_backup(cluster, tmp_path / "backup", 8_000_000)
     lose_all_disks(cluster)

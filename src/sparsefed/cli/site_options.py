@@ -75,7 +75,7 @@ def configure_site(arguments: argparse.Namespace, setting_changes: dict[str, obj
         if changes := setting_changes | get_site_changes(arguments):
             update_site(client, arguments.site, **changes)
         status, fleet = client.get_status(), client.get_fleet()
-    if "daily_bytes" in changes:
+    if "daily_bytes" in changes and status.device_count:  # An empty cluster may await a restore.
         record_site_budgets(arguments, status.sites)
     if fleet is not None and arguments.site not in fleet.sites:
         print(f"No device is enrolled at the site {arguments.site!r} yet.", file=sys.stderr)

@@ -14,13 +14,13 @@ _logger = structlog.get_logger()
 
 
 async def maintain_site_budget_file(config: ClusterConfig, context: CoordinatorContext) -> None:
-    # An empty cluster has no digest, and one in a restore has no view. Neither replaces the file.
+    # A cluster without devices may await a restore, so it keeps the file. A restore has no view.
     saved_digest = b""
 
     async def save_budgets() -> None:
         nonlocal saved_digest
         view = await read_view(context)
-        if view.control.sites_digest != saved_digest:
+        if view.control.sites_digest != saved_digest and any(view.control.device_counts.values()):
             try:
                 await asyncio.to_thread(save_site_budgets, config, view.sites)
                 saved_digest = view.control.sites_digest
