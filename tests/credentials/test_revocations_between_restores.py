@@ -23,18 +23,20 @@ def cluster(tmp_path):
         replace_unit(cluster, "a", SPARE_KEY)
         cluster.read_output("backup", "--output", tmp_path / "newer")
         restore_backup(cluster, tmp_path / "older")
-        cluster.read_output("revoke", "--device=a")
         yield cluster
 
 
 @pytest.mark.parametrize("options", [[], ["--revoke=a"]])
 def test_revoked_device_stays_revoked_in_a_newer_backup(cluster, tmp_path, options):
+    cluster.read_output("revoke", "--device=a")
+
     restore_backup(cluster, tmp_path / "newer", *options)
 
     assert list_valid_devices(cluster) == {}
 
 
 def test_successor_of_the_revoked_device_stays_valid(cluster, tmp_path):
+    cluster.read_output("revoke", "--device=a")
     replace_unit(cluster, "a", SPARE_KEY)
     cluster.read_output("backup", "--output", path := tmp_path / "newest")
     restore_backup(cluster, tmp_path / "older")
@@ -42,3 +44,14 @@ def test_successor_of_the_revoked_device_stays_valid(cluster, tmp_path):
     restore_backup(cluster, path)
 
     assert list_valid_devices(cluster) == {"a": SPARE_KEY}
+
+
+@pytest.mark.parametrize("is_repeat", [False, True])
+def test_replacement_revokes_the_unit_of_a_newer_backup_unless_it_is_a_repeat(
+    cluster, tmp_path, is_repeat
+):
+    replace_unit(cluster, "a", SPARE_KEY if is_repeat else "c" * 32)
+
+    restore_backup(cluster, tmp_path / "newer")
+
+    assert list_valid_devices(cluster) == ({"a": SPARE_KEY} if is_repeat else {})

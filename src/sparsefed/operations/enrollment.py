@@ -14,7 +14,9 @@ from msgspec.structs import replace
 from sparsefed.coordinator.devices.records import DeviceCounts, DeviceRecord, Enrollment
 from sparsefed.coordinator.devices.revocations import (
     LAST_PAGE_QUERY,
+    Revocation,
     RevocationIndex,
+    create_list_puts,
     create_revocation_puts,
     decode_pages,
     read_pages,
@@ -280,7 +282,8 @@ class Registrar:
             self._check_key_holders(request),
         )
         revoked_digests |= request.revoked_key_digests
-        batch = _EnrollmentBatch(view, results.get_result(SECRETS_QUERY), revoked_digests)
+        epoch_id = results.get_result(context.model.epoch).epoch_id
+        batch = _EnrollmentBatch(view, epoch_id, results.get_result(SECRETS_QUERY), revoked_digests)
         for row in rows:
             batch.add_row(row, known.get(row.device_id), request)
         if request.is_dry_run:
@@ -330,9 +333,12 @@ class _EnrollmentBatch:
     def __init__(
         self,
         view: ClusterView,
+        epoch_id: int,
         cluster_secrets: ClusterSecrets,
         revoked_digests: Collection[bytes | None],
     ) -> None:
+        self._epoch_id = epoch_id
+        self._successions: list[Revocation] = []
         self._cluster_secrets = cluster_secrets
         self._revoked_digests = revoked_digests
         self.replaced_records: dict[int, DeviceRecord] = {}
@@ -362,6 +368,7 @@ class _EnrollmentBatch:
             )
         context.devices.set_records(transaction, self.changed_devices)
         transaction.puts |= create_revocation_puts(self.replaced_records | self.skipped_records)
+        transaction.puts |= create_list_puts(self._successions)
         return transaction
 
     def add_row(
@@ -392,6 +399,10 @@ class _EnrollmentBatch:
         if device is None or device.record.enrollment.revoked:
             if device is None or request.replace_revoked:
                 self._add_new_device(row, key_digest, device, request.rename_sites)
+                if device and key_digest and self._epoch_id:
+                    # Another backup may have a valid unit under this ID, which is replaced too.
+                    item = Revocation.from_record(device.number, device.record, self._epoch_id)
+                    self._successions.append(replace(item, successor_key_digest=key_digest))
             elif key_digest and device.record.enrollment.factory_key_digest is None:
                 # A repeat of the row would otherwise give the unit's key to its replacement.
                 skipped = device.record.replace_enrollment(factory_key_digest=key_digest)

@@ -33,6 +33,9 @@ class Revocation(msgspec.Struct, frozen=True, omit_defaults=True):
     epoch_id: int = 0
     """Set if the operator has named `device_id` in this epoch. That also revokes the units that a
     restore had lost by then, and that an earlier backup of another epoch has under the ID."""
+    successor_key_digest: bytes | None = None
+    """Set if the operator has replaced a revoked record. If a backup has this key under
+    `device_id`, the command was only a repeat, and revokes nothing there."""
 
     @classmethod
     def from_record(cls, device_number: int, record: DeviceRecord, epoch_id: int = 0) -> Self:
@@ -139,7 +142,11 @@ def create_revocation_puts(
     records: Mapping[int, DeviceRecord], epoch_id: int = 0
 ) -> dict[str, bytes]:
     """Return the writes that record the revocation of `records`, which are by device number."""
-    pages = encode_pages([Revocation.from_record(*item, epoch_id) for item in records.items()])
+    return create_list_puts([Revocation.from_record(*item, epoch_id) for item in records.items()])
+
+
+def create_list_puts(revocations: list[Revocation]) -> dict[str, bytes]:
+    pages = encode_pages(revocations)
     return {key: value for page in pages for key, value in create_page_puts(page).items()}
 
 

@@ -51,6 +51,11 @@ class RevocationHistory:
         self._later = set(self.revocations)
         self._numbers = {item.device_number for item in self._later}
         self._devices: dict[tuple[int, str, int], Revocation] = {}
+        self._unknown_successors = {
+            (item.device_id, item.successor_key_digest)
+            for item in self._later
+            if item.successor_key_digest
+        }
 
     def add_page(self, page: bytes) -> None:
         """Take a page that the cluster had before the backup read its device records."""
@@ -59,6 +64,8 @@ class RevocationHistory:
         self._later -= items
 
     def add_record(self, number: int, record: DeviceRecord) -> None:
+        enrollment = record.enrollment
+        self._unknown_successors -= {(enrollment.device_id, enrollment.factory_key_digest)}
         if number in self._numbers:
             device = Revocation.from_record(number, record)
             self._devices[device.enrollment] = device
@@ -83,6 +90,9 @@ class RevocationHistory:
             if not item.has_unknown_key:  # It cannot replace an entry that names the key.
                 all_units.add_unit(item)
         for item in self._later:
+            successor = item.device_id, item.successor_key_digest
+            if item.successor_key_digest and successor not in self._unknown_successors:
+                continue
             # Within one epoch, a backup's successor of the named unit is newer than the command.
             if item.epoch_id not in (0, self._epoch_id):
                 later_units.add_device_id(item.device_id)
