@@ -301,3 +301,21 @@ async def test_concurrent_copies_of_a_check_in_are_separate_repeats(harness):
     await asyncio.gather(*(device.request() for _ in range(4)))
 
     assert (await harness.read_record(device)).progress.transfer.repeat_count == 3
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+async def test_copies_of_a_check_in_do_not_share_a_commit_after_a_failover(harness, is_committed):
+    metadata, device = harness.context.metadata, harness.devices[0]
+    await harness.run_round(harness.devices[1:])
+    transact = metadata.transact
+
+    async def fail_once(*arguments):
+        metadata.transact = transact
+        if is_committed:
+            await transact(*arguments)
+        raise FailoverError
+
+    metadata.transact = fail_once
+    results = await asyncio.gather(*(device.request() for _ in range(MAXIMUM_REPEAT_COUNT + 3)))
+
+    assert sum(bool(reply.parts) for reply, _ in results) == 1 + MAXIMUM_REPEAT_COUNT

@@ -1,6 +1,7 @@
 """Handles authenticated requests: read, decide, commit, and decide again after a conflict."""
 
 import time
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -42,6 +43,9 @@ _COMMIT_POLL_SECONDS = 0.005
 _COMMIT_TIME_DECAY = 0.9
 _SLOW_DELAY_ROUND_SHARE = 0.04
 _MAXIMUM_ATTEMPT_COUNT = 16
+# After a failover, a check-in recognizes its own commit by the record, which holds its time.
+# A batch has one time, so this separates the requests of one device in it.
+_COPY_OFFSET_SECONDS = 1e-6
 
 _logger = structlog.get_logger()
 
@@ -224,7 +228,7 @@ class Admission:
     async def _read(self, sender: Sender, clock: RequestClock, is_retry: bool) -> _Read:
         # A simulation runs its devices on a few threads, each of which waits for this response.
         is_urgent = is_retry or (clock.has_simulated_time and self._has_simulated_clock)
-        view, cache, device = await self._reads.submit(sender.device_number, is_urgent)
+        view, cache, device, copy_index = await self._reads.submit(sender.device_number, is_urgent)
         record, revision = _check_enrollment(view, sender, device)
         if has_new_secret := record.enrollment.secret_generation < sender.secret_generation:
             # The secret is from `enroll`. Its first use retires the device's earlier ones.
@@ -237,14 +241,15 @@ class Admission:
         context = RequestContext(
             self._context.manifest,
             view.select_site(record.enrollment.site),
-            request_time,
+            request_time + copy_index * _COPY_OFFSET_SECONDS,
             cache.rejected,
         )
         return _Read(context, record, revision, cache, has_new_secret)
 
     async def _read_records(
         self, numbers: list[int]
-    ) -> list[tuple[ClusterView, EpochCache, StoredDevice | None]]:
+    ) -> list[tuple[ClusterView, EpochCache, StoredDevice | None, int]]:
+        """The last item of each result counts the earlier occurrences of its device number."""
         cache, model = self._epoch_cache, self._context.model
         # Batches overlap, so `cache.newest` can advance during the read.
         expected = cache.newest if cache else VersionEntry()
@@ -264,7 +269,11 @@ class Admission:
         self.pacer.limit_delay(view.control.plan.round_seconds)
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
-        return [(view, cache, results.get_result(query)) for query in devices]
+        reads, copy_counts = [], Counter[int]()
+        for number, query in zip(numbers, devices, strict=True):
+            reads.append((view, cache, results.get_result(query), copy_counts[number]))
+            copy_counts[number] += 1
+        return reads
 
     def _update_upload_limit(self, view: ClusterView) -> None:
         self._upload_limit = max(shell.upload_bytes for shell in view.control.plan.shells)
