@@ -26,6 +26,10 @@ interface were 3,206 of 7,000, 8,095 of 9,230 and 9,612 of 13,999.
 | Behind a load balancer, before | 4 | 4 | 5 | 8 | 8 | 8 |
 | Behind a load balancer, after | 0 | 0 | 4 | 4 | 6 | 8 |
 
+A model that tested this found the cost larger. In eight days at 9,230 bytes behind a load balancer, updates fell from 16 to 8, and with a host name and a daily
+reboot from 8 to 0 (6 at 10,000 bytes). Accepted budgets of 7,000 and 8,000 bytes silenced devices behind a proxy, so commands now require 9,000. Over IPv6, a first boot
+behind one needs up to 12,000, which is open.
+
 A device that makes no contact cannot learn of a raised budget, and 8,000 bytes silenced one behind a proxy. So commands accept no less than 9,000: a
 renewal through a proxy with a name reserves 8,692. Over IPv6, a first boot failed at 9,230 bytes, and passed at 11,000, or at 12,000 with the longest factory key.
 Adopting the budget of a credential with a later day was written and removed: after a
@@ -36,7 +40,7 @@ restore has lowered the day index, an old credential looks newer, and would rais
 After a reboot of all nodes, a wrong clock step equals a missed downtime, so [the coordinator cannot decide](bugs/wrong-clocks-renew-budget.md). A device that
 stayed up can: its uptime is exact. The meter keeps the day's end as its first reply named it, and counts that day's bytes until then. The check-in says that its
 day is still running, because the gateway would otherwise size the first download for an empty meter. In a test with a budget of 60,000 bytes, a true day had
-97,984 before, and holds now.
+97,984 before, and holds now. The first version took a kill during a contact for a reboot, and lost that end.
 
 | Not chosen | Reason, by reading |
 |---|---|
