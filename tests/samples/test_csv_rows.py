@@ -336,7 +336,10 @@ def test_target_that_is_never_positive_is_a_fault_until_it_is_negated(tmp_path, 
     assert (device.host.get_faults(), min(device.get_loads())) == (0, 20)
 
 
-def test_file_that_is_three_hours_old_is_stale_at_once(device):
+@pytest.mark.parametrize("unread_row_count", [0, 1, 100])
+def test_file_that_is_three_hours_old_is_stale_at_once(device, unread_row_count):
+    for _ in range(unread_row_count):
+        device.write_row()
     device.time += 3 * 3_600
     device.start_agent()
     assert device.host.get_faults() == DeviceFault.STALE

@@ -8,6 +8,7 @@ import pytest
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
+from sparsefed.protocol.faults import DeviceFault
 from sparsefed.samples.json_lines import SampleFile, SampleStream
 from sparsefed.samples.row_log import RowLog
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH
@@ -207,3 +208,14 @@ def test_backlog_lasts_until_the_end_of_a_long_file(tmp_path):
     device = AveragingDevice(tmp_path)
     device.add_rows(300)
     assert device.path.stat().st_size > 2 * MAXIMUM_LINE_LENGTH
+
+
+@pytest.mark.parametrize("age_row_count", [0, 36])
+def test_long_file_of_samples_is_stale_at_once_only_if_it_is_old(tmp_path, caplog, age_row_count):
+    device = AveragingDevice(tmp_path)
+    device.write_text("".join(device.create_row() for _ in range(300)))
+    device.skip_rows(age_row_count)
+    caplog.clear()
+    device.start_agent()
+    assert device.host.get_faults() == (DeviceFault.STALE if age_row_count else 0)
+    assert ("fault stale" in caplog.text) == bool(age_row_count)

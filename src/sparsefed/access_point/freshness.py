@@ -42,11 +42,12 @@ class FreshnessMonitor:
         # A step back of the nodes' clocks must not put the whole fleet's rows into the future.
         self._latest_boot_time = max(self._latest_boot_time, self._boot_time)
 
-    def record_telemetry(self, telemetry: Telemetry) -> None:
+    def record_telemetry(self, telemetry: Telemetry, is_starting: bool = False) -> None:
+        """With `is_starting`, the rows can be of any age, so they show no growth of the source."""
         times = telemetry.timestamps[~np.isnan(telemetry.values[:, 0])]
         target_time = float(times[-1]) if len(times) else None
         if target_time != self._target_time:
-            self._is_growing = self._target_time is not None
+            self._is_growing = self._target_time is not None and not is_starting
             self._target_time, self._arrival_uptime = target_time, self._host.get_uptime()
         self._end_time = telemetry.end_time
         self._timeout_seconds = max(

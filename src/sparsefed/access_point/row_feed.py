@@ -86,6 +86,7 @@ class RowFeed:
         self.freshness = FreshnessMonitor(host, row_source.has_past)
         self._options, self._fault_log, self._row_limit = options, fault_log, row_limit
         self._due_count, self._has_input, self._is_outdated = 0, False, True
+        self._is_starting = True  # Until all input from before the start is read.
         self._grid_time: float | None = None
         self._value_faults: FileFaults = {}
         columns = self._log.columns
@@ -126,9 +127,9 @@ class RowFeed:
         for file_fault, message in (self._value_faults | self.row_source.faults).items():
             kind = _FILE_FAULT_KINDS.get(file_fault, DeviceFault.INVALID_FILE)
             self._fault_log.record_fault(kind, file_fault, format_fault(Path(name), message))
-        fault = (
-            None if self._log.pending_count > self._due_count > 0 else self.freshness.find_fault()
-        )
+        self._is_starting &= self.has_backlog
+        has_newer_rows = self._is_starting or self._log.pending_count > self._due_count > 0
+        fault = None if has_newer_rows else self.freshness.find_fault()
         if fault is None or fault.kind is not DeviceFault.STALE:
             # Every boot starts without current rows.
             self._fault_log.clear_fault(DeviceFault.STALE)
@@ -199,7 +200,7 @@ class RowFeed:
         return self._grid_time
 
     def _adopt_rows(self, rows: Telemetry) -> None:
-        self.freshness.record_telemetry(rows)
+        self.freshness.record_telemetry(rows, self._is_starting)
         self._value_faults = {}
         for name, column in zip(rows.columns, rows.values[-_CHECKED_ROW_COUNT:].T, strict=True):
             values = column[~np.isnan(column)].astype(np.float64)
