@@ -227,11 +227,15 @@ class CsvRows(RowSource):
         return any(self.log.has_copy(row["time"], row["values"]) for row in rows)
 
     def _drop_repeated_lines(self, rows: Rows) -> Rows:
-        # Bits are compared, so that a missing value equals itself.
-        lines = np.column_stack([rows["time"], rows["values"]]).astype("<f8").view(np.uint64)
-        is_new = np.append(True, (lines[1:] != lines[:-1]).any(axis=1))
-        is_new[0] = lines[0].tobytes() != self._state.newest_line
-        self._state.newest_line = lines[-1].tobytes()
+        def encode_line(index: int) -> bytes:
+            return np.append(rows["time"][index], rows["values"][index]).astype("<f8").tobytes()
+
+        # Only lines with equal times are compared: the smallest tier has no room for a copy.
+        is_new = np.ones(len(rows), np.bool_)
+        for index in np.flatnonzero(np.diff(rows["time"]) == 0).tolist():
+            is_new[index + 1] = encode_line(index + 1) != encode_line(index)
+        is_new[0] = encode_line(0) != self._state.newest_line
+        self._state.newest_line = encode_line(-1)
         return rows if is_new.all() else rows[is_new]
 
     def _store_rows(self, rows: Rows) -> None:
