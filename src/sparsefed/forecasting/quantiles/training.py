@@ -14,7 +14,7 @@ from sparsefed.forecasting.quantiles.statistics import Doubles, LogTarget
 from sparsefed.forecasting.series import TrainingSet
 
 SAMPLE_COUNT, HELD_OUT_SAMPLE_COUNT = 192, 64
-CORRECTION_INPUT_NOISE = 0.3
+CORRECTION_INPUT_NOISE = 1.0
 _GUARD_MODEL_SHARE = 0.75  # A typical guard stands in for the device's, which needs a fit.
 
 
