@@ -7,9 +7,11 @@ from dataclasses import replace
 from datetime import datetime
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
+from sparsefed.budget.recipe import Recipe
 from sparsefed.coordinator.state.surges import compute_threshold
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.features import compute_target_scale
@@ -28,6 +30,8 @@ ROWS_PER_DAY = 288
 HISTORY_ROW_COUNT = 7 * ROWS_PER_DAY + 1
 LAST_MIDNIGHT_ROW = 9 * ROWS_PER_DAY
 BATCH_ROW_COUNT = 48
+# No weight moves, so the flags do not depend on how many versions a machine has time for.
+SETTINGS = msgspec.structs.replace(EVERY_SECOND, recipe=Recipe(server_rate=1e-6))
 SITES = ("Oslo", "Oslo", "Lima")
 FORECAST_NAMES = ("forecast", "regression_forecast")
 
@@ -94,7 +98,7 @@ def fleet(tmp_path_factory):
     directory = tmp_path_factory.mktemp("surges")
     manifest = create_manifest(ForecasterConfig(15_000, COLUMNS[0], COLUMNS[:2], HORIZON_STEPS))
     with ExitStack() as stack:
-        nodes = LocalCluster.create(directory / "cluster", 1, manifest, EVERY_SECOND)
+        nodes = LocalCluster.create(directory / "cluster", 1, manifest, SETTINGS)
         stack.enter_context(nodes)
         cluster = OperatedCluster(nodes, stack.enter_context(nodes.create_operator_client()))
         agents = []
