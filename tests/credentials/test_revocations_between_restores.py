@@ -14,6 +14,10 @@ from tests.support.operated_cluster import run_operated_cluster
 
 pytestmark = pytest.mark.integration
 
+AMBIGUOUS_REPEAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repeat equals a new command: docs/known-issues.md"
+)
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -55,3 +59,27 @@ def test_replacement_revokes_the_unit_of_a_newer_backup_unless_it_is_a_repeat(
     restore_backup(cluster, tmp_path / "newer")
 
     assert list_valid_devices(cluster) == ({"a": SPARE_KEY} if is_repeat else {})
+
+
+@AMBIGUOUS_REPEAT
+def test_repeated_revocation_keeps_the_successor_in_a_newer_backup(cluster, tmp_path):
+    provision_unit(cluster, "b", "c" * 32)
+    cluster.read_output("backup", "--output", tmp_path / "before")
+    cluster.read_output("revoke", "--device=b")
+    replace_unit(cluster, "b", "d" * 32)
+    cluster.read_output("backup", "--output", tmp_path / "after")
+    restore_backup(cluster, tmp_path / "before")
+    cluster.read_output("revoke", "--device=b")
+
+    restore_backup(cluster, tmp_path / "after")
+
+    assert "b" in list_valid_devices(cluster)
+
+
+@AMBIGUOUS_REPEAT
+def test_replacement_without_a_key_revokes_the_unit_of_a_newer_backup(cluster, tmp_path):
+    cluster.client.enroll_devices([("a", "Oslo", 128)], replace_revoked=True)
+
+    restore_backup(cluster, tmp_path / "newer")
+
+    assert list_valid_devices(cluster) == {}
