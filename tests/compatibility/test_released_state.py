@@ -131,6 +131,7 @@ def test_backup_restores_whole_and_training_continues(tmp_path, name):
 
     with LocalCluster(config) as cluster, cluster.create_operator_client() as client:
         run_command(*SPARSEFED, "restore", tmp_path / "backup", "--config", config.directory)
+        assert client.get_status().backup_time is not None
         check_stored_values(client, expected)
         check_exports(tmp_path, expected)
         check_training(tmp_path, client, expected)

@@ -180,13 +180,14 @@ class Restorer:
         if entry and (decode_value(Clock, entry.value).window is None) != (clock.window is None):
             raise InputError("only one of the backup and this cluster has a simulated clock")
         epoch = create_epoch(epoch.model_digest, view.head.version, epoch.earlier_model_digests)
+        # The oldest backups have no configuration.
+        configuration = header.configuration or await self._node.read_configuration_state()
         values = {
             HEAD_KEY: amend_replacement(view.head, request.setting_changes),
             CLOCK_KEY: clock,
             EPOCH_KEY: epoch,
             SECRETS_KEY: secrets,
-            LAST_BACKUP_KEY: header.configuration
-            and replace(header.configuration, backup_time=header.time),
+            LAST_BACKUP_KEY: replace(configuration, backup_time=header.time),
         }
         puts = {key: encode_value(record) for key, record in values.items() if record}
         return puts | self._create_settings(request, view)
