@@ -12,6 +12,8 @@ from sparsefed.device.state.storage import MemoryStorage
 from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
 from sparsefed.forecasting.schedule import Schedule
 from sparsefed.protocol.credentials import Credential
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
+from sparsefed.simulation.scenario.definition import Scenario
 from sparsefed.telemetry.measurements import Telemetry
 from sparsefed.telemetry.read_options import ReadOptions
 from tools.cleaning_cost import ROWS_PER_DAY, generate_office, replay_rows
@@ -38,6 +40,7 @@ def predict_start(telemetry, day, offset=0, **fields):
 def assert_job_is_forecast(forecast, mbps=400):
     assert forecast.forecast == pytest.approx(mbps, rel=0.15)
     assert 1.1 * mbps < forecast.upper_forecast < 2 * mbps
+    assert forecast.quantiles["0.5"] > 0.85 * mbps
 
 
 @pytest.mark.parametrize("office_mbps", [(0, 0), (0.05, 0.1), (1, 10)], ids=str)
@@ -111,6 +114,16 @@ def test_upper_forecast_covers_a_job_whose_start_varies(offset):
 )
 def test_job_that_is_not_due_is_not_forecast(days, day):
     assert predict_start(create_telemetry(days), day).forecast < 20
+
+
+@pytest.mark.parametrize(
+    ("day", "capacity", "is_congested"), [(21, 100, True), (21, 2_000, False), (20, 100, False)]
+)
+def test_due_job_above_the_capacity_is_likely_to_congest(day, capacity, is_congested):
+    telemetry, row = create_telemetry([7, 14]), day * ROWS_PER_DAY + START_ROW - HORIZON_STEPS
+    model = BuiltInModel(Scenario(), create_manifest(ForecasterConfig(15_000)), telemetry, row)
+    [probability] = model.create_predictor(None).predict_congestion(np.array([row]), capacity)
+    assert probability > 0.79 if is_congested else probability < 0.2
 
 
 def test_smallest_tier_with_ten_columns_forecasts_a_weekly_job(tmp_path):

@@ -206,7 +206,7 @@ class Block:
         )
 
     def predict_distribution(self, rows: Rows, inputs: ForecastInputs | None) -> Distribution:
-        """Return the pretrained distribution, which needs no fit. `inputs` only save time."""
+        """Return the pretrained distribution, which needs no fit. `inputs` add the due jobs."""
         if inputs and inputs.branches:
             branch = inputs.branches[-1]
         else:
@@ -214,7 +214,12 @@ class Block:
             horizon_steps = self._config.horizon_steps
             branch = BranchInputs.from_telemetry(self.telemetry, rows, horizon_steps, scales)
         bounds = limit_forecasts(np.array([[-np.inf], [np.inf]]), self._target, rows)
-        return branch.create_distribution(self._limit_to_recorded_range(bounds).astype(np.float64))
+        bounds = self._limit_to_recorded_range(bounds).astype(np.float64)
+        distribution = branch.create_distribution(bounds)
+        if inputs is None:
+            return distribution
+        # Only a due job raises the lowest forecast above 0.
+        return replace(distribution, job_loads=inputs.bounds[0].astype(np.float64))
 
     def predict_persistence(self, rows: Rows) -> Values:
         return fill_forward(self._target)[rows]

@@ -8,6 +8,7 @@ from sparsefed.forecasting.features import LOG_LIMIT, Floats
 from sparsefed.forecasting.quantiles.correction import compute_level_logits
 from sparsefed.forecasting.quantiles.outputs import LEVEL_LOGITS
 from sparsefed.forecasting.quantiles.statistics import Doubles
+from sparsefed.forecasting.schedule import FORECAST_PROBABILITY
 from sparsefed.forecasting.surge.shared_network import apply_sigmoid
 from sparsefed.telemetry.measurements import apply_log_scale, invert_log_scale
 
@@ -28,6 +29,8 @@ class Distribution:
     target_scale: float
     bounds: Doubles
     """The lowest and the highest quantile of each row."""
+    job_loads: Doubles | float = -np.inf
+    """The target at the horizon reaches these with at least `FORECAST_PROBABILITY`."""
 
     def correct(self, terms: Floats | None) -> "Distribution":
         """Return the distribution with the `terms` of a correction, if there are any."""
@@ -40,13 +43,17 @@ class Distribution:
         changes = np.stack([_interpolate(value, logits, knots) for value in values], axis=1)
         logs = self.levels + self.spreads * np.sinh(changes.clip(-30, 30))
         loads = self.target_scale * invert_log_scale(logs.clip(-LOG_LIMIT, LOG_LIMIT))
-        return np.asarray(loads.clip(*self.bounds))
+        loads = np.asarray(loads.clip(*self.bounds))
+        has_job = probabilities > 1 - FORECAST_PROBABILITY
+        loads[0, has_job] = np.maximum(loads[0, has_job], self.job_loads)
+        return loads
 
     def compute_exceedances(self, capacity: float) -> Floats:
         """Return the probability that the target exceeds `capacity` at the horizon."""
         log_capacity = apply_log_scale(np.array(capacity), self.target_scale)
         limits = np.arcsinh((log_capacity - self.levels) / self.spreads)
-        return apply_sigmoid(-_interpolate(limits, *self._extend_tails())[0].astype(np.float32))
+        values = apply_sigmoid(-_interpolate(limits, *self._extend_tails())[0].astype(np.float32))
+        return np.where(self.job_loads > capacity, values.clip(min=FORECAST_PROBABILITY), values)
 
     def _extend_tails(self) -> tuple[Doubles, Doubles]:
         """Return ascending knots and logits, with two more that give the pretrained tails."""
