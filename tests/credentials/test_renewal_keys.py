@@ -131,6 +131,36 @@ def test_restore_lets_no_copy_with_a_renewal_key_exchange_a_secret(
     agent.train_once()
 
 
+def back_up_key_of_copy(cluster, agent, path):
+    """Return a copy of the agent's secret, and its renewal key, which the backup at `path` has."""
+    agent.train_once()
+    (copy,), key = cluster.enroll([("ap", "site", 512)]), bytes(RENEWAL_KEY_BYTES)
+    copy.check_in(fingerprint=1, renewal_key_digest=compute_digest(key))
+    cluster.run_cli("backup", "--output", path)
+    return copy, key
+
+
+def check_restore_refuses_copy(cluster, agent, path, copy, key):
+    agent.train_once()
+    assert exchange_secret(copy, key) == 401
+    assert list(cluster.client.list_revocation_pages())
+    wait_until(lambda: list_page_paths(load_config(path.with_name("node0"))))
+
+    cluster.restore_to_empty_disks(path)
+
+    assert exchange_secret(copy, key) == 401
+    agent.train_once()
+
+
+def test_restore_revives_no_secret_that_a_factory_key_has_replaced(cluster, agent, tmp_path):
+    (agent.directory / "factory.key").write_text("a" * 32)
+    cluster.provision_unit(agent.directory)
+    copy, key = back_up_key_of_copy(cluster, agent, path := tmp_path / "backup")
+    rotate_cluster_secret(cluster.config, SecretRotation(bytes(32), 3600, is_exposed=True))
+
+    check_restore_refuses_copy(cluster, agent, path, copy, key)
+
+
 def test_recorded_exchange_can_be_repeated_after_a_lost_response(cluster, agent, tmp_path):
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     agent.train_once()

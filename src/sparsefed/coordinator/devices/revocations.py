@@ -89,7 +89,8 @@ class ContestedExchange(msgspec.Struct, frozen=True):
     device_number: int
     enrollment_id: int
     secret_generation: int
-    nonce_digest: bytes
+    nonce_digest: bytes | None
+    """None if the new secret was not issued for a `SecretExchange`."""
 
     def apply_to_record(self, record: DeviceRecord) -> DeviceRecord:
         enrollment = record.enrollment

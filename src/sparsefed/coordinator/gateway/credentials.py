@@ -13,8 +13,8 @@ from typing import NamedTuple, NoReturn
 import structlog
 
 from sparsefed.coordinator.devices.records import DeviceRecord
-from sparsefed.coordinator.devices.revocations import ContestedExchange, create_exchange_puts
 from sparsefed.coordinator.devices.store import StoredDevice
+from sparsefed.coordinator.gateway.contested_exchanges import ContestedExchangeRecorder
 from sparsefed.coordinator.state.cluster_secrets import (
     MAXIMUM_CACHE_SECONDS,
     SECRETS_QUERY,
@@ -50,8 +50,6 @@ from sparsefed.storage.metadata import MetadataUnavailableError
 KEY_SERIAL_BYTES = 5
 """A `Reply.renewal_key_tag` starts with the key's `Enrollment.renewal_key_serial`."""
 _KEY_SIGNATURE_BYTES = 8
-# Per process. Each costs a file on every node, and a firmware upgrade can drop a fleet's keys.
-_MAXIMUM_CONTESTED_EXCHANGE_COUNT = 256
 
 _logger = structlog.get_logger()
 
@@ -81,7 +79,7 @@ class _Read(NamedTuple):
 class DeviceCredentials:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
-        self._contested_exchange_count = 0
+        self.exchange_recorder = ContestedExchangeRecorder()
         self.secrets = SharedRead(partial(read_secrets, context))
 
     async def verify_signature(self, prefix: RequestPrefix, data: bytes) -> SignedMessage:
@@ -128,17 +126,16 @@ class DeviceCredentials:
         digest = compute_digest(request.renewal_key[:RENEWAL_KEY_BYTES])
         if not enrollment.has_replaced_key and enrollment.renewal_key_digest in (None, digest):
             return Transaction()
-        self._contested_exchange_count += 1
-        if self._contested_exchange_count > _MAXIMUM_CONTESTED_EXCHANGE_COUNT:
-            _logger.warning("contested_exchange_not_recorded", device_id=enrollment.device_id)
-            return Transaction()
-        exchange = ContestedExchange(
-            read.number,
-            enrollment.enrollment_id,
-            read.secrets.generation,
-            compute_digest(request.nonce),
+        return self.exchange_recorder.create_transaction(
+            read.number, enrollment, read.secrets.generation, compute_digest(request.nonce)
         )
-        return Transaction(puts=create_exchange_puts(exchange))
+
+    def _record_contested_enrollment(self, read: _Read) -> Transaction:
+        """Like `_record_contested_exchange`, for a retired secret that a factory key replaces."""
+        enrollment, generation = read.record.enrollment, read.secrets.generation
+        if enrollment.has_replaced_key and enrollment.secret_generation < generation:
+            return self.exchange_recorder.create_transaction(read.number, enrollment, generation)
+        return Transaction()
 
     async def enroll_unit(
         self, request: framing.FactoryRequest, old_number: int, channel_binding: bytes
@@ -162,10 +159,13 @@ class DeviceCredentials:
             if read.record.enrollment.nonce_digest == compute_digest(request.nonce):
                 credential = _create_credential(read, read.record)
                 break
-            record = read.record.replace_enrollment(enrollment_id=generate_enrollment_id())
+            record = read.record.replace_enrollment(
+                enrollment_id=generate_enrollment_id(), has_replaced_key=False
+            )
             if claim and _is_valid_claim(claim, record, unit_ids):
                 record = record.replace_enrollment(unit_id=claim.unit_id)
-            if issued := await self._issue_secret(read, record, request.nonce):
+            transaction = self._record_contested_enrollment(read)
+            if issued := await self._issue_secret(read, record, request.nonce, transaction):
                 _logger.info("factory_key_used", device_id=device_id, is_repeat=_is_used(record))
                 credential = issued
                 break
@@ -212,11 +212,7 @@ class DeviceCredentials:
         return _Read(*device, results.get_result(SECRETS_QUERY), view)
 
     async def _issue_secret(
-        self,
-        read: _Read,
-        record: DeviceRecord,
-        nonce: bytes,
-        transaction: Transaction | None = None,
+        self, read: _Read, record: DeviceRecord, nonce: bytes, transaction: Transaction
     ) -> IssuedCredential | None:
         """Return None if the record has changed since `read`."""
         record = record.replace_enrollment(
