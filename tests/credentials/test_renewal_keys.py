@@ -161,6 +161,16 @@ def test_restore_revives_no_secret_that_a_factory_key_has_replaced(cluster, agen
     check_restore_refuses_copy(cluster, agent, path, copy, key)
 
 
+def test_restore_revives_no_secret_that_a_repeated_enrollment_has_replaced(
+    cluster, agent, tmp_path
+):
+    copy, key = back_up_key_of_copy(cluster, agent, path := tmp_path / "backup")
+    cluster.run_cli("rotate", "cluster-secret")
+    enroll_device(cluster, agent.directory, 512)
+
+    check_restore_refuses_copy(cluster, agent, path, copy, key)
+
+
 def test_recorded_exchange_can_be_repeated_after_a_lost_response(cluster, agent, tmp_path):
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     agent.train_once()

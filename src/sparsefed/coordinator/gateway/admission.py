@@ -19,6 +19,7 @@ from sparsefed.coordinator.gateway.check_in import (
     refuse_identity,
     register_renewal_key,
 )
+from sparsefed.coordinator.gateway.contested_exchanges import ContestedExchangeRecorder
 from sparsefed.coordinator.gateway.decision import Decision, RequestContext
 from sparsefed.coordinator.gateway.epoch_cache import EpochCache, VersionEntry
 from sparsefed.coordinator.gateway.pacing import Pacer
@@ -67,19 +68,23 @@ class _Read(NamedTuple):
     record: DeviceRecord
     revision: int
     cache: EpochCache
-    needs_write: bool
-    """Whether `record` must be committed even if the decision changes nothing."""
+    has_new_secret: bool
+    """If so, `record` must be committed even if the decision changes nothing."""
 
 
 class Admission:
     """It holds only caches, so any number of instances may serve the same devices."""
 
     def __init__(
-        self, context: CoordinatorContext, secrets: SharedRead[ClusterSecrets] | None = None
+        self,
+        context: CoordinatorContext,
+        secrets: SharedRead[ClusterSecrets] | None = None,
+        exchange_recorder: ContestedExchangeRecorder | None = None,
     ) -> None:
         """Each batch refreshes `secrets`, which then needs no read of its own."""
         self._context = context
         self._secrets = secrets
+        self._exchange_recorder = exchange_recorder or ContestedExchangeRecorder()
         self._epoch_cache: EpochCache | None = None
         self._upload_limit = 0
         self._deciding_count = self._failover_count = 0
@@ -140,6 +145,8 @@ class Admission:
             decision = register_renewal_key(
                 decision, read.record, check_in.renewal_key_digest, read.context.time
             )
+            if read.has_new_secret:
+                decision = await self._record_contested_secret(sender, read, decision)
             failover_count = self._failover_count
             if await self._commit_record(sender.device_number, read, decision):
                 return decision.reply, await _read_parts(read.cache.differences, decision.reply)
@@ -147,6 +154,21 @@ class Admission:
             if decision.record != read.record and self._failover_count > failover_count:
                 unconfirmed.append((decision, read.cache))
         raise RetryLaterError(f"the record of device {sender.device_number} keeps changing")
+
+    async def _record_contested_secret(
+        self, sender: Sender, read: _Read, decision: Decision
+    ) -> Decision:
+        """Treat the first use of a secret from `enroll` like an exchange, if a copy may exist."""
+        record = decision.record or read.record
+        if not record.enrollment.has_replaced_key:
+            return decision
+        # The signature proves that the device has the new secret, even if the decision conflicts.
+        transaction = self._exchange_recorder.create_transaction(
+            sender.device_number, record.enrollment, sender.secret_generation
+        )
+        if transaction.puts:
+            await transaction.commit(self._context.metadata)
+        return decision._replace(record=record.replace_enrollment(has_replaced_key=False))
 
     async def _decide_check_in(self, read: _Read, check_in: CheckIn) -> Decision:
         self._deciding_count += 1
@@ -182,7 +204,7 @@ class Admission:
         raise RetryLaterError(f"the update of device {device_number} keeps conflicting")
 
     async def _commit_record(self, device_number: int, read: _Read, decision: Decision) -> bool:
-        if decision.record is None and not read.needs_write:
+        if decision.record is None and not read.has_new_secret:
             return True
         record = decision.record or read.record
         return await self._commit_write(_create_write(device_number, read, record))

@@ -59,7 +59,9 @@ class Gateway:
         self._authority_certificate = authority_certificate
         retired_generations = range(get_authority_generation(authority_certificate))
         self._retired_server_names = set(map(get_server_name, retired_generations))
-        self._admission = Admission(context, self._credentials.secrets)
+        self._admission = Admission(
+            context, self._credentials.secrets, self._credentials.exchange_recorder
+        )
         self._metrics = RequestMetrics(context.cache_directory)
         self._rejections = RejectionCounter(get_rejection_directory(context.cache_directory))
         self._request_count = 0
