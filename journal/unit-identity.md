@@ -93,6 +93,7 @@ that. The copy's tag is then as good as that of a device that has yet to exchang
 | **Record an exchange only if two keys were registered** | Chosen. A healthy fleet records none |
 
 A firmware upgrade that drops the key file makes every exchange such a one, so each gateway process records at most 256.
+A factory key and a secret from a repeated `enroll` also retire the old secret, so they are recorded by the same rule.
 
 ## Site budgets after a restore
 

@@ -171,6 +171,23 @@ def test_restore_revives_no_secret_that_a_repeated_enrollment_has_replaced(
     check_restore_refuses_copy(cluster, agent, path, copy, key)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restore hides the copy: docs/known-issues.md"
+)
+def test_second_restore_admits_no_renewal_key_that_the_first_has_lost(cluster, agent, tmp_path):
+    (copy,), key = cluster.enroll([("ap", "site", 512)]), bytes(RENEWAL_KEY_BYTES)
+    cluster.run_cli("backup", "--output", path := tmp_path / "backup")
+    key += copy.check_in(fingerprint=1, renewal_key_digest=compute_digest(key)).renewal_key_tag
+    cluster.restore_to_empty_disks(path)
+    agent.train_once()
+    cluster.run_cli("rotate", "cluster-secret")
+    agent.train_once()
+
+    cluster.restore_to_empty_disks(path)
+
+    assert exchange_secret(copy, key) == 401
+
+
 def test_recorded_exchange_can_be_repeated_after_a_lost_response(cluster, agent, tmp_path):
     cluster.run_cli("backup", "--output", tmp_path / "backup")
     agent.train_once()
