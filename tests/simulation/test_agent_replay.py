@@ -97,6 +97,15 @@ def test_rows_before_the_first_target_change_no_output(tmp_path):
     check_replay(telemetry, row_count, np.arange(row_count - 1, telemetry.row_count), lines)
 
 
+def test_rows_before_the_first_target_do_not_change_the_cleaning(tmp_path):
+    """They would make a history long enough for its outliers to be bounded."""
+    telemetry = generate_office(1, 3, 2, 20)
+    telemetry.values[:-40, 0], row_count = np.nan, telemetry.row_count - 10
+    telemetry.values[-38, 0] = 1_000
+    lines = emit_forecasts(tmp_path, telemetry, row_count)
+    check_replay(telemetry, row_count, np.arange(row_count - 1, telemetry.row_count), lines)
+
+
 @pytest.mark.parametrize("day_count", [2, 30])
 def test_restarted_agent_gives_the_same_outputs(tmp_path, day_count):
     """Its first lines are for the last row that it had, and for a backlog of 9 rows."""

@@ -114,7 +114,9 @@ class CleanedViews:
 
     def _clean_rows(self, row_count: int) -> tuple[CleanedTelemetry, Floats]:
         rows = self._select_rows(row_count).select_newest_rows(self._capacity)
-        return clean_newest_rows(rows, self._row_limit)
+        # An agent's history starts with an observed target, and the length affects the cleaning.
+        start = int(np.isfinite(rows.values[:, 0]).argmax())
+        return clean_newest_rows(rows.select_newest_rows(rows.row_count - start), self._row_limit)
 
     def _remove_faults(self, cleaned: CleanedTelemetry, row_count: int) -> Floats:
         """Return the recorded values, with those of `cleaned` in the span of each fault."""
