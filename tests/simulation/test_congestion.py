@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from sparsefed.forecasting.architecture import ForecasterConfig, create_manifest
+from sparsefed.simulation.devices.built_in_model import BuiltInModel
 from sparsefed.simulation.evaluation.device_evaluation import DevicePredictor
 from sparsefed.simulation.evaluation.quality import QualityRecorder, summarize_quality
 from sparsefed.simulation.report.summary import describe_benefits
@@ -73,3 +75,12 @@ def test_device_without_an_earlier_load_has_no_capacity():
     expected = score_fleet(fleet, Scenario())["congestion"]
     assert score_fleet([*fleet, idle], Scenario())["congestion"] == expected
     assert set(score_fleet([idle], Scenario())["congestion"].values()) == {None}
+
+
+@pytest.mark.xfail(strict=True, reason="the distribution is continuous at a repeated load")
+def test_load_that_is_constant_at_the_capacity_is_unlikely_to_exceed_it():
+    telemetry, manifest = create_fleet()[0], create_manifest(ForecasterConfig(15_000))
+    telemetry.values[:, 0] = capacity = 4
+    row = telemetry.row_count - 1
+    predictor = BuiltInModel(Scenario(), manifest, telemetry, row).create_predictor(None)
+    assert predictor.predict_congestion(np.array([row]), capacity)[0] < 0.1
