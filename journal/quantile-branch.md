@@ -27,7 +27,23 @@ Rows marked *frozen* come from an earlier script with frozen fits of the convolu
 | Minutes, pretrained | 19 | 6 | 6 | 10 | 6 |
 | Minutes, corrected | 18 | 6 | 7 | 17 | 10 |
 
-RESULTS
+## Results on the test periods
+
+On 10 MB, with seeds 51 to 53 on `wifi` and 51 elsewhere. The test period of `wifi` was seen once before the input noise was
+raised from 0.3 to 1.0. That change was then chosen on the inner split.
+
+| `sparsefed simulate`, one day | `wifi` (`351edcc`) | `abilene` (`52a7f58`) | `cesnet` (`52a7f58`) |
+|---|---|---|---|
+| Gain; the aim | 6.7, 7.0, 7.0; 7.3 | 2.6; 3.0 | 0.2; 0.5 |
+| Of which training adds; the aim | 0.9, 1.2, 1.2; 1 | 0.3 | 0.0 |
+| Minutes; the aim | 17, 17, 21; 15 | 21; 20 | 10; 7 |
+| Gain and minutes with an input noise of 0.3 | 6.7, 6.8, 6.5 and 11, 14, 12 | | |
+
+Without sockets (`split=0.75`), `wifi` gains 6.7, 6.2 and 6.8 after 0.05 days, above 80% of central LightGBM's gain (5.8).
+It gains 6.9, 6.9 and 7.0 after 7 days, with an interval of about 5.5 to 8.8, so it does not drift. **4 to 8 of the 100 access
+points are over 5% worse than without a version**; the aim was 3. With the noise of 0.3 and seed 51, a day on 100 kB gave 6.9, and
+15,000 parameters on 9,230 bytes gave 6.2. On `builtin`, the aim of 25% fewer minutes is missed on the inner split (17%), and no
+generator was run through `simulate`, nor was its onset recall compared.
 
 ## Decisions
 
@@ -60,7 +76,7 @@ points there without the correction. So the fleet may only lower the share. A li
 of 0.12 for the share instead of 0.05 gained 0.2 on `builtin` at 0.03 days.
 
 **Two trusts.** A device lowers the share if the mix loses against its guard, and drops the correction if that loses against
-the pretrained mean. The share's trust costs 0.02 to 0.04 points. At first one trust did both, which **failed**: where the network
+the pretrained mean. Both together cost 0.02 to 0.04 points. At first one trust did both, which **failed**: where the network
 was far better than the branch, the device also dropped the correction that carries the network's lead into the probability.
 
 **The probability follows the other forecast.** Seven weights scale its lead over the branch's mean, so further columns and
@@ -88,12 +104,22 @@ The errors are of 16 devices without a version, on a scale of 0.001, in the 288 
 **Memory.** Cached weights and the branch's inputs for the upper forecast's calibration added 2.6 MB to the smallest tier's
 peak. The weights are now read at each call, and the calibration omits the branch, which leaves 1.1 MB.
 
-## What made no difference
+## Tuning
 
-On `wifi` (6.1 to 6.3 with the defaults), within the seeds' spread: an input noise of 0.7, a kernel step of 0.1, all steps
+On `wifi` (6.1 to 6.3 with the defaults), within the seeds' spread: a kernel step of 0.1, all steps
 2 to 3 times as large (0.25 more on `builtin`), four times the weight decay, a higher prior share of the model (0.1 more), no
-scale mixture for the branch, and no limit on its change. **Without any correction, `wifi` gains 6.2 too**, and 2 devices
-instead of 4 are over 5% worse than without a version. On the real sets, the correction earns nothing measurable so far.
+scale mixture for the branch, and no limit on its change. One seed suggested that the correction itself earns
+nothing there, which was wrong. These are means of three seeds and three checkpoints:
+
+| `wifi` | Gain | Minutes | Devices over 5% worse than without a version |
+|---|---|---|---|
+| No correction | 5.96 | 16.7 | 2.6 |
+| Input noise 0.3 | 6.23 | 18.8 | 4.1 |
+| That, with half the steps of the heads and the share | 6.15 | 20.0 | 4.2 |
+| That, with stricter trusts (margin 0, tolerance 1.05) | 6.06 | 19.0 | 4.4 |
+| **Input noise 1.0** | 6.19 | 19.4 | 2.8 |
+
+The higher noise cost nothing on `builtin`, `abilene` and `cesnet`. The entry's other inner figures have the noise of 0.3.
 
 ## Other checks
 

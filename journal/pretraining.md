@@ -1,0 +1,46 @@
+# Pretraining the quantile branch
+
+## The problem
+
+A fleet of 100 access points has too few bursts to learn a distribution, and a new fleet has learned nothing. A start that can be
+shipped and rebuilt must come from no public set and from no generator that scores. [quantile-branch.md](quantile-branch.md) has
+the method of the figures, and how the fleet uses the result.
+
+## The design
+
+- **The prior** (`tools/pretraining/prior.py`) sums sessions, gatherings, aggregated traffic, bursts and periodic jobs, with outages,
+  trends, saturation, rounding and missing values. Intervals range from 10 s to an hour, horizons from 1 to 48 rows, and histories
+  from 16 to 8,000 rows. It was written once, and not changed after any score. But it was written with knowledge of the project's
+  generators, of the public sets' descriptions and of an earlier prototype's prior, so those sets are no independent test.
+- **The 193 inputs** need no fit. The target is described twice: on the loss's log scale for the mean, and on the device's own for
+  the quantiles, because a capacity can lie far below `target_scale`. Seven running slopes tell the network how this device has
+  reverted so far. No input was ablated.
+- **The outputs** are a mean with a Huber loss, and nine quantiles each for the horizon and the next row, with a pinball loss.
+
+## More rows and steps
+
+Gain of the network alone over the refitted reference, and in parentheses the percentage of congested minutes below the best
+reactive rule, on the inner splits. A step has 16,384 rows.
+
+| Width x blocks, weights, rows, steps | Prior: Huber, pinball | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
+|---|---|---|---|---|---|---|
+| 64x2, 80,000, 8 million, 1,000 | 0.3745, 0.1351 | 4.1 (17.5) | 0.1 (5.2) | 1.2 (5.7) | -2.3 (7.4) | 0.4 (4.6) |
+| **96x2, 169,000, 24 million, 4,500 (shipped)** | 0.3710, 0.1329 | 4.1 (18.9) | 0.2 (6.2) | 1.6 (6.5) | -0.6 (9.6) | 1.2 (5.3) |
+
+The shipped run took 8 minutes on 5 cores. The sampling of rows was refactored afterwards, so the command draws other rows of the
+same distribution, and does not repeat the file bit for bit. No GPU was available, and the tool's GPU path has never run.
+
+## Does a larger model earn its size?
+
+Not at the effort that was affordable. All three had the same 6 million rows and 600 steps, one seed and one learning rate.
+
+| Width x blocks, weights | Prior: Huber, pinball | `wifi` | `cesnet` | `abilene` | `builtin` | `sessions2` |
+|---|---|---|---|---|---|---|
+| 32x1, 15,000 | 0.3808, 0.1394 | 3.8 (17.5) | -0.5 (2.7) | 0.7 (5.0) | -5.2 (4.7) | -0.9 (3.3) |
+| 96x2, 169,000 | 0.3751, 0.1355 | 4.2 (18.1) | 0.0 (4.8) | 1.2 (5.8) | -3.4 (6.8) | 0.3 (4.6) |
+| 192x3, 929,000 | 0.3750, 0.1343 | 3.5 (16.5) | 0.0 (5.7) | 1.3 (5.7) | -1.7 (8.6) | 0.5 (5.1) |
+
+The first step in size pays on every set. The second pays only on the generators, and less than training the shipped size 7.5
+times as long. It would also cost 5 times the CPU of the network, and memory that the smallest tier lacks. The large model is
+undertrained here, so the question stays open for long runs and for millions of weights:
+`python -m tools.pretraining OUT.bin --row-count 60000000 --step-count 9000 --sizes 96x2 256x3`.
