@@ -11,6 +11,9 @@ from pathlib import Path
 from sparsefed.telemetry.tables import MAXIMUM_LINE_LENGTH, split_lines
 
 _SIGNATURE_BYTES = 16_384  # A rewrite in place can revise a row without changing its length.
+# A file that follows the first can be parsed during training, where the cells of a full batch would
+# add a megabyte to the agent's peak of memory.
+_LATER_BATCH_BYTES = 8_192
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,6 +53,7 @@ class LineFollower:
         self.modification_time = 0.0
         """That of the file with the newest batch."""
         self._start: FileStart | None = FileStart.REPLACED
+        self._batch_bytes = MAXIMUM_LINE_LENGTH
         for candidate in (path, self._rotated_path):
             with suppress(OSError):
                 self._open_file(candidate)
@@ -111,7 +115,10 @@ class LineFollower:
             if zlib.crc32(signature) != self.position.checksum:
                 self.position, self._start = Position(), FileStart.REPLACED
                 continue
-            if not (data := trim_partial_line(data)):
+            data = trim_partial_line(data[: self._batch_bytes]) or trim_partial_line(data)
+            if not data:
+                if self.position.offset:
+                    self._batch_bytes = _LATER_BATCH_BYTES
                 return
             lines, line_count = decode_lines(data), self.position.line_count
             if signature.endswith(b"\r") and data.startswith(b"\n"):
