@@ -156,3 +156,9 @@ ended it before its first forecast. Now loading a shell writes nothing. A log wh
 a power loss or a failed write alike, is replaced at the next write instead of extended. Treating an
 unreadable file as lost would have been simpler, but one transient EIO would then discard a residual or a
 day's budget. So the agent retries, and sends nothing meanwhile.
+
+## The peak with the row log and format 4
+
+With ten columns and a file that is replaced at each row, six runs had a `VmHWM` of 62.8 to 64.9 MB. Parsing later files in batches of 8 kB instead of 64 kB gave
+61.3 to 64.0 in 14 runs. With the agent pinned to one core, 14 runs had 63.6 to 64.6. The kernel's per-CPU counters probably omit more pages the more cores a process
+has used, so the pinned figures are the better ones, and the limit of 64 MB is not met. Not importing `bz2` and `lzma`, which `shutil` loads, would save 0.45 MB.
