@@ -6,6 +6,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Learning
 
 - [The quantile branch (format 4)](quantile-branch.md)
+- [Pretraining the quantile branch](pretraining.md)
 - [Incremental refits: one path for the agent and the simulator](incremental-refits.md)
 - [The forecaster: a local regression under a shared network](forecaster.md)
 - [Making the fleet pay off on real traffic](real-traffic.md)

@@ -39,7 +39,7 @@ peak to 0.7 MB above that of an append, as a proxy for 64 MB. It was removed: th
 Without cached bytecode and model replacements, 60 days took 65.2 to 66.8 MB in 5 runs. The highest peak is in
 `_discard_expired_samples`, in a poll during training, but training and forecasts alone also exceed 64 MB then. No attempt sufficed
 alone, and combinations were not measured. Appending to 180 days of 10 columns took 63.5 to 63.9 MB.
-`test_replaced_file_of_ten_columns_stays_within_half_of_the_smallest_tier` is expected to fail. Its mark is not strict, and the test of
+The test of this case was expected to fail ([later figures](../device-memory-and-flash.md#the-peak-with-the-row-log-and-format-4)). Its mark was not strict, and the test of
 `bench device` (62.1 to 62.4 MB) keeps its limit of 64 MiB, because installations have had from 23 to 32 MB of library pages.
 
 **No margin.** With 10 columns and a replaced file of 30 days, three later runs peaked at 64.4 to 64.5 MB, and three others at 63.5 to 63.7 MB, with 0.4 MB fewer
