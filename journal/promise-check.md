@@ -1,5 +1,35 @@
 # Independent check of the promises
 
+## Checks during the work on 0.4.0
+
+A model that wrote none of the redesign ran `tools/promise_check` and the campaign on 4 to 12 cores of one overloaded machine. It also
+wrote the fix below. Later commits are not covered, nor are separate machines, UTC midnight, upgrades or planted defects.
+
+| Commit | Seed | Run | Voters | Faults | Requests | Updates | Versions | Result |
+|---|---|---|---|---|---|---|---|---|
+| 880f20b0 | 44001 | `local`, linear recipe | 3 | 4 | 4,664 | 39 | 15 | **Failed** P2 |
+| da9ea419 | 44001 | The same, with the fix | 3 | 11 | 15,412 | 547 | 75 | Passed |
+| da9ea419 | 44002 | `local`, linear recipe, flash errors | 1 | 19 | 26,047 | 362 | 48 | Passed |
+| da9ea419 | 44003 | `local`, default recipe | 3 | 11 | 18,453 | 437 | 57 | Passed |
+| da9ea419 | 44004 | `local`, linear recipe | 5 | 11 | 22,619 | 401 | 49 | Passed |
+| da9ea419 | 44005 | `lifecycle`: backup, rotation, restore, faults, new model, faults | 3 | 4 | | | | Passed |
+| b3c86f77 | 44006 | `local`, linear recipe, 1,300,000 parameters | 3 | 13 | 19,860 | 582 | 48 | Passed |
+| 880f20b0 | 44100 to 44103 | Campaign: 2 simulations, 2 of operations | 3, 5 | | | | | 44101 **failed**, 3 passed |
+| da9ea419 | 44101, 44110 to 44113 | Campaign: 3 simulations, 2 of operations | 3, 5 | | | | | Passed |
+
+The commits are 880f20b0bd3443ec1631920fdd0356c408337df8, da9ea4199e3b623e5300428e16925f9dba4e85e7 and
+b3c86f774d9d9f5d5997d334ad83fa8855b002ee.
+
+**Seed 44001.** One download was sent 11 times for one charge, and the limit is 9. After an etcd failover, a check-in recognizes its
+own commit by the stored record. Three copies in one read batch had the same time, so their records were equal, and each took the one
+commit for its own. 0.3.1 has the same code. Each copy now has its own time
+(`test_copies_of_a_check_in_do_not_share_a_commit_after_a_failover`).
+
+**Seed 44101.** The next commit came 48.9 s after a fault, and the limit is 30 s. The audit passed. The node voted again within 8 s,
+and the leader stayed. The round contained the end of the simulated run, so the simulator's final scoring of 120 devices, on
+overloaded cores, counted as recovery time. That scoring was not timed by itself. Nothing was changed: in the second run the fault
+came earlier in the simulated day, and the commit took 3.4 s, so it does not show that the failure is gone.
+
 ## The check of 0.3.1
 
 Checked commit: 5504a881382c0ca02be1d6c91bb9c1f12120638e. No run found a wrong answer or lost data. One failed through an error of its

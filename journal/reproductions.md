@@ -1,0 +1,35 @@
+# The reproductions of earlier bugs, after the redesign for 0.4.0
+
+The stored state, unit identity, the agent's input, the forecaster and the wire meter were redesigned, so any fixed bug could have
+returned. 109 scripts, which are not in this repository, reproduce the 104 bugs that 0.3.1 fixed and five that it had. A model that
+wrote none of the redesign ran them on one overloaded machine.
+
+Commit: da9ea4199e3b623e5300428e16925f9dba4e85e7. No script showed its bug.
+
+| Subject | Scripts | Passed unchanged | Passed after an adaptation | Dropped |
+|---|---|---|---|---|
+| Nodes | 30 | 28 | 1 | 1 |
+| Devices | 31 | 31, one only when repeated | | |
+| Commands | 23 | 23 | | |
+| Forecasts | 20 | 20 | | |
+| Open in 0.3.1 | 5 | 5 | | |
+
+## Adapted
+
+**A leader that crashes at the end of the fast pace**, with 7,000 bytes a day and a cohort of 4. `init` now refuses less than 9,000
+bytes. The copy writes 7,000 into `cluster.toml`, as an earlier release would have, and also asserts that the cluster uses that
+budget. Its other assertions are the same. Nobody else has reviewed the copy.
+
+## Dropped
+
+**A backup after `replace-model`, with one node on 0.2.0 and two on a later release.** Nodes of different releases
+[no longer serve together](../docs/upgrades.md).
+
+## Failed setups
+
+- **A rollback must not activate a rejected version.** The script stops an agent, and then lowers its site's budget to 50,251 bytes.
+  In one of three runs the meter had 205,338 bytes by then, so the device could not fetch the rollback. It activated no rejected
+  version. SIGTERM during a contact costs about that much at a budget of 2 GB: 4 of 10 stops cost about 205,000 bytes, and 6 of 10
+  with 0.3.1.
+- **A partial download whose first moves have expired.** The setup waits 90 s for 10 versions. Under load these took 93 s, also with
+  0.3.1. It timed out on 077af971, where a copy that waits 150 s passed.
