@@ -110,6 +110,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Independent check of the promises](promise-check.md)
 - [Independent check of the promises of 0.1.0](promise-check-0.1.0.md)
+- [The reproductions of earlier bugs, after the redesign for 0.4.0](reproductions.md)
 - [The audit](audit.md)
 - [Faults on a simulated clock](simulated-faults.md)
 - [Own models in the simulator](own-models-in-simulation.md)

@@ -18,7 +18,7 @@ Commit: da9ea4199e3b623e5300428e16925f9dba4e85e7. No script showed its bug.
 
 **A leader that crashes at the end of the fast pace**, with 7,000 bytes a day and a cohort of 4. `init` now refuses less than 9,000
 bytes. The copy writes 7,000 into `cluster.toml`, as an earlier release would have, and also asserts that the cluster uses that
-budget. Its other assertions are the same. Nobody else has reviewed the copy.
+budget. Its other assertions are the same. `init` has since accepted 7,000 bytes again, so the copy is no longer needed.
 
 ## Dropped
 

@@ -27,10 +27,10 @@ interface were 3,206 of 7,000, 8,095 of 9,230 and 9,612 of 13,999.
 | Behind a load balancer, after | 0 | 0 | 4 | 4 | 6 | 8 |
 
 A model that tested this found the cost larger. In eight days at 9,230 bytes behind a load balancer, updates fell from 16 to 8, and with a host name and a daily
-reboot from 8 to 0 (6 at 10,000 bytes). Accepted budgets of 7,000 and 8,000 bytes silenced devices behind a proxy, so commands now require 9,000. Over IPv6, a first boot
+reboot from 8 to 0 (6 at 10,000 bytes). Accepted budgets of 7,000 and 8,000 bytes silenced devices behind a proxy, so a change of the budget now requires 9,000. Over IPv6, a first boot
 behind one needs up to 12,000, which is open.
 
-A device that makes no contact cannot learn of a raised budget, and 8,000 bytes silenced one behind a proxy. So commands accept no less than 9,000: a
+A device that makes no contact cannot learn of a raised budget, and 8,000 bytes silenced one behind a proxy. So `configure` accepts no less than 9,000: a
 renewal through a proxy with a name reserves 8,692. Over IPv6, a first boot failed at 9,230 bytes, and passed at 11,000, or at 12,000 with the longest factory key.
 Adopting the budget of a credential with a later day was written and removed: after a
 restore has lowered the day index, an old credential looks newer, and would raise the budget at every start.
@@ -49,3 +49,5 @@ day is still running, because the gateway would otherwise size the first downloa
 | End a day of over 24 hours of late downtime at once, now that devices hold their bytes | The ledger, and devices that rebooted too, would be renewed twice by a wrong step of 25 hours |
 
 **Open.** The ledger, and a device that rebooted with the nodes, are still renewed early once. A late downtime of over 24 hours still delays a renewal.
+
+`init` refused less than 9,000 too at first, which broke a documented budget that direct devices can use. A new cluster has no working device to silence, so it accepts 7,000 again.

@@ -12,7 +12,7 @@ from sparsefed.device.routing.proxy import Proxy
 from sparsefed.errors import InputError
 from sparsefed.local_cluster.launcher import create_local_node
 from sparsefed.model.manifest import Manifest, TensorSpec
-from sparsefed.protocol.slack import MINIMUM_NEW_DAILY_BYTES
+from sparsefed.protocol.slack import MINIMUM_CHANGED_DAILY_BYTES
 from sparsefed.units import SECONDS_PER_DAY
 from tests.support.devices.device_coordinator import ThreadedCoordinator
 from tests.support.devices.device_doubles import (
@@ -75,10 +75,7 @@ def run_four_days(directory, manifest, daily_bytes, has_load_balancer, observer=
         (MANIFEST, 14_000, True),
     ],
 )
-def test_small_budget_trains_every_day(
-    tmp_path, monkeypatch, manifest, daily_bytes, has_load_balancer
-):
-    monkeypatch.setattr(planner, "MINIMUM_NEW_DAILY_BYTES", 0)
+def test_small_budget_trains_every_day(tmp_path, manifest, daily_bytes, has_load_balancer):
     device = run_four_days(tmp_path, manifest, daily_bytes, has_load_balancer)
     assert count_acknowledgements(device) >= 4
     assert device.observer.failures == []
@@ -86,14 +83,14 @@ def test_small_budget_trains_every_day(
 
 
 def test_stored_budget_below_the_minimum_makes_no_contact(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr(planner, "MINIMUM_NEW_DAILY_BYTES", 0)
+    monkeypatch.setattr(planner, "MINIMUM_DAILY_BYTES", 0)
     device = run_four_days(tmp_path, SMALL_MANIFEST, 6_999, False, LoggingObserver())
     assert device.sockets == []
     assert "one can take 7000 bytes, and the daily budget is 6999" in caplog.text
 
 
 def test_device_behind_a_proxy_learns_that_the_minimum_budget_was_raised(tmp_path):
-    settings = Settings(daily_bytes=MINIMUM_NEW_DAILY_BYTES)
+    settings = Settings(daily_bytes=MINIMUM_CHANGED_DAILY_BYTES)
     with (
         ThreadedCoordinator(tmp_path, SMALL_MANIFEST, settings, [512]) as coordinator,
         ConnectProxy() as proxy,
@@ -112,11 +109,20 @@ def test_site_budget_below_the_minimum_is_refused():
     assert compute_minimum_site_bytes(SMALL_MANIFEST, plan) == 9_000
 
 
+def test_running_cluster_refuses_a_budget_that_silences_devices_behind_a_proxy(tmp_path):
+    settings = Settings(daily_bytes=MINIMUM_CHANGED_DAILY_BYTES)
+    with (
+        ThreadedCoordinator(tmp_path, SMALL_MANIFEST, settings, [512]) as coordinator,
+        pytest.raises(InputError, match="the minimum is 9,000"),
+    ):
+        apply_settings(SMALL_MANIFEST, coordinator.view, Settings(daily_bytes=8_999))
+
+
 def test_new_budget_below_the_minimum_is_refused(tmp_path):
-    with pytest.raises(InputError, match="the minimum is 9,000"):
+    with pytest.raises(InputError, match="the minimum is 7,000"):
         create_cluster(
             tmp_path,
             [create_local_node("node")],
             SMALL_MANIFEST,
-            settings=Settings(daily_bytes=8_999),
+            settings=Settings(daily_bytes=6_999),
         )

@@ -44,7 +44,11 @@ from sparsefed.compression.update import bound_update_bytes
 from sparsefed.errors import InputError
 from sparsefed.model.fixed_point import SCALE
 from sparsefed.model.manifest import Manifest
-from sparsefed.protocol.slack import MINIMUM_NEW_DAILY_BYTES, compute_margin_bytes
+from sparsefed.protocol.slack import (
+    MINIMUM_CHANGED_DAILY_BYTES,
+    MINIMUM_DAILY_BYTES,
+    compute_margin_bytes,
+)
 from sparsefed.protocol.tiers import TIERS, get_shell_count
 from sparsefed.units import SECONDS_PER_DAY
 
@@ -143,7 +147,7 @@ def check_cohort_size(plan: Plan, settings: Settings) -> None:
         )
 
 
-def check_upload_budget(plan: Plan) -> None:
+def check_upload_budget(plan: Plan, *, is_new_cluster: bool = False) -> None:
     """Raise InputError if no device could ever get an assignment, or send a nonzero update.
 
     `create_plan` counts the expected size of an upload, but a gateway needs room for its bound.
@@ -160,10 +164,11 @@ def check_upload_budget(plan: Plan) -> None:
             f"{contact_bytes:,} bytes with the largest upload of the narrowest slice + "
             f"{margin_bytes:,} of the wire meter's margin = {contact_bytes + margin_bytes:,}"
         )
-    if plan.daily_bytes < MINIMUM_NEW_DAILY_BYTES:
+    minimum_bytes = MINIMUM_DAILY_BYTES if is_new_cluster else MINIMUM_CHANGED_DAILY_BYTES
+    if plan.daily_bytes < minimum_bytes:
         raise InputError(
-            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with a proxy's "
-            f"retransmissions after a link failure; the minimum is {MINIMUM_NEW_DAILY_BYTES:,}"
+            f"daily_bytes {plan.daily_bytes:,} does not pay for one contact with the "
+            f"retransmissions after a link failure; the minimum is {minimum_bytes:,}"
         )
 
 

@@ -23,7 +23,7 @@ from sparsefed.budget.settings import MAXIMUM_DAILY_BYTES
 from sparsefed.errors import InputError
 from sparsefed.model.manifest import Manifest
 from sparsefed.protocol.slack import (
-    MINIMUM_NEW_DAILY_BYTES,
+    MINIMUM_CHANGED_DAILY_BYTES,
     compute_download_slack_bytes,
     compute_ipv6_bytes,
     compute_margin_bytes,
@@ -136,7 +136,7 @@ def compute_minimum_site_bytes(manifest: Manifest, plan: Plan) -> int:
         return has_slack and size - compute_margin_bytes(size) >= contact_bytes
 
     return bisect.bisect_left(
-        range(plan.daily_bytes), True, MINIMUM_NEW_DAILY_BYTES, key=is_sufficient
+        range(plan.daily_bytes), True, MINIMUM_CHANGED_DAILY_BYTES, key=is_sufficient
     )
 
 

@@ -13,8 +13,8 @@ FULL_SEGMENT_BYTES = 1_448
 """The TCP payload of an IPv4 packet of 1,500 bytes with timestamps."""
 MINIMUM_DAILY_BYTES = 7_000
 """Below this, a link failure in a handshake can exceed the budget, so a device sends nothing."""
-MINIMUM_NEW_DAILY_BYTES = 9_000
-"""Also pays for a renewal through a proxy. A device without a contact learns of no later budget."""
+MINIMUM_CHANGED_DAILY_BYTES = 9_000
+"""Also pays for a renewal through a proxy, so that no change can silence a working device."""
 GATEWAY_WINDOW_BYTES = 56_000
 """The TCP_WINDOW_CLAMP of a gateway that limits its retransmissions. Linux's default is larger."""
 

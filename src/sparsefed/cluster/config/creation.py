@@ -63,7 +63,7 @@ def create_cluster(
     )
     plan = create_plan(manifest, config.settings, {})
     if credential_source is None:  # A moved cluster gets its settings from the backup.
-        check_upload_budget(plan)
+        check_upload_budget(plan, is_new_cluster=True)
     manifest_content = manifest.to_json().encode()
     if len(manifest_content) > MAXIMUM_JSON_BYTES:
         raise InputError(f"{MANIFEST_FILE_NAME} would exceed {MAXIMUM_JSON_BYTES:,} bytes")

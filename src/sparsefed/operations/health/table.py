@@ -10,7 +10,7 @@ from sparsefed.coordinator.devices.totals.activity import Activity
 from sparsefed.coordinator.devices.totals.index import OVERRUN, ZERO_UPDATE
 from sparsefed.operations.health.activities import ACTIVITIES, ZERO_UPDATE_ADVICE, Severity
 from sparsefed.operations.health.facts import Facts
-from sparsefed.protocol.slack import MINIMUM_DAILY_BYTES, MINIMUM_NEW_DAILY_BYTES
+from sparsefed.protocol.slack import MINIMUM_CHANGED_DAILY_BYTES, MINIMUM_DAILY_BYTES
 
 NOTICE, WARNING, CRITICAL = Severity
 
@@ -325,7 +325,7 @@ CONDITIONS = (
         lambda facts: facts.lowest_daily_bytes < MINIMUM_DAILY_BYTES,
         "A daily budget of {facts.lowest_daily_bytes:,} bytes pays for no contact, so agents that "
         "have it stay silent.",
-        f"Raise it to at least {MINIMUM_NEW_DAILY_BYTES:,} with 'sparsefed configure "
+        f"Raise it to at least {MINIMUM_CHANGED_DAILY_BYTES:,} with 'sparsefed configure "
         "--daily-bytes', and do what the logs of those agents say.",
         query={"view": "settings"},
     ),
