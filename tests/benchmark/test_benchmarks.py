@@ -161,6 +161,9 @@ def test_fleet_publishes_verified_versions_on_the_real_clock(capsys):
     cpu_seconds = result["coordinator_cores"] * result["measured_seconds"]
     expected = pytest.approx(cpu_seconds / result["update_count"], rel=0.01)
     assert result["cpu_seconds_per_update"] == expected
+    expected = pytest.approx(cpu_seconds / result["contact_count"], rel=0.01)
+    assert result["cpu_seconds_per_contact"] == expected
+    assert result["egress_bytes_per_contact"] > result["downlink_bytes"] / result["contact_count"]
 
 
 def test_fleet_that_sheds_contacts_is_not_verified(capsys, monkeypatch, tmp_path):

@@ -7,7 +7,6 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
 from dataclasses import dataclass, replace
 from http import HTTPStatus
 from typing import NamedTuple
@@ -77,6 +76,8 @@ class ContactResult:
     contact_seconds: float = 0.0
     uplink_bytes: int = 0
     downlink_bytes: int = 0
+    egress_bytes: int = 0
+    """What the gateways have sent in all attempts, without TCP/IP headers."""
     retry_count: int = 0
     download_digest: int = 0
     parts: tuple[Part, ...] = ()
@@ -145,7 +146,7 @@ class ReplayContact:
         connection = await open_connection(
             address, endpoints.tls_context, endpoints.timeout_seconds, endpoints.has_agent_options
         )
-        with closing(connection):
+        try:
             if self._reconnects and self._pending is not None:
                 self._reconnects = False
                 reply = await self._send_request(connection, self._pending, self._payload)
@@ -165,6 +166,9 @@ class ReplayContact:
                 self._result.acknowledged_shell_count = self._pending.shell_count
                 self._result.acknowledgement_seconds = self._reply_time - self._upload_time
                 self._result.base_version = self._pending.base_version
+        finally:
+            self._result.egress_bytes += connection.received_bytes
+            connection.close()
         self._result.reason = reply.verdict_reason or reply.reason
         # While a version is late, the gateway names another time in the same round.
         wait_seconds = reply.next_check_in - reply.time

@@ -100,6 +100,8 @@ class Connection(asyncio.BufferedProtocol):
         self._parser: _ResponseParser | None = None
         self._progress_time = 0.0
         self._has_input = asyncio.Event()
+        self.received_bytes = 0
+        """Of TLS records, those of the handshake included."""
 
     async def complete_handshake(self) -> None:
         while True:
@@ -154,6 +156,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         self._progress_time = time.monotonic()
+        self.received_bytes += nbytes
         self._incoming.write(_RECEIVE_BUFFER[:nbytes])
         self._has_input.set()
         with suppress(ssl.SSLWantReadError):

@@ -118,6 +118,7 @@ class FleetBenchmark:
         shed_share = sum(map(self._is_shed, results)) / len(results)
         usage = {
             "coordinator_cores": total_cpu_seconds / seconds,
+            "cpu_seconds_per_contact": total_cpu_seconds / len(results),
             "cpu_seconds_per_update": total_cpu_seconds / len(acknowledged),
             "cpu_seconds_by_role": cpu_seconds,
             "node_peak_pss_bytes": self._monitor.node_peak_pss_bytes,
@@ -131,6 +132,7 @@ class FleetBenchmark:
             "contact_count": len(results),
             "update_count": len(acknowledged),
             "contacts_per_second": len(results) / seconds,
+            "egress_bytes_per_contact": sum(r.egress_bytes for r in results) / len(results),
             **(usage if cpu_seconds else dict.fromkeys(usage)),  # The nodes may be remote.
             **summarize_contacts(results),
             "unacknowledged_counts": {key.name.lower(): count for key, count in reasons.items()},

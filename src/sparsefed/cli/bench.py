@@ -206,7 +206,7 @@ def _print_results(results: Iterable[dict[str, Any]], as_json: bool) -> int:
     is_verified = True
     for result in results:
         is_verified &= result["verified"]
-        rounded = {k: round(v, 5) if isinstance(v, float) else v for k, v in result.items()}
+        rounded = {k: round(v, 6) if isinstance(v, float) else v for k, v in result.items()}
         lines = [f"{key:32} {value}\n" for key, value in rounded.items()]
         print(json.dumps(rounded) if as_json else "".join(lines), flush=True)
     return 0 if is_verified else 1
