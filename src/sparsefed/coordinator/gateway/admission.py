@@ -30,7 +30,7 @@ from sparsefed.coordinator.state.cluster_secrets import SECRETS_QUERY
 from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
-from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
+from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_and_devices
 from sparsefed.protocol.binary import DecodeError
 from sparsefed.protocol.framing import AuthenticationError
 from sparsefed.protocol.messages import CheckIn, Reply, UpdateHeader, compute_digest
@@ -276,10 +276,9 @@ class Admission:
         # Batches overlap, so `cache.newest` can advance during the read.
         expected = cache.newest if cache else VersionEntry()
         version, next_version = map(model.query_version, (expected.version, expected.version + 1))
-        devices = list(map(self._context.devices.query_device, numbers))
         start_time = time.monotonic()
-        view, results = await read_view_with(
-            self._context, [SECRETS_QUERY, model.epoch, version, next_version, *devices]
+        view, results, devices = await read_view_and_devices(
+            self._context, [SECRETS_QUERY, model.epoch, version, next_version], numbers
         )
         if self._secrets is not None:
             self._secrets.record_read(results.get_result(SECRETS_QUERY), start_time)
@@ -292,8 +291,8 @@ class Admission:
         self._maximum_slow_delay_seconds = _SLOW_DELAY_ROUND_SHARE * view.control.plan.round_seconds
         self._has_simulated_clock = view.clock.window is not None
         reads, copy_counts = [], Counter[int]()
-        for number, query in zip(numbers, devices, strict=True):
-            reads.append((view, cache, results.get_result(query), copy_counts[number]))
+        for number, device in zip(numbers, devices, strict=True):
+            reads.append((view, cache, device, copy_counts[number]))
             copy_counts[number] += 1
         return reads
 

@@ -24,7 +24,7 @@ from sparsefed.coordinator.state.context import CoordinatorContext
 from sparsefed.coordinator.state.records import ClusterSecrets
 from sparsefed.coordinator.state.shared_read import SharedRead
 from sparsefed.coordinator.state.transactions import Transaction, run_queries
-from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_with
+from sparsefed.coordinator.state.view import ClusterView, read_view, read_view_and_devices
 from sparsefed.protocol import framing
 from sparsefed.protocol.credentials import (
     compute_factory_key_digest,
@@ -203,9 +203,9 @@ class DeviceCredentials:
         return read
 
     async def _read_device(self, number: int) -> _Read:
-        query = self._context.devices.query_device(number)
-        view, results = await read_view_with(self._context, [SECRETS_QUERY, query])
-        if (device := results.get_result(query)) is None:
+        context = self._context
+        view, results, (device,) = await read_view_and_devices(context, [SECRETS_QUERY], [number])
+        if device is None:
             _refuse_unknown_device(view, Rejection.INVALID_SECRET)
         if device.record.enrollment.revoked:
             raise AuthenticationError(f"device {number} is revoked", Rejection.REVOKED_DEVICE)

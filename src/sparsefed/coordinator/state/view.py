@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from sparsefed.budget.sites import SiteSettings
+from sparsefed.coordinator.devices.store import StoredDevice
 from sparsefed.coordinator.fleet.records import Clock, Sites
 from sparsefed.coordinator.migration.formats import is_migration_pending
 from sparsefed.coordinator.models.records import Head
@@ -128,6 +129,15 @@ async def read_view_with(
         sites=sites,
     )
     return view, results
+
+
+async def read_view_and_devices(
+    context: CoordinatorContext, queries: Sequence[RecordQuery[object]], numbers: Sequence[int]
+) -> tuple[ClusterView, QueryResults, list[StoredDevice | None]]:
+    """Like `read_view_with`, with the devices `numbers` in the same snapshot."""
+    devices = list(map(context.devices.query_device, numbers))
+    view, results = await read_view_with(context, [*queries, *devices])
+    return view, results, list(map(results.get_result, devices))
 
 
 def _cache_sites(entry: Entry | None) -> Mapping[str, SiteSettings]:
